@@ -10,4 +10,4 @@
 
 **Test.** `test_merge_under_another_discount_keeps_the_refusal_of_a_reversed_meter` in tests/operations/test_late_site.py.
 
-**Cost.** A run under another `discount` no longer ends the flag of a repaired plant.
+**Cost.** A run under another `discount` no longer ends a flag that the release's task raised, even after a repair.

@@ -6,9 +6,9 @@
 
 **Cause.** The agent discarded each diagnosis unless the last run's task had the release's hash.
 
-**Fix.** Under a task with another hash, a run can make the finding stricter, but cannot end it.
+**Fix.** Under a task with another hash, a run can make the finding stricter, but cannot end another task's finding.
 
 **Test.** `merge_of_other_inputs_adds_a_fault_but_ends_none` in crates/site.
 
-**Cost.** A fault in a column that only the new task reads also vetoes the earlier release. Even after a repair,
-that veto lasts until the runs and the release have the same task again.
+**Cost.** A fault in a column that only the new task reads also vetoes the earlier release. That veto lasts until
+a run of either task reports no fault.

@@ -9,6 +9,7 @@ mod policy_updates;
 mod preparation;
 mod release;
 mod restart;
+mod task_findings;
 mod training;
 mod upload;
 

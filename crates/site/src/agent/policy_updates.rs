@@ -12,6 +12,7 @@ use pessimist_protocol::wire::SiteView;
 use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
+use super::task_findings::TaskFindings;
 use crate::background::run_log_job;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
@@ -31,12 +32,20 @@ const MAX_POSTPONEMENT: Duration = Duration::from_hours(2);
 /// The time for which a starting agent waits to hear of a run or a newer release.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 
+struct TaskHashes {
+    /// Absent for a withdrawal.
+    release: Option<String>,
+    /// Absent before the site's first run.
+    last_run: Option<String>,
+}
+
 /// When to derive the policy next.
 struct Schedule {
     /// The current release has no stored result yet.
     is_release_new: bool,
-    /// The last diagnosis of a finished run.
+    /// The diagnosis that applies to the current release.
     diagnosis: MergeDiagnosis,
+    findings: TaskFindings,
     refresh_at: Instant,
     derived_at: Instant,
     postponed_since: Option<Instant>,
@@ -45,33 +54,55 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn update_diagnosis(&mut self, view: &SiteView, is_same_task: impl FnOnce() -> bool) {
-        if let Some(diagnosis) = self.find_new_diagnosis(view, is_same_task) {
+    fn update_diagnosis(&mut self, view: Option<&SiteView>, tasks: &TaskHashes) {
+        let (diagnosis, findings) = self.compute_diagnosis(view, tasks);
+        self.findings = findings;
+        if diagnosis != self.diagnosis {
             self.diagnosis = diagnosis;
             (self.refresh_at, self.failed_fingerprint) = (Instant::now(), None);
         }
     }
 
-    /// Returns the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
-    fn find_new_diagnosis(&self, view: &SiteView, is_same_task: impl FnOnce() -> bool) -> Option<MergeDiagnosis> {
+    /// Whether `view` has the diagnosis of a finished run. During a run, only a new release takes one, and only a fault.
+    fn has_usable_diagnosis(&self, view: &SiteView) -> bool {
         let is_final = view.active_run.is_none() || self.is_release_new && view.diagnosis.is_some();
         // A restored cluster may report a fault that the site has not heard of, but cannot end one.
         let is_outdated = view.is_restoring || view.is_diagnosis_outdated && self.diagnosis.finding.is_some();
-        let reported = MergeDiagnosis {
-            finding: view.diagnosis.clone(),
-            version: view.diagnosis_version,
-            round: view.diagnosis_round,
-        };
-        if !is_final || is_outdated || reported == self.diagnosis {
-            return None;
+        is_final && !is_outdated
+    }
+
+    /// Returns the values of `self.diagnosis` and `self.findings` after `view`.
+    fn compute_diagnosis(&self, view: Option<&SiteView>, tasks: &TaskHashes) -> (MergeDiagnosis, TaskFindings) {
+        let (mut diagnosis, mut findings) = (self.diagnosis.clone(), self.findings.clone());
+        let (release_task, last_run_task) = (tasks.release.as_deref(), tasks.last_run.as_deref());
+        if let Some(task) = release_task {
+            findings.add_task(task, diagnosis.finding.clone());
         }
-        if is_same_task() {
-            return Some(reported);
+        let view = view.filter(|view| self.has_usable_diagnosis(view));
+        if let Some(view) = view {
+            let reported = MergeDiagnosis {
+                finding: view.diagnosis.clone(),
+                version: view.diagnosis_version,
+                round: view.diagnosis_round,
+            };
+            // A fault that is reported during a run may be from the earlier run, which made the release.
+            let judged_task =
+                if view.active_run.is_some() { release_task.or(last_run_task) } else { last_run_task.or(release_task) };
+            if let Some(task) = judged_task {
+                findings.record_diagnosis(task, &reported);
+            }
+            if release_task.zip(last_run_task).is_none_or(|(release, last_run)| release == last_run) {
+                diagnosis = reported;
+            }
         }
-        // A merge under another task may find a fault in a shared column, but may lack the release's columns and effect signs.
-        reported
-            .is_stricter_than(self.diagnosis.finding.as_deref())
-            .then(|| MergeDiagnosis { finding: reported.finding, ..self.diagnosis.clone() })
+        if let Some(task) = release_task {
+            diagnosis.finding = findings.get_finding(task);
+        }
+        // A rollback restores its task's fault at once, but only a usable view ends a fault.
+        if view.is_none() && !diagnosis.is_stricter_than(self.diagnosis.finding.as_deref()) {
+            diagnosis = self.diagnosis.clone();
+        }
+        (diagnosis, findings)
     }
 
     fn is_retry_due(&self, fingerprint: Option<u64>, now: Instant) -> bool {
@@ -123,9 +154,13 @@ impl PolicyUpdater<'_> {
         let mut warnings = WarningLimiter::default();
         let status = self.store.read_status().unwrap_or_default();
         let stored_release = releases.borrow().as_ref().map(|contents| contents.release);
+        let mut stored_findings = TaskFindings::read_file(&self.source.config.data_directory)
+            .map_err(|error| warnings.log_warning(error))
+            .unwrap_or_default();
         let mut schedule = Schedule {
             is_release_new: status.latest.as_ref().map(|record| record.release) != stored_release,
             diagnosis: get_stored_diagnosis(&status),
+            findings: stored_findings.clone(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
@@ -139,10 +174,17 @@ impl PolicyUpdater<'_> {
             if view.as_ref().is_some_and(|view| view.active_run.is_some()) {
                 self.report.borrow_mut().is_derivation_current = false;
             }
-            if let Some((view, contents)) = view.as_ref().zip(contents.as_ref()) {
-                schedule.update_diagnosis(view, || self.is_task_of_last_run(contents));
+            if let Some(contents) = &contents {
+                schedule.update_diagnosis(view.as_ref(), &self.read_task_hashes(contents));
             }
             self.store_fault(&schedule.diagnosis).await.unwrap_or_else(|error| warnings.log_warning(error));
+            if schedule.findings != stored_findings {
+                let (source, findings) = (self.source.clone(), schedule.findings.clone());
+                match run_blocking(move || findings.write_file(&source.config.data_directory)).await {
+                    Ok(()) => stored_findings = schedule.findings.clone(),
+                    Err(error) => warnings.log_warning(error),
+                }
+            }
             if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
                 let release = contents.release.release;
                 let error = self.update_policy(contents, &mut schedule, views.clone(), &mut releases).await.err();
@@ -158,11 +200,14 @@ impl PolicyUpdater<'_> {
         }
     }
 
-    fn is_task_of_last_run(&self, contents: &ReleaseContents) -> bool {
+    fn read_task_hashes(&self, contents: &ReleaseContents) -> TaskHashes {
         let last_text = std::fs::read(self.source.config.data_directory.join(TASK_FILE)).ok();
-        last_text
-            .zip(contents.task_text.as_ref())
-            .is_none_or(|(last, text)| compute_task_hash(&last) == compute_task_hash(text))
+        // An invalid text has the empty hash, which differs from that of every valid task.
+        let compute_hash = |text: &[u8]| compute_task_hash(text).unwrap_or_default();
+        TaskHashes {
+            release: contents.task_text.as_deref().map(compute_hash),
+            last_run: last_text.as_deref().map(compute_hash),
+        }
     }
 
     /// Stores a fault before the derivation, which a run, a download or the log can delay indefinitely.
@@ -180,9 +225,8 @@ impl PolicyUpdater<'_> {
     ) -> anyhow::Result<()> {
         let (release, start) = (contents.release, Instant::now());
         let has_new_fault = |view: &Option<SiteView>| {
-            (view.as_ref())
-                .and_then(|view| schedule.find_new_diagnosis(view, || self.is_task_of_last_run(&contents)))
-                .is_some_and(|new| new.is_stricter_than(schedule.diagnosis.finding.as_deref()))
+            let (diagnosis, _) = schedule.compute_diagnosis(view.as_ref(), &self.read_task_hashes(&contents));
+            diagnosis.is_stricter_than(schedule.diagnosis.finding.as_deref())
         };
         let derivation = tokio::select! {
             biased;
@@ -210,6 +254,7 @@ impl PolicyUpdater<'_> {
         *schedule = Schedule {
             is_release_new: result.is_err(),
             diagnosis: std::mem::take(&mut schedule.diagnosis),
+            findings: std::mem::take(&mut schedule.findings),
             refresh_at: if has_failed { compute_next_import_time(cpu_time) } else { start + REFRESH_INTERVAL },
             derived_at: start,
             postponed_since: None,
@@ -275,6 +320,89 @@ mod tests {
     use super::*;
     use crate::records::PolicyRecord;
 
+    const FAULT: Option<&str> = Some("wrong_unit");
+
+    /// The release's task, the last run's task, the reported round and finding, and the expected finding.
+    type Step<'a> = (Option<&'a str>, &'a str, Option<(u64, Option<&'a str>)>, Option<&'a str>);
+
+    fn create_task_hashes(release: Option<&str>, last_run: &str) -> TaskHashes {
+        TaskHashes { release: release.map(Into::into), last_run: Some(last_run.into()) }
+    }
+
+    /// Each step starts from the stored findings, as after a restart.
+    fn check_findings(stored_finding: Option<&str>, steps: &[Step]) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut diagnosis = MergeDiagnosis { finding: stored_finding.map(Into::into), ..MergeDiagnosis::default() };
+        for (index, &(release, last_run, reported, expected)) in steps.iter().enumerate() {
+            let mut schedule = Schedule {
+                is_release_new: false,
+                diagnosis,
+                findings: TaskFindings::read_file(directory.path()).unwrap(),
+                refresh_at: Instant::now(),
+                derived_at: Instant::now(),
+                postponed_since: None,
+                failed_fingerprint: None,
+            };
+            let view = reported.map(|(round, finding)| SiteView {
+                diagnosis: finding.map(Into::into),
+                diagnosis_round: Some(round),
+                ..SiteView::default()
+            });
+            schedule.update_diagnosis(view.as_ref(), &create_task_hashes(release, last_run));
+            assert_eq!(schedule.diagnosis.finding.as_deref(), expected, "step {index}");
+            schedule.findings.write_file(directory.path()).unwrap();
+            diagnosis = schedule.diagnosis;
+        }
+    }
+
+    #[test]
+    fn fault_of_another_task_ends_with_a_merge_under_that_task_or_the_released_one() {
+        for (task, expected) in [("a", None), ("b", None), ("c", FAULT)] {
+            let release = Some("a");
+            check_findings(
+                None,
+                &[
+                    (release, "a", Some((1, None)), None),
+                    (release, "b", Some((2, FAULT)), FAULT),
+                    (release, task, Some((3, None)), expected),
+                ],
+            );
+        }
+    }
+
+    #[test]
+    fn fault_of_the_released_task_ends_only_with_a_merge_under_that_task() {
+        let release = Some("a");
+        // The first fault is from an agent that stored no findings.
+        check_findings(
+            FAULT,
+            &[
+                (release, "b", Some((2, FAULT)), FAULT),
+                (release, "b", Some((3, None)), FAULT),
+                // This run did not judge the site.
+                (release, "a", Some((3, None)), FAULT),
+                (release, "a", Some((4, None)), None),
+            ],
+        );
+    }
+
+    #[test]
+    fn rollback_restores_the_fault_of_its_task() {
+        for second_release in [Some("b"), None] {
+            for reported in [Some((2, None)), None] {
+                check_findings(
+                    None,
+                    &[
+                        (Some("a"), "a", Some((1, FAULT)), FAULT),
+                        (second_release, "b", Some((2, None)), None),
+                        (Some("a"), "b", reported, FAULT),
+                        (Some("a"), "a", Some((3, None)), None),
+                    ],
+                );
+            }
+        }
+    }
+
     #[test]
     fn fault_survives_a_crash_between_the_writes_of_released_and_latest() {
         let create_record = |has_fault: bool| {
@@ -299,6 +427,7 @@ mod tests {
         let mut schedule = Schedule {
             is_release_new: false,
             diagnosis: MergeDiagnosis::default(),
+            findings: TaskFindings::default(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
@@ -308,7 +437,7 @@ mod tests {
             [(&diagnosis, true, &diagnosis), (&None, true, &diagnosis), (&None, false, &None)]
         {
             let view = SiteView { diagnosis: reported.clone(), is_diagnosis_outdated, ..SiteView::default() };
-            schedule.update_diagnosis(&view, || true);
+            schedule.update_diagnosis(Some(&view), &create_task_hashes(Some("a"), "a"));
             assert_eq!(&schedule.diagnosis.finding, expected);
         }
     }
@@ -318,18 +447,23 @@ mod tests {
         let mut schedule = Schedule {
             is_release_new: false,
             diagnosis: MergeDiagnosis::default(),
+            findings: TaskFindings::default(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
             postponed_since: None,
             failed_fingerprint: None,
         };
         let (opposite, wrong_unit) = (Some("opposite_effect"), Some("wrong_unit"));
-        for (reported, expected) in
-            [(None, None), (opposite, opposite), (wrong_unit, wrong_unit), (opposite, wrong_unit), (None, wrong_unit)]
-        {
+        for (task, reported, expected) in [
+            ("b", None, None),
+            ("c", opposite, opposite),
+            ("d", wrong_unit, wrong_unit),
+            ("e", opposite, wrong_unit),
+            ("f", None, wrong_unit),
+        ] {
             let view =
                 SiteView { diagnosis: reported.map(Into::into), diagnosis_version: Some(9), ..SiteView::default() };
-            schedule.update_diagnosis(&view, || false);
+            schedule.update_diagnosis(Some(&view), &create_task_hashes(Some("a"), task));
             assert_eq!((schedule.diagnosis.finding.as_deref(), schedule.diagnosis.version), (expected, None));
         }
     }
@@ -340,6 +474,7 @@ mod tests {
         let schedule = Schedule {
             is_release_new: false,
             diagnosis: MergeDiagnosis::default(),
+            findings: TaskFindings::default(),
             refresh_at: start,
             derived_at: start,
             postponed_since: None,
@@ -357,6 +492,7 @@ mod tests {
             let mut schedule = Schedule {
                 is_release_new: false,
                 diagnosis: MergeDiagnosis::default(),
+                findings: TaskFindings::default(),
                 refresh_at: start + REFRESH_INTERVAL,
                 derived_at: start,
                 postponed_since: None,
