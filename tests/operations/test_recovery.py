@@ -134,7 +134,7 @@ def test_restore_removes_a_replica_that_was_revoked_after_the_backup(cluster):
     cluster.start_agent("north")
     wait_until(lambda: "node c" in cluster.run_command("keys", "list"), "the returned revocation")
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    if any(node["name"] == "c" and node["member"] for node in cluster.run_command("nodes", "list")):
+    if any(node["member"] and node["member"]["name"] == "c" for node in cluster.run_command("nodes", "list")):
         pytest.fail("the revoked replica is a member")
 
 
