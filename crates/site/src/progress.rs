@@ -132,9 +132,9 @@ impl ProgressTracker {
         self.cycle.iter_mut().for_each(|cycle| cycle.active_at = Some(now));
     }
 
-    /// `cpu_time` is the total that the agent's work on the log has used.
+    /// `cpu_time` is the total of the agent's running jobs on the log, so it falls when one ends.
     pub fn record_cpu_time(&mut self, cpu_time: Duration, now: Instant) {
-        if cpu_time >= self.cpu_time + MIN_CPU_TIME {
+        if cpu_time.abs_diff(self.cpu_time) >= MIN_CPU_TIME {
             self.cpu_time = cpu_time;
             self.cycle.iter_mut().flat_map(|cycle| &mut cycle.active_at).for_each(|active_at| *active_at = now);
         }
