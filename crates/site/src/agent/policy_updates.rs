@@ -88,7 +88,11 @@ impl Schedule {
             // A fault that is reported during a run may be from the earlier run, which made the release.
             let judged_task =
                 if view.active_run.is_some() { release_task.or(last_run_task) } else { last_run_task.or(release_task) };
-            if let Some(task) = judged_task {
+            // It may also be from the active run of another task, so it cannot replace a stricter finding.
+            if let Some(task) = judged_task
+                && (last_run_task.is_none_or(|last_run| last_run == task)
+                    || reported.is_stricter_than(findings.get_finding(task).as_deref()))
+            {
                 findings.record_diagnosis(task, &reported);
             }
             if release_task.zip(last_run_task).is_none_or(|(release, last_run)| release == last_run) {
@@ -157,6 +161,10 @@ impl PolicyUpdater<'_> {
         let mut stored_findings = TaskFindings::read_file(&self.source.config.data_directory)
             .map_err(|error| warnings.log_warning(error))
             .unwrap_or_default();
+        // An earlier agent, or one that could not write the file, may have stored a fault that `stored_findings` lacks.
+        if !stored_findings.has_finding_as_strict_as(&get_stored_diagnosis(&status)) {
+            stored_findings = TaskFindings::default();
+        }
         let mut schedule = Schedule {
             is_release_new: status.latest.as_ref().map(|record| record.release) != stored_release,
             diagnosis: get_stored_diagnosis(&status),
@@ -401,6 +409,25 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn rollback_during_a_run_of_another_task_keeps_the_fault_of_its_task() {
+        let mut findings = TaskFindings::default();
+        findings.add_task("a", FAULT.map(Into::into));
+        findings.add_task("b", None);
+        let schedule = Schedule {
+            is_release_new: true,
+            diagnosis: MergeDiagnosis::default(),
+            findings,
+            refresh_at: Instant::now(),
+            derived_at: Instant::now(),
+            postponed_since: None,
+            failed_fingerprint: None,
+        };
+        let view = SiteView { active_run: Some(2), diagnosis: Some("low_variation".into()), ..SiteView::default() };
+        let (diagnosis, _) = schedule.compute_diagnosis(Some(&view), &create_task_hashes(Some("a"), "b"));
+        assert_eq!(diagnosis.finding.as_deref(), FAULT);
     }
 
     #[test]

@@ -33,6 +33,10 @@ impl TaskFindings {
         write_record(&data_directory.join(TASK_FINDINGS_FILE), self, PUBLIC_MODE)
     }
 
+    pub(super) fn has_finding_as_strict_as(&self, diagnosis: &MergeDiagnosis) -> bool {
+        self.entries.iter().any(|entry| !diagnosis.is_stricter_than(entry.finding.as_deref()))
+    }
+
     /// Does nothing if `task_hash` has an entry.
     pub(super) fn add_task(&mut self, task_hash: &str, finding: Option<String>) {
         if self.entries.iter().all(|entry| entry.task_hash != task_hash) {
@@ -61,5 +65,21 @@ impl TaskFindings {
             }
         }
         strictest.finding
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn findings_without_the_stored_fault_are_outdated() {
+        let fault = MergeDiagnosis { finding: Some("wrong_unit".into()), ..MergeDiagnosis::default() };
+        let mut findings = TaskFindings::default();
+        findings.add_task("a", Some("low_variation".into()));
+        assert!(findings.has_finding_as_strict_as(&MergeDiagnosis::default()));
+        assert!(!findings.has_finding_as_strict_as(&fault));
+        findings.record_diagnosis("b", &fault);
+        assert!(findings.has_finding_as_strict_as(&fault));
     }
 }
