@@ -13,7 +13,8 @@ rejected: the ledger cannot know whether the operator had done so.
 
 A withdrawn release counts too, which the fix first missed (withdrawal-lets-schedule-revert-task, found by its tester). A withdrawal during the restore names the
 backup's version, and so hid the returned release (withdrawal-during-restore-reverts-task, found by a later tester of the operator's tools). The guard now also reads the release before the last withdrawals and rollbacks,
-since a rollback hid it too (rollback-lifts-schedule-guard, found by the next tester).
+since a rollback hid it too (rollback-lifts-schedule-guard, found by the next tester). An earlier release counts only if its own run was lost, since an ordinary rollback otherwise failed the night
+(rollback-long-after-restore-fails-night, found by a third).
 
 **Test.** `restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced`.
 

@@ -270,10 +270,11 @@ fn find_unrecorded_start(
 /// Tells whether a lost history has released another task since `schedule` was set. It has probably replaced `schedule`
 /// too, whose task may have wider limits.
 fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Schedule) -> StoreResult<bool> {
-    for release in store.list_releases(None, usize::MAX)? {
+    for (index, release) in store.list_releases(None, usize::MAX)?.into_iter().enumerate() {
         if let Some(number) = release.get_named_version()
             && let Some(Version { manifest, .. }) = store.get_version(number)?
             && manifest.task_hash != schedule.spec.task_hash
+            && (index == 0 || store.get_run(manifest.run)?.is_none())
         {
             return has_lost_run_since(store, schedule.effective_from_ms, Some(manifest.task_hash));
         }

@@ -291,6 +291,35 @@ fn check_rollback_keeps_the_replaced_task_from_running(is_before_loss: bool) {
 }
 
 #[test]
+fn rollback_of_a_release_of_the_restored_cluster_keeps_the_schedule() {
+    let mut lost = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
+    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
+    lost.run_night(&[101.0]);
+    lost.apply_valid(Command::SetReleaseHold { held: true });
+    let mut ledger = lost.clone();
+    let run_new_task = |ledger: &mut Harness, score: f64| {
+        ledger.start_run("new", 1);
+        ledger.open_round();
+        ledger.complete_round([0], score);
+        ledger.get_state().latest_version.unwrap()
+    };
+    let (lost_version, now_ms) = (run_new_task(&mut lost, 102.0), parse_instant("2027-01-08T15:00Z"));
+    ledger.now_ms = now_ms;
+    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
+    for version in 0..=lost_version {
+        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
+        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
+        ledger.apply_valid(Command::AdoptVersion { manifest, model });
+    }
+    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+    let version = run_new_task(&mut ledger, 103.0);
+    ledger.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms });
+    ledger.apply_valid(Command::RollBackRelease { release: 3, target: 1, now_ms });
+    ledger.now_ms = parse_instant("2027-01-08T20:00Z");
+    start_due_run(&mut ledger);
+}
+
+#[test]
 fn rollback_after_a_restore_does_not_return_the_schedule_to_the_replaced_task() {
     check_rollback_keeps_the_replaced_task_from_running(false);
 }
