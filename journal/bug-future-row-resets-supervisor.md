@@ -19,7 +19,7 @@ All four cases now equal their controls on the real program.
 **Cost.** Two hashes for each of a series' last 10,080 timestamps. A wrong guess still restores the earlier trust region and bias.
 
 **Still open.** A resent step is charged again if it is older than those timestamps, or if its reward, constraints or setpoints are revised along with an observation. Only increases are kept, so noise adds up.
-With three consecutive rewards revised in each step and a noise of 7%, harmless advice had a yearly debt of 7.1 of 26 after 12 days instead of -1.5, which would pause it after about six weeks.
+With three consecutive rewards revised in each step and a noise of 7%, harmless advice had a yearly debt of 7.1 of 26 after 12 days instead of -1.5, and a tester saw the short budget pause it after 15 to 18 days (three seeds).
 Revising other readings, or one row per query, changed nothing.
 
 **Expected failure.** `queries_that_revise_every_reward_charge_a_loss_once`.
