@@ -40,6 +40,8 @@ use crate::{ImportError, ImportReport, PlantAction, PlantConfig, Task};
 pub struct Row {
     pub timestamp: Timestamp,
     pub series: String,
+    /// The row's cell of the fixed grid. Rows with one index belong to one step.
+    pub step_index: i64,
     pub observation: Vec<f32>,
     pub action: Vec<f32>,
     /// The action one step earlier.
@@ -51,6 +53,10 @@ pub struct Row {
     /// NaN in a live row if the reward reads the next row.
     pub reward: f32,
     pub previous_reward: f32,
+    /// The index and the reward of each earlier step whose reward became known with this row.
+    pub settled_rewards: Vec<(i64, f32)>,
+    /// How many steps after its own a reward may be settled.
+    pub reward_delay_step_count: usize,
     /// The names of the reward's meters whose reading equals that of one step earlier.
     pub unchanged_meters: Vec<String>,
     /// False also if the task's `running` cannot be evaluated.
@@ -433,6 +439,7 @@ impl RowReader {
         let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
         let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
         result.previous_reward = interpolated_reward.unwrap_or(result.previous_reward);
+        result.settle_previous_reward();
         history.set_implicit_ramp_origins(&mut result, &self.settings);
         let result = self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen);
         history.record_result(row, &result, &self.settings);
@@ -457,6 +464,9 @@ impl RowReader {
         let mut result = Row {
             timestamp: convert_timestamp(table.timestamps[row]),
             series: series.into(),
+            step_index: (table.timestamps[row] + self.settings.tolerance_microseconds)
+                .div_euclid(self.settings.step_microseconds),
+            reward_delay_step_count: 1,
             observation: Vec::with_capacity(table.observation_count),
             action_bases: vec![0.0; table.action_count],
             previous_action_bases: vec![0.0; table.action_count],
@@ -530,6 +540,14 @@ impl RowReader {
                 }
             }
         }
+        result.settle_previous_reward();
         result
+    }
+}
+
+impl Row {
+    fn settle_previous_reward(&mut self) {
+        let entry = (self.step_index - 1, self.previous_reward);
+        self.settled_rewards = self.previous_reward.is_finite().then_some(entry).into_iter().collect();
     }
 }

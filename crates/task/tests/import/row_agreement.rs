@@ -218,7 +218,14 @@ impl Feed {
                     && !self.gap.is_empty()
                     && self.get_step(row) == self.gap.end + 1;
             let previous_reward = if is_unknown { 0.0 } else { row.previous_reward };
-            let row = Row { action: Vec::new(), reward: 0.0, previous_reward, earlier_violation: None, ..row.clone() };
+            let row = Row {
+                action: Vec::new(),
+                reward: 0.0,
+                previous_reward,
+                settled_rewards: Vec::new(),
+                earlier_violation: None,
+                ..row.clone()
+            };
             (row.timestamp.as_second(), format!("{row:?}"))
         };
         rows.iter().filter(is_selected).map(describe_row).collect()

@@ -61,7 +61,13 @@ pub fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
 
 /// Returns what is known before each row's decision, as text so that NaN compares equal.
 fn describe_states(rows: &[Row]) -> Vec<String> {
-    let select_state = |row: &Row| Row { action: Vec::new(), reward: 0.0, has_suspect_zero: false, ..row.clone() };
+    let select_state = |row: &Row| Row {
+        action: Vec::new(),
+        reward: 0.0,
+        settled_rewards: Vec::new(),
+        has_suspect_zero: false,
+        ..row.clone()
+    };
     rows.iter().map(|row| format!("{:?}", select_state(row))).collect()
 }
 
