@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use pessimist_task::statistics::{compute_correlation, compute_quantile};
+use pessimist_stats::{compute_correlation, compute_quantile};
 use serde::{Deserialize, Serialize};
 
 use crate::regression::add_scaled;

@@ -20,7 +20,6 @@ mod sensors;
 mod setpoints;
 mod settings;
 mod state;
-mod state_file;
 mod step;
 mod supervisor;
 mod trial;

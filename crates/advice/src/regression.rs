@@ -1,7 +1,7 @@
 //! Robust ridge regression, in double precision.
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_task::statistics::compute_quantile;
+use pessimist_stats::{LeastSquares, compute_quantile};
 
 /// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
 const RELATIVE_PENALTY: f64 = 1e-4;
@@ -17,12 +17,13 @@ pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> V
     let mut gram = features.transpose() * &features;
     // A feature that is always 0 gets the coefficient 0.
     gram.set_diagonal(&gram.map_diagonal(|entry| if entry > 0.0 { entry * (1.0 + RELATIVE_PENALTY) } else { 1.0 }));
-    let Some(factor) = gram.cholesky() else { return vec![0.0; feature_count] };
+    let Some(solver) = LeastSquares::factorize_gram(gram) else { return vec![0.0; feature_count] };
     let mut coefficients = DVector::zeros(feature_count);
     for clipped_level in [1.0, 0.9, 0.9, 0.9] {
         let residuals = &targets - &features * &coefficients;
         let limit = compute_quantile(residuals.iter().map(|residual| residual.abs()), clipped_level);
-        coefficients += factor.solve(&features.tr_mul(&residuals.map(|residual| residual.max(-limit).min(limit))));
+        coefficients +=
+            solver.compute_coefficients(&features.tr_mul(&residuals.map(|residual| residual.max(-limit).min(limit))));
     }
     coefficients.data.into()
 }

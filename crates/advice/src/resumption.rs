@@ -3,12 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pessimist_protocol::files::inherit_owner;
+use pessimist_files::{inherit_owner, read_versioned, write_versioned};
 use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::SupervisorState;
-use crate::state_file::{load_state, save_state};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -28,12 +27,12 @@ pub fn record_resumption(policy_path: &Path) -> anyhow::Result<()> {
         return Ok(());
     }
     let path = get_resumption_path(policy_path);
-    save_state(&path, FORMAT_VERSION, &Resumption { resumed_at_ms: get_now_ms() })?;
+    write_versioned(&path, FORMAT_VERSION, &Resumption { resumed_at_ms: get_now_ms() })?;
     // Root may run `policy resume`, and the service account must read the result.
     inherit_owner(&path).with_context(|| format!("cannot change the owner of {}", path.display()))
 }
 
 pub(crate) fn read_resumption_time(policy_path: &Path) -> anyhow::Result<Option<u64>> {
-    let resumption: Option<Resumption> = load_state(&get_resumption_path(policy_path), FORMAT_VERSION)?;
+    let resumption: Option<Resumption> = read_versioned(&get_resumption_path(policy_path), 1..=FORMAT_VERSION)?;
     Ok(resumption.map(|resumption| resumption.resumed_at_ms))
 }

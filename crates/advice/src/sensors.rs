@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod table_tests;
 
-use pessimist_task::statistics::{compute_mean, compute_quantile};
+use pessimist_stats::{compute_mean, compute_quantile};
 use serde::{Deserialize, Serialize};
 
 /// A working sensor's hourly mean leaves a band of this many standard errors from time to time.

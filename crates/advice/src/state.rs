@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use jiff::Timestamp;
+use pessimist_files::{decode_versioned, read_versioned, write_versioned};
 use pessimist_task::{Row, SensorHistory};
 use serde::{Deserialize, Serialize};
 
 use crate::policy::PolicyOrigin;
 use crate::repetitions::Repetition;
 use crate::settings::{HOURS_PER_DAY, Settings};
-use crate::state_file::{decode_state, load_state, save_state};
 use crate::step::CurrentStep;
 use crate::supervisor::Supervisor;
 
@@ -338,7 +338,7 @@ impl SupervisorState {
 
     /// Returns whether the state beside `policy_path` has all advice that `copy`, an earlier file, has on record.
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
-        let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
+        let Ok(earlier) = decode_versioned::<Self>(copy, 1..=FORMAT_VERSION) else { return true };
         let Ok(current) = Self::load_file(policy_path) else { return false };
         earlier.advised_periods.iter().all(|(series, periods)| {
             let is_provisional = |start| {
@@ -355,13 +355,13 @@ impl SupervisorState {
 
     /// Returns the initial state if no advice has been given with `policy_path`.
     pub fn load_file(policy_path: &Path) -> anyhow::Result<Self> {
-        Ok(load_state(&Self::get_path(policy_path), FORMAT_VERSION)
+        Ok(read_versioned(&Self::get_path(policy_path), 1..=FORMAT_VERSION)
             .context("the supervisor's state is unusable; restore it from a backup, or delete it to start anew")?
             .unwrap_or_default())
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
-        save_state(&Self::get_path(policy_path), FORMAT_VERSION, self)
+        Ok(write_versioned(&Self::get_path(policy_path), FORMAT_VERSION, self)?)
     }
 }
 

@@ -17,7 +17,6 @@ mod recorder;
 mod service;
 mod service_lock;
 mod setpoint_mean;
-mod state_file;
 mod step_record;
 
 use anyhow::{bail, ensure};

@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use jiff::Timestamp;
-use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
+use pessimist_files::{PRIVATE_MODE, read_if_present, read_versioned, write_atomically, write_versioned};
 use pessimist_task::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
 use crate::open_path::OpenPath;
-use crate::state_file::{load_state, read_optional_file, save_state};
+
+const FORMAT_VERSION: u32 = 1;
 
 /// The cells of a row after its timestamp, by column name.
 pub type Cells = BTreeMap<String, String>;
@@ -104,7 +105,7 @@ impl Recorder {
     ) -> anyhow::Result<Self> {
         fs::create_dir_all(log_directory).with_context(|| format!("cannot create {}", log_directory.display()))?;
         let pending_path = state_directory.join("pending-row.json");
-        let pending_row = load_state(&pending_path)?;
+        let pending_row = read_versioned(&pending_path, 1..=FORMAT_VERSION)?;
         Ok(Self {
             log_directory: log_directory.into(),
             pending_path,
@@ -124,7 +125,7 @@ impl Recorder {
     /// Returns the file's row if it is not the pending one, as on a disk that was mounted after the start. A file that
     /// cannot be read has no row to keep, and the next save replaces it.
     pub fn read_unknown_row(&self) -> Option<PendingRow> {
-        let stored: PendingRow = load_state(&self.pending_path).ok()??;
+        let stored: PendingRow = read_versioned(&self.pending_path, 1..=FORMAT_VERSION).ok()??;
         let is_known = |row: &PendingRow| (row.timestamp, &row.cells) == (stored.timestamp, &stored.cells);
         (!self.pending_row.as_ref().is_some_and(is_known)).then_some(stored)
     }
@@ -164,7 +165,7 @@ impl Recorder {
             if path.extension().is_none_or(|extension| extension != "csv") || !entry.file_type()?.is_file() {
                 continue;
             }
-            let (hidden_contents, contents) = (fs::read(entry.path())?, read_optional_file(&path)?);
+            let (hidden_contents, contents) = (fs::read(entry.path())?, read_if_present(&path)?);
             let lines = list_complete_lines(contents.as_deref().unwrap_or_default());
             let known_timestamps: BTreeSet<_> = lines.filter_map(parse_timestamp).chain(stored_timestamp).collect();
             let is_missing = |timestamp| timestamp >= self.min_timestamp && !known_timestamps.contains(&timestamp);
@@ -192,7 +193,7 @@ impl Recorder {
     pub fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
         let Some(row) = &mut self.pending_row else { return Ok(()) };
         update_row(row);
-        save_state(&self.pending_path, row)
+        Ok(write_versioned(&self.pending_path, FORMAT_VERSION, row)?)
     }
 
     /// Appends the pending row, with its cells replaced by `outcome`, and durably replaces it with `next_row`.
@@ -203,7 +204,7 @@ impl Recorder {
         }
         self.duplicate_check = DuplicateCheck::None;
         self.min_timestamp = self.min_timestamp.min(next_row.timestamp);
-        save_state(&self.pending_path, self.pending_row.insert(next_row))
+        Ok(write_versioned(&self.pending_path, FORMAT_VERSION, self.pending_row.insert(next_row))?)
     }
 
     /// Returns false if `duplicate_check` finds `row` in the log.
@@ -219,7 +220,7 @@ impl Recorder {
         let path = self.log_directory.join(name);
         let timestamp = row.timestamp.to_string();
         let line = encode_line(&timestamp, row.cells.values())?;
-        let contents = read_optional_file(&path)?;
+        let contents = read_if_present(&path)?;
         let line_count = match duplicate_check {
             DuplicateCheck::None => 0,
             DuplicateCheck::LastLine => 1,

@@ -12,11 +12,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use pessimist_consensus::{apply_archived_log, download_ledger, open_ledger_file, restore_ledger};
+use pessimist_files::{FileLock, PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
 use pessimist_ledger::{
     BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, Upload, Version,
 };
-use pessimist_protocol::file_lock::FileLock;
-use pessimist_protocol::files::{PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_task::{Reference, Task};

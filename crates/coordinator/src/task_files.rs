@@ -8,8 +8,8 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
+use pessimist_files::copy_atomically;
 use pessimist_ledger::{Node, NodeRole};
-use pessimist_protocol::files::copy_atomically;
 
 use crate::peers::Peers;
 

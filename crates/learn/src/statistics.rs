@@ -1,7 +1,7 @@
 //! Small statistical formulas. Each returns 0 for an empty input.
 
 use pessimist_nn::Matrix;
-pub use pessimist_task::statistics::{compute_mean, compute_quantile};
+pub use pessimist_stats::{compute_mean, compute_quantile};
 
 /// Values stay far enough below `f32::MAX` for the merge to square and sum them.
 pub const MAX_MAGNITUDE: f32 = 1e15;

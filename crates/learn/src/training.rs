@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use nalgebra::DMatrix;
 use pessimist_nn::{Activation, Architecture, Matrix, Mlp, Precision, create_trainer};
+use pessimist_stats::LeastSquares;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -251,9 +252,9 @@ pub fn fit_ridge_regression(inputs: &Matrix, targets: &Matrix, is_included: impl
     let mut penalty =
         DMatrix::identity(input_count + 1, input_count + 1) * (f64::from(RIDGE_PENALTY) * rows.len() as f64 + 1.0);
     penalty[(input_count, input_count)] = 1e-6;
-    let factorization =
-        (&inputs * inputs.transpose() + penalty).cholesky().expect("a ridge system is positive definite");
-    let solution = factorization.solve(&(inputs * targets));
+    let solver = LeastSquares::factorize_gram(&inputs * inputs.transpose() + penalty)
+        .expect("a ridge system is positive definite");
+    let solution = solver.compute_coefficients(&(inputs * targets));
     // nalgebra's column-major `[input, output]` is the network's row-major `[output, input]`.
     let (weights, biases) = (solution.rows(0, input_count), solution.row(input_count));
     let parameters = weights.iter().chain(&biases).map(|&value| value as f32).collect();

@@ -7,7 +7,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use pessimist_protocol::files::PRIVATE_MODE;
+use pessimist_files::PRIVATE_MODE;
 use pessimist_report::{create_dashboard_router, create_plant_router, render_plant_page};
 use pessimist_site::SiteConfig;
 use tokio::net::TcpListener;

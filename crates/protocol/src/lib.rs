@@ -4,8 +4,6 @@
 
 mod administration;
 mod client;
-pub mod file_lock;
-pub mod files;
 pub mod pki;
 pub mod runtime;
 pub mod tls;

@@ -2,7 +2,7 @@
 
 use nalgebra::{DMatrix, DMatrixView};
 use pessimist_nn::Matrix;
-pub use pessimist_task::statistics::*;
+pub use pessimist_stats::*;
 
 /// The correlation after the largest fifth of each side's magnitudes is clipped.
 pub fn compute_robust_correlation(left: &[f32], right: &[f32]) -> f32 {
@@ -65,7 +65,8 @@ pub fn solve_normal_equations(
         gram[(index, index)] += get_ridge(index) * gram[(index, index)] + 1e-6;
     }
     // Only non-finite input can make the penalized matrix indefinite. It gives NaN, which no test of evidence passes.
-    let solution = gram.cholesky().map_or(cross_products * f64::NAN, |factor| factor.solve(cross_products));
+    let solution = LeastSquares::factorize_gram(gram)
+        .map_or(cross_products * f64::NAN, |solver| solver.compute_coefficients(cross_products));
     Matrix::from_fn(solution.nrows(), solution.ncols(), |row, column| solution[(row, column)] as f32)
 }
 

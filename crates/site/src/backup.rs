@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_advice::{SupervisorState, TrialState};
-use pessimist_protocol::files::{PRIVATE_MODE, copy_atomically, inherit_owner, sync_directory};
+use pessimist_files::{PRIVATE_MODE, copy_atomically, inherit_owner, read_if_present, sync_directory};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,6 @@ use crate::directory_id::DIRECTORY_ID_FILE;
 use crate::history::HISTORY_FILE;
 use crate::policy_directory::{POLICY_FILE, TASK_FILE};
 use crate::policy_store::PolicyStore;
-use crate::storage::read_if_present;
 
 const ARCHIVE_FILE: &str = "site.zip";
 const FORMAT_VERSION: u32 = 1;

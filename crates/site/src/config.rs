@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_advice::{TrialConfig, fit_site_model};
-use pessimist_protocol::files::resolve_config_path;
+use pessimist_files::resolve_config_path;
 use pessimist_safety::SiteModel;
 use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};

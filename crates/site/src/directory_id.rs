@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_files::{PUBLIC_MODE, read_if_present, write_atomically};
 
 use crate::RestartRequired;
 use crate::SiteConfig;
 use crate::history::HISTORY_FILE;
-use crate::storage::{read_if_present, write_if_changed};
+use crate::storage::write_if_changed;
 
 pub(crate) const DIRECTORY_ID_FILE: &str = "data-directory-id.txt";
 /// Holds the ID of a copy that could not be replaced, and then the ID that it stands for.

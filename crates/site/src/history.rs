@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
-use pessimist_protocol::files::{PRIVATE_MODE, copy_atomically, sync_directory};
+use pessimist_files::{PRIVATE_MODE, copy_atomically, sync_directory};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};

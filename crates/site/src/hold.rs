@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use pessimist_protocol::files::PUBLIC_MODE;
+use pessimist_files::PUBLIC_MODE;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use pessimist_files::{PUBLIC_MODE, inherit_owner};
 use pessimist_ledger::Hash;
-use pessimist_protocol::files::{PUBLIC_MODE, inherit_owner};
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::anyhow;
 use pessimist_advice::{SupervisorState, TrialState};
+use pessimist_files::PRIVATE_MODE;
 use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::files::PRIVATE_MODE;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{SavingsReport, ViolationRise};
 use pessimist_safety::{Evaluator, SiteModel};

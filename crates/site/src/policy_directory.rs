@@ -7,14 +7,13 @@ use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use pessimist_files::{FileLock, PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present};
 use pessimist_ledger::Hash;
-use pessimist_protocol::file_lock::FileLock;
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner};
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{PolicyRecord, read_record, write_record};
-use crate::storage::{read_if_present, remove_durably, write_if_changed};
+use crate::storage::{remove_durably, write_if_changed};
 
 pub const POLICY_FILE: &str = "policy.onnx";
 pub(crate) const TASK_FILE: &str = "task.toml";

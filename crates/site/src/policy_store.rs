@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_advice::{TrialConfig, record_resumption, supplement_calibration};
+use pessimist_files::FileLock;
 use pessimist_ledger::Release;
-use pessimist_protocol::file_lock::FileLock;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_safety::{SitePolicy, VerdictKind};
 use pessimist_task::LocalTime;

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use pessimist_files::{Versioned, read_versioned};
 use pessimist_ledger::Release;
 use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, ViolationRise};
 use pessimist_safety::VerdictKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{read_if_present, write_if_changed};
+use crate::storage::write_if_changed;
 
 /// Holds an [`ImportRecord`].
 pub const IMPORT_FILE: &str = "import.json";
@@ -104,29 +105,13 @@ pub struct SharedColumns {
     pub exposed_tags: std::collections::BTreeSet<String>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Versioned<T> {
-    /// The first release.json had none.
-    #[serde(default)]
-    format_version: u32,
-    #[serde(flatten)]
-    record: T,
-}
-
 /// Returns `None` if there is no file at `path`.
 pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    let Some(bytes) = read_if_present(path)? else { return Ok(None) };
-    let Versioned { format_version, record } =
-        serde_json::from_slice(&bytes).with_context(|| format!("invalid {}", path.display()))?;
-    ensure!(
-        format_version <= FORMAT_VERSION,
-        "{} has format_version {format_version}, expected at most {FORMAT_VERSION}; upgrade pessimist",
-        path.display()
-    );
-    Ok(Some(record))
+    // The first release.json had no version.
+    Ok(read_versioned(path, 0..=FORMAT_VERSION)?)
 }
 
 pub(crate) fn write_record(path: &Path, record: &impl Serialize, mode: u32) -> Result<()> {
-    let bytes = serde_json::to_vec_pretty(&Versioned { format_version: FORMAT_VERSION, record })?;
+    let bytes = serde_json::to_vec_pretty(&Versioned { format_version: FORMAT_VERSION, contents: record })?;
     Ok(write_if_changed(path, &bytes, mode)?)
 }

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
+use pessimist_files::PUBLIC_MODE;
 use pessimist_ledger::{Release, RestoredReleases};
-use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteView;
 use serde::{Deserialize, Serialize};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use pessimist_files::{PUBLIC_MODE, read_if_present};
 use pessimist_nn::TensorMap;
-use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::wire::decode_upload_header;
 use pessimist_task::{PlantConfig, RowReader, Task, normalize_column_name, normalize_name};
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::SiteConfig;
 use crate::background::Problem;
 use crate::policy_directory::TASK_FILE;
 use crate::records::{SHARED_COLUMNS_FILE, SharedColumns, read_record, write_record};
-use crate::storage::{Slot, Storage, read_if_present, remove_durably};
+use crate::storage::{Slot, Storage, remove_durably};
 
 const OUTBOX_CONSENT_FILE: &str = "outbox-consent.json";
 pub(crate) const LISTED_COLUMNS_FILE: &str = "listed-columns.json";

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytes::Bytes;
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, read_if_present, sync_directory, write_atomically};
 use pessimist_ledger::{Hash, Receipt, Release};
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, sync_directory, write_atomically};
 
 use crate::policy_directory::TASK_FILE;
 use crate::site_policy::ReleaseContents;
@@ -206,13 +206,6 @@ impl Storage {
 /// Returns the last upload of the agent that uses `data_directory`. The agent may be running.
 pub fn read_outbox(data_directory: &Path) -> anyhow::Result<Option<Bytes>> {
     Ok(Storage::new(data_directory).read_slot(Slot::Outbox)?.map(|(_, upload)| upload))
-}
-
-pub(crate) fn read_if_present(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
-    }
 }
 
 pub(crate) fn remove_durably(path: &Path) -> io::Result<()> {

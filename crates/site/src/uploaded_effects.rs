@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pessimist_protocol::files::PRIVATE_MODE;
+use pessimist_files::PRIVATE_MODE;
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 

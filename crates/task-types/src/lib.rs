@@ -10,13 +10,12 @@ pub mod formula;
 mod log;
 mod memory;
 pub mod schema;
-pub mod statistics;
 mod task;
 
 pub use action_limits::{ActionLimits, Bounds};
 pub use coverage::Coverage;
 pub use formula::CompoundConstraint;
-pub use log::{Log, LogBuilder, LoggedConstraint, LoggedMeter, OmittedStep, SafeRange, Segment};
+pub use log::{Log, LogBuilder, LoggedConstraint, LoggedMeter, OmittedStep, SafeRange, Segment, has_stepwise_rewards};
 pub use memory::check_available_memory;
 pub use task::{
     Columns, Constraint, RatioEstimate, Reference, Reward, Role, SoftSensor, Task, TaskError, Variable, read_text_file,

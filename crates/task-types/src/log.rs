@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::statistics::compute_mean;
+use pessimist_stats::compute_mean;
+
 use crate::{ActionLimits, CompoundConstraint, Task};
 
 /// A coarse meter's rounding error is the same for an interval of any length, so intervals between its updates are
@@ -399,4 +400,14 @@ impl LogBuilder {
             is_terminal: false,
         };
     }
+}
+
+/// Returns whether the rewards in `windows` change from step to step by more than the windows' means, as they do with a
+/// meter that is coarse or is not read in every step. Only those means then show the cost.
+pub fn has_stepwise_rewards<'a>(windows: impl Iterator<Item = &'a [f32]>) -> bool {
+    let compute_excess = |rewards: &[f32]| {
+        let change_sum: f64 = rewards.windows(2).map(|pair| f64::from(pair[1] - pair[0]).abs()).sum();
+        change_sum - rewards.iter().copied().map(f64::from).sum::<f64>().abs()
+    };
+    windows.map(compute_excess).sum::<f64>() > 0.0
 }

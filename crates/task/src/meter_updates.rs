@@ -1,10 +1,11 @@
 //! Finds the meters in the reward, and the steps in which they are updated.
 
+use pessimist_stats::{compute_correlation, compute_mean};
+
 use crate::derive::Evaluator;
 use crate::expression::Term;
 use crate::schema::{Field, Schema, Slot};
 use crate::settings::Settings;
-use crate::statistics::{compute_correlation, compute_mean};
 use crate::table::Table;
 use crate::{LoggedMeter, Segment};
 

@@ -2,12 +2,13 @@
 //!
 //! An estimate is stored in the slot of its constraint, which remains absent.
 
+use pessimist_stats::compute_quantile;
+
 use crate::align::AlignedRows;
 use crate::constants::round_estimate;
 use crate::derive::Evaluator;
 use crate::schema::{CompiledSoftSensor, MISSING, Slot};
 use crate::settings::Settings;
-use crate::statistics::compute_quantile;
 use crate::table::Table;
 use crate::transitions::has_policy_action;
 use crate::{ImportReport, WarningKind};

@@ -1,6 +1,6 @@
 //! How each constraint's value moves in the plant's log.
 
-use pessimist_task::statistics::{compute_mean, compute_quantile};
+use pessimist_stats::{compute_mean, compute_quantile};
 use pessimist_task::{Log, LoggedConstraint, Task};
 use serde::{Deserialize, Serialize};
 

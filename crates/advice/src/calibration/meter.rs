@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_task::statistics::compute_mean;
+use pessimist_stats::compute_mean;
 use pessimist_task::{Log, Segment};
 use serde::{Deserialize, Serialize};
 

@@ -9,9 +9,10 @@ mod supplement;
 use anyhow::Context;
 pub(crate) use constraints::ConstraintProfile;
 pub(crate) use meter::{IntervalState, MeterInterval};
+use pessimist_files::{decode_versioned, encode_versioned};
 use pessimist_nn::Matrix;
 use pessimist_safety::SiteModel;
-use pessimist_task::statistics::{compute_correlation, compute_quantile};
+use pessimist_stats::{compute_correlation, compute_quantile};
 use pessimist_task::{Log, Task};
 pub(crate) use reference::{CostReference, Residual};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,6 @@ pub(crate) use supplement::{get_supplement_path, load_supplement};
 
 use crate::sensors::SensorProfile;
 use crate::settings::count_steps_per_hour;
-use crate::state_file::{decode_state, encode_state};
 use crate::trial::{ObservationScale, partition_observations};
 
 pub(crate) const METADATA_KEY: &str = "pessimist.calibration";
@@ -143,11 +143,11 @@ impl Calibration {
     }
 
     pub fn from_json(text: &str) -> anyhow::Result<Self> {
-        decode_state(text.as_bytes(), FORMAT_VERSION).context("cannot read its calibration")
+        decode_versioned(text.as_bytes(), 1..=FORMAT_VERSION).context("cannot read its calibration")
     }
 
     pub fn to_json(&self) -> String {
-        encode_state(FORMAT_VERSION, self)
+        encode_versioned(FORMAT_VERSION, self)
     }
 }
 

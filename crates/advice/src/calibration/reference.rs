@@ -1,7 +1,8 @@
 //! Predicts the reward under the plant's own controller from the disturbances, corrected for stored energy.
 
+use pessimist_stats::{compute_mean, compute_quantile};
 use pessimist_task::Log;
-use pessimist_task::statistics::{compute_mean, compute_quantile, has_stepwise_rewards};
+use pessimist_task::has_stepwise_rewards;
 use serde::{Deserialize, Serialize};
 
 use super::meter::MeterProfile;

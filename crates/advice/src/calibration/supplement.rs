@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
+use pessimist_files::{read_versioned, write_versioned};
 use pessimist_safety::SitePolicy;
 use serde::{Deserialize, Serialize};
 
 use super::{Calibration, FORMAT_VERSION, METADATA_KEY};
-use crate::state_file::{load_state, save_state};
 
 #[derive(Serialize, Deserialize)]
 struct Supplement {
@@ -21,7 +21,7 @@ pub(crate) fn get_supplement_path(policy_path: &Path) -> PathBuf {
 
 /// Returns the calibration beside `policy_path`, if there is one for `task_hash`.
 pub(crate) fn load_supplement(policy_path: &Path, task_hash: &str) -> anyhow::Result<Option<Calibration>> {
-    let supplement: Option<Supplement> = load_state(&get_supplement_path(policy_path), FORMAT_VERSION)?;
+    let supplement: Option<Supplement> = read_versioned(&get_supplement_path(policy_path), 1..=FORMAT_VERSION)?;
     let supplement = supplement.filter(|supplement| supplement.task_hash == task_hash);
     supplement.map(|supplement| Calibration::from_json(&supplement.calibration)).transpose()
 }
@@ -34,7 +34,7 @@ pub fn supplement_calibration(policy_path: &Path, newer_onnx: &[u8]) -> anyhow::
         && let Some(task_hash) = newer.remove("task_hash").filter(|hash| Some(hash) == held.get("task_hash"))
         && let Some(calibration) = newer.remove(METADATA_KEY)
     {
-        save_state(&get_supplement_path(policy_path), FORMAT_VERSION, &Supplement { task_hash, calibration })?;
+        write_versioned(&get_supplement_path(policy_path), FORMAT_VERSION, &Supplement { task_hash, calibration })?;
     }
     Ok(())
 }

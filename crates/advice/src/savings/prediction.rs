@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use nalgebra::{DMatrix, DVector};
+use pessimist_stats::{LeastSquares, compute_quantile};
 use pessimist_task::Log;
-use pessimist_task::statistics::compute_quantile;
 
 use super::assignments::{Assignment, TrialAssignments};
 use crate::covariates::Covariates;
@@ -111,8 +111,8 @@ fn fit_folds(features: &FeatureMap, windows: &[Window], history: &[Window]) -> O
 /// a column is its error.
 fn solve_regression(gram: DMatrix<f64>) -> Option<DVector<f64>> {
     let count = gram.nrows() - 1;
-    let factor = gram.view((0, 0), (count, count)).cholesky()?;
-    Some(factor.solve(&gram.column(count).rows(0, count)).push(-1.0))
+    let solver = LeastSquares::factorize_gram(gram.view((0, 0), (count, count)).into())?;
+    Some(solver.compute_coefficients(&gram.column(count).rows(0, count)).push(-1.0))
 }
 
 fn list_windows(log: &Log, assignments: &TrialAssignments) -> Vec<Window> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pessimist_task::statistics::compute_mean;
+use pessimist_stats::compute_mean;
 use pessimist_task::{Log, Task};
 
 use super::{GROUP_BLOCK_COUNT, Schedule, TrialConfig};

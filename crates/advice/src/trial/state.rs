@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use pessimist_files::{decode_versioned, read_versioned, write_versioned};
 use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
 use super::{GROUP_BLOCK_COUNT, Schedule};
-use crate::state_file::{decode_state, load_state, save_state};
 
 /// Version 1 has further fields, which are ignored.
 const FORMAT_VERSION: u32 = 2;
@@ -158,7 +158,7 @@ impl TrialState {
 
     /// Returns whether the state beside `policy_path` has every block that `copy`, an earlier file, has.
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
-        let Ok(earlier) = decode_state::<Self>(copy, FORMAT_VERSION) else { return true };
+        let Ok(earlier) = decode_versioned::<Self>(copy, 1..=FORMAT_VERSION) else { return true };
         let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
         earlier.series.iter().all(|(name, SeriesRecord { blocks, provisional_index, warm_up_indices, .. })| {
             blocks
@@ -174,10 +174,10 @@ impl TrialState {
 
     /// Returns `None` if no trial has run with `policy_path`.
     pub fn load_file(policy_path: &Path) -> anyhow::Result<Option<Self>> {
-        load_state(&Self::get_path(policy_path), FORMAT_VERSION)
+        Ok(read_versioned(&Self::get_path(policy_path), 1..=FORMAT_VERSION)?)
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
-        save_state(&Self::get_path(policy_path), FORMAT_VERSION, self)
+        Ok(write_versioned(&Self::get_path(policy_path), FORMAT_VERSION, self)?)
     }
 }

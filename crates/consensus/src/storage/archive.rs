@@ -59,7 +59,7 @@ fn link_files(source: &Path, destination: &Path) -> std::io::Result<()> {
             return Err(error);
         }
     }
-    pessimist_protocol::files::sync_directory(destination)
+    pessimist_files::sync_directory(destination)
 }
 
 /// If `directory` is an archive, applies the rest of its log to `ledger_path`, which is a copy of its ledger.

@@ -19,9 +19,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
+use pessimist_files::{FileLock, PUBLIC_MODE, sync_directory, write_atomically};
 use pessimist_ledger::NodeId;
-use pessimist_protocol::file_lock::FileLock;
-use pessimist_protocol::files::{PUBLIC_MODE, sync_directory, write_atomically};
 
 pub use self::archive::apply_archived_log;
 pub use self::fault::{Fault, FaultLatch, StorageResult};

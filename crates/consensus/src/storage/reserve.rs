@@ -4,7 +4,7 @@
 use std::fs;
 use std::io;
 
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
+use pessimist_files::{PUBLIC_MODE, write_atomically};
 
 use super::{DataDirectory, StorageResult};
 

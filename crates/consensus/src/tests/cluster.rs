@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{Command, NodeId, Queries, Response};
-use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
 use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME};
 use pessimist_protocol::runtime::run_blocking;
 use tempfile::TempDir;

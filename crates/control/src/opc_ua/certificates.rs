@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use opcua::crypto::{CertificateStore, X509, X509Data};
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 
 pub const APPLICATION_NAME: &str = "Pessimist";
 pub const APPLICATION_URI: &str = "urn:pessimist:control";

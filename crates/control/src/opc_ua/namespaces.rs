@@ -6,10 +6,12 @@ use std::path::Path;
 
 use anyhow::bail;
 use opcua::types::NamespaceMap;
+use pessimist_files::{read_versioned, write_versioned};
 use serde::{Deserialize, Serialize};
 
 use super::node::Node;
-use crate::state_file::{load_state, save_state};
+
+const FORMAT_VERSION: u32 = 1;
 
 #[derive(Default, Serialize, Deserialize)]
 struct PinnedNamespaces {
@@ -19,7 +21,7 @@ struct PinnedNamespaces {
 
 /// Fails if the namespace of one of the `nodes` is absent or differs from that in `path`, and adds new ones to `path`.
 pub fn check_namespaces(path: &Path, nodes: &[&Node], namespaces: &NamespaceMap) -> anyhow::Result<()> {
-    let mut pinned: PinnedNamespaces = load_state(path)?.unwrap_or_default();
+    let mut pinned: PinnedNamespaces = read_versioned(path, 1..=FORMAT_VERSION)?.unwrap_or_default();
     let pinned_count = pinned.uris.len();
     for node in nodes {
         let index = node.resolve_id(namespaces)?.namespace;
@@ -38,5 +40,5 @@ pub fn check_namespaces(path: &Path, nodes: &[&Node], namespaces: &NamespaceMap)
             _ => pinned.uris.extend(actual.map(|uri| (prefix, uri.clone()))),
         }
     }
-    if pinned.uris.len() == pinned_count { Ok(()) } else { save_state(path, &pinned) }
+    if pinned.uris.len() == pinned_count { Ok(()) } else { Ok(write_versioned(path, FORMAT_VERSION, &pinned)?) }
 }

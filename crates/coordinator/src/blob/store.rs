@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use pessimist_files::sync_directory;
 use pessimist_ledger::Hash;
-use pessimist_protocol::files::sync_directory;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pessimist_files::{PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Command, Queries};
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 
 use crate::CoordinatorConfig;
 use crate::error::Result;

@@ -4,6 +4,7 @@
 //! discharge forever. So the models see the effective action: the nearest one that keeps the observation in range.
 
 use nalgebra::{Matrix3, Vector3};
+use pessimist_stats::LeastSquares;
 
 use super::transitions::{Columns, Successor, Transitions};
 use crate::constants::*;
@@ -87,10 +88,10 @@ fn fit_saturation(
             squares += f64::from(change).powi(2);
         }
     }
-    let solution = gram.cholesky()?.solve(&products);
+    let solution = LeastSquares::factorize_gram(gram.resize(3, 3, 0.0))?.compute_coefficients(&products.rows(0, 3));
     let unexplained = squares - solution.dot(&products);
     let variance = squares - products.z.powi(2) / gram.m33;
-    let [autoregression, gain, drift] = [1.0 + solution.x, solution.y, solution.z].map(|value| value as f32);
+    let [autoregression, gain, drift] = [1.0 + solution[0], solution[1], solution[2]].map(|value| value as f32);
     let is_direct = gram.m33 >= 100.0 && unexplained < f64::from(1.0 - MIN_R_SQUARED) * variance && gain.abs() > 1e-4;
     is_direct.then_some(Saturation { observation, action, autoregression, gain, drift, bounds })
 }

@@ -9,9 +9,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
+use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::file_lock::FileLock;
-use pessimist_protocol::files::{LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site::{PolicyStore, SiteConfig, SiteLog, share_task_columns};

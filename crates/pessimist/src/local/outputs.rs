@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };

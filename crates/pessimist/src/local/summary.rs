@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_ledger::RunStatus;
-use pessimist_protocol::files::{PRIVATE_MODE, write_atomically};
 use serde::Serialize;
 
 use super::site_results::SiteResult;

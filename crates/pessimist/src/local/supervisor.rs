@@ -8,8 +8,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
 use serde::Serialize;
 

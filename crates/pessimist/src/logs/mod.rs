@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pessimist_protocol::files::write_atomically;
+use pessimist_files::write_atomically;
 use pessimist_site::SiteConfig;
 use pessimist_task::{Task, import_log, insert_constants, read_text_file};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_coordinator::{ClusterBackup, NodeConfig};
-use pessimist_protocol::files::{copy_directory, inherit_owner, sync_directory};
+use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
 use pessimist_task::Task;
 use serde_json::json;

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
+use pessimist_files::{PUBLIC_MODE, write_atomically};
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{SiteId, Version};
 use pessimist_protocol::Client;
-use pessimist_protocol::files::{PUBLIC_MODE, write_atomically};
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
 use pessimist_report::{fetch_upload_list, format_score};
 use serde_json::json;

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
@@ -15,7 +16,6 @@ use super::{
     CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
     read_text, store_key,
 };
-use crate::files::{PRIVATE_MODE, write_atomically};
 use crate::runtime::{convert_to_ms, get_now_ms};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, RwLock};
 
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, write_atomically};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::sign::CertifiedKey;
@@ -17,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use super::identity::decode_certificate;
 use super::trust::{TrustBundle, split_certificates};
 use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, Role, create_directory, read_text};
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, write_atomically};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";

@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use pessimist_files::{PUBLIC_MODE, write_atomically};
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use x509_parser::parse_x509_certificate;
 
 use super::identity::decode_certificate;
 use super::{PkiError, read_text};
-use crate::files::{PUBLIC_MODE, write_atomically};
 
 const CURRENT_FILE: &str = "ca.pem";
 const HISTORY_FILE: &str = "ca-history.pem";

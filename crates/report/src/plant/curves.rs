@@ -5,8 +5,8 @@ use maud::{Markup, html};
 use pessimist_advice::{RECENT_DAY_COUNT, TrialConfig};
 use pessimist_nn::Matrix;
 use pessimist_safety::{Assessment, SitePolicy};
+use pessimist_stats::{compute_correlation, compute_mean};
 use pessimist_task::Variable;
-use pessimist_task::statistics::{compute_correlation, compute_mean};
 
 use super::Plant;
 use crate::chart::{Chart, Scale, Shape, render_chart};

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use pessimist_nn::{Matrix, are_all_finite};
-use pessimist_task::statistics::has_stepwise_rewards;
+use pessimist_task::has_stepwise_rewards;
 use pessimist_task::{Log, Role, Task};
 
 use super::roles::assign_roles;

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use pessimist_advice::{SupervisorState, TrialState};
-use pessimist_protocol::files::{PRIVATE_MODE, PUBLIC_MODE, copy_atomically, write_atomically};
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, copy_atomically, read_if_present, write_atomically};
 
 use crate::SiteConfig;
 use crate::directory_id::DIRECTORY_ID_FILE;
@@ -16,7 +16,6 @@ use crate::policy_directory::POLICY_FILE;
 use crate::policy_store::PolicyStore;
 use crate::records::SHARED_COLUMNS_FILE;
 use crate::sharing::LISTED_COLUMNS_FILE;
-use crate::storage::read_if_present;
 
 pub(super) struct DirectorySnapshot {
     config: SiteConfig,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pessimist_advice::read_live_problem;
+use pessimist_files::PUBLIC_MODE;
 use pessimist_ledger::Release;
-use pessimist_protocol::files::PUBLIC_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::SiteView;
 use tokio::sync::watch;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pessimist_protocol::files::PUBLIC_MODE;
+use pessimist_files::PUBLIC_MODE;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{read_record, write_record};

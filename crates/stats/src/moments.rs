@@ -22,16 +22,6 @@ pub fn compute_mean<T: Real>(values: impl IntoIterator<Item = T>) -> T {
     T::from_f64(sum / count.max(1) as f64)
 }
 
-/// Returns whether the rewards in `windows` change from step to step by more than the windows' means, as they do with a
-/// meter that is coarse or is not read in every step. Only those means then show the cost.
-pub fn has_stepwise_rewards<'a>(windows: impl Iterator<Item = &'a [f32]>) -> bool {
-    let compute_excess = |rewards: &[f32]| {
-        let change_sum: f64 = rewards.windows(2).map(|pair| f64::from(pair[1] - pair[0]).abs()).sum();
-        change_sum - rewards.iter().copied().map(f64::from).sum::<f64>().abs()
-    };
-    windows.map(compute_excess).sum::<f64>() > 0.0
-}
-
 /// Returns the order statistic nearest to `level`, which is between 0 and 1.
 pub fn compute_quantile<T: Real>(values: impl IntoIterator<Item = T>, level: T) -> T {
     let mut values: Vec<T> = values.into_iter().collect();

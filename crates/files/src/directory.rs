@@ -1,32 +1,11 @@
-//! Durable file operations.
+//! Operations on a directory tree.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Read};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
-/// File mode for keys and for data derived from a site's log.
-pub const PRIVATE_MODE: u32 = 0o600;
-/// File mode for files that other programs read.
-pub const PUBLIC_MODE: u32 = 0o644;
-
-/// Replaces `path` so that a reader, also after a power loss, sees either the old or the new contents.
-pub fn write_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    copy_atomically(path, contents, mode)
-}
-
-/// Like [`write_atomically`], from a stream.
-pub fn copy_atomically(path: &Path, mut contents: impl Read, mode: u32) -> io::Result<()> {
-    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let mut write_file = || {
-        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-        io::copy(&mut contents, file.as_file_mut())?;
-        file.as_file().sync_data()?;
-        file.persist(path)?;
-        sync_directory(directory)
-    };
-    write_file().map_err(|error| io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display())))
-}
+use crate::atomic::{copy_atomically, describe_read_error};
 
 /// Copies each regular file under `source` atomically. `excluded` holds canonical paths.
 ///
@@ -42,8 +21,7 @@ pub fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> io:
         if excluded.contains(&source) {
             continue;
         }
-        let describe_error =
-            |error: io::Error| io::Error::new(error.kind(), format!("cannot read {}: {error}", source.display()));
+        let describe_error = |error| describe_read_error(&source, error);
         let result = source.metadata().map_err(describe_error).and_then(|metadata| {
             if metadata.is_dir() {
                 let links = copy_directory(&source, &target, excluded)?;
@@ -62,11 +40,6 @@ pub fn copy_directory(source: &Path, target: &Path, excluded: &[PathBuf]) -> io:
         }
     }
     Ok(dangling_links)
-}
-
-/// Makes the creation, renaming and deletion of the entries of `directory` durable.
-pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }
 
 /// Gives what root created in `directory` to the service account that owns it or, if root created it too, its parent.
@@ -90,21 +63,6 @@ pub fn inherit_owner(directory: &Path) -> io::Result<()> {
     let directory = directory.canonicalize()?;
     let owner = directory.ancestors().take(2).flat_map(fs::metadata).find(|metadata| metadata.uid() != 0);
     owner.map_or(Ok(()), |owner| change_owner(&directory, &owner))
-}
-
-/// The first line of each config that `pessimist local` writes.
-pub const LOCAL_CONFIG_HEADER: &str =
-    "# Written by `pessimist local`. Paths are relative to this file, also through a symbolic link.";
-
-/// Returns the path at whose directory the relative paths in `config_text` start.
-///
-/// That is the link itself for a user's config, which the directories of several sites may share.
-pub fn resolve_config_path(path: &Path, config_text: &str) -> io::Result<PathBuf> {
-    if config_text.starts_with(LOCAL_CONFIG_HEADER) && path.is_symlink() {
-        path.canonicalize()
-    } else {
-        Ok(path.into())
-    }
 }
 
 #[cfg(test)]
