@@ -11,18 +11,30 @@ use std::sync::{Mutex, MutexGuard};
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 
+use super::synced_file::sync_file;
+
 const PAGE_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub struct VerifyingBackend {
     file: FileBackend,
+    /// The lock makes a read that meets a lost page wait for the fsync's result.
+    sync_state: Mutex<SyncState>,
     /// The CRC-32 of each page as it was last written, or first read by the integrity check at the opening.
     checksums: Mutex<Vec<Option<u32>>>,
 }
 
+#[derive(Debug)]
+struct SyncState {
+    file: File,
+    /// The kernel reports a lost write once, but it stays lost.
+    first_error: Option<io::Error>,
+}
+
 impl VerifyingBackend {
-    pub fn new(file: File) -> Self {
-        Self { file: FileBackend::new(file), checksums: Mutex::default() }
+    pub fn new(file: File) -> io::Result<Self> {
+        let sync_state = SyncState { file: file.try_clone()?, first_error: None }.into();
+        Ok(Self { file: FileBackend::new(file), sync_state, checksums: Mutex::default() })
     }
 
     fn lock_checksums(&self) -> MutexGuard<'_, Vec<Option<u32>>> {
@@ -60,6 +72,8 @@ impl StorageBackend for VerifyingBackend {
             )),
             _ => Ok(()),
         })
+        // A page whose writeback failed is no corruption: the last durable commit does not include it.
+        .or_else(|mismatch| self.sync_data().and(Err(mismatch)))
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
@@ -70,10 +84,11 @@ impl StorageBackend for VerifyingBackend {
         })
     }
 
+    /// Never truncates, since that frees the blocks that are reserved past the end, on ext4 even at an equal length.
+    ///
+    /// redb accepts a longer file, which a crash before its truncation leaves too, and reuses the excess as free pages.
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        self.file.set_len(length)?;
-        self.lock_checksums().truncate(length as usize / PAGE_BYTES);
-        Ok(())
+        if length > self.file.len()? { self.file.set_len(length) } else { Ok(()) }
     }
 
     fn len(&self) -> Result<u64, BackendError> {
@@ -81,7 +96,12 @@ impl StorageBackend for VerifyingBackend {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.file.sync_data()
+        let mut state = self.sync_state.lock().expect("no holder panics");
+        if state.first_error.is_none() {
+            state.first_error = sync_file(&state.file).err();
+        }
+        let copy_error = |error: &io::Error| BackendError::Io(io::Error::new(error.kind(), error.to_string()));
+        state.first_error.as_ref().map(copy_error).map_or(Ok(()), Err)
     }
 
     fn close(&self) -> Result<(), BackendError> {

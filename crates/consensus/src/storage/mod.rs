@@ -10,6 +10,7 @@ mod log;
 mod reserve;
 mod runtime_record;
 mod state_machine;
+mod synced_file;
 mod table;
 mod view;
 

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::backend::VerifyingBackend;
 use super::fault::{Fault, StorageResult};
+use super::synced_file::reload_file;
 
 /// The name carries the format version, so a build that does not know the format fails to open the table.
 const ROWS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("rows-v1");
@@ -51,7 +52,7 @@ impl Database {
         Ok(database)
     }
 
-    /// Opens an existing file, and verifies every page.
+    /// Opens an existing file, and verifies every page on the disk.
     pub fn open_file(path: &Path) -> StorageResult<Self> {
         if !path.try_exists()? {
             return Err(Fault::Corrupt(format!("{} is missing", path.display())));
@@ -60,6 +61,7 @@ impl Database {
         if file.metadata()?.len() == 0 {
             return Err(Fault::Corrupt(format!("{} is empty", path.display())));
         }
+        reload_file(&file)?;
         check_format_version(&file, path)?;
         let database = Self::from_file(file, path)?;
         if database.database.begin_read()?.list_tables()?.next().is_none() {
@@ -73,7 +75,7 @@ impl Database {
         let database = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create_with_backend(VerifyingBackend::new(file))?;
+            .create_with_backend(VerifyingBackend::new(file)?)?;
         let database = Self {
             read_table: Mutex::default(),
             write_lock: Mutex::default(),
@@ -251,6 +253,34 @@ mod tests {
     fn later_format_version_is_no_corruption() {
         let fault = open_changed_file(|bytes| VERSION_OFFSETS.into_iter().for_each(|offset| bytes[offset] += 1));
         assert!(matches!(fault, Some(Fault::Other(_))), "{fault:?}");
+    }
+
+    #[test]
+    fn reserve_is_never_released_when_rows_are_deleted_or_the_file_is_closed() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("table.redb");
+        let put_rows = |table: &mut WriteTable| {
+            (0..80).try_for_each(|index| put_row(table, &create_index_key(b'a', index), &[index as u8; 100_000]))
+        };
+        let assert_reserved = |min_length| {
+            let metadata = path.metadata().unwrap();
+            assert!(metadata.len() >= min_length, "the file shrank from {min_length} to {} bytes", metadata.len());
+            assert!(std::os::unix::fs::MetadataExt::blocks(&metadata) * 512 >= metadata.len() + RESERVED_BYTES);
+        };
+        let mut database = Database::create_file(&path).unwrap();
+        for _ in 0..3 {
+            database.run_transaction(Durability::Immediate, put_rows).unwrap();
+            let length = path.metadata().unwrap().len();
+            let row = database.open_read_table().unwrap().get_row(&create_index_key(b'a', 79)).unwrap();
+            assert_eq!(row.unwrap(), [79; 100_000]);
+            for _ in 0..5 {
+                database.run_transaction(Durability::Immediate, |table| delete_rows(table, b"a", b"b")).unwrap();
+                assert_reserved(length);
+            }
+            drop(database);
+            assert_reserved(length);
+            database = Database::open_file(&path).unwrap();
+        }
     }
 
     #[test]
