@@ -1,7 +1,7 @@
 """Measures a year's true violations under a controller that lowers the setpoints to the soft sensors' bounds.
 
 Every plant of benchmarks/year acts as if it lacked its remote sensors, and no supervisor intervenes.
-Run it with `python -m benchmarks.soft_sensors`. journal/soft-sensors.md has the results.
+Run it with `python -m benchmarks.soft_sensors`. journal/decisions/supervisor/soft-sensors.md has the results.
 """
 
 import argparse

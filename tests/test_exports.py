@@ -250,7 +250,7 @@ def test_swapped_daily_workbooks_without_a_text_date_are_refused(check_log):
 
 
 ONE_DATE_MARK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-swapped-dates-in-daily-workbooks.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/open/bug-swapped-dates-in-daily-workbooks.md"
 )
 
 

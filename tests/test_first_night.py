@@ -34,7 +34,7 @@ def test_no_plant_has_more_violations_under_its_policy_file(binary):
     assert max(site["violation_percent"] - site["own_violation_percent"] for site in sites) <= 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-estimated-gain-too-high.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-estimated-gain-too-high.md")
 def test_true_gains_reach_the_lower_bounds_that_short_logs_give(binary):
     """A 90% interval lies above the truth at one plant in 20."""
     sites = [site for site in run_field_night(binary, 7403) if site["adopted"]]

@@ -1,4 +1,4 @@
-"""Runs one script for each open bug. journal/bug-*.md names each script with hyphens, and describes its bug.
+"""Runs one script for each open bug. journal/bugs/open names each script with hyphens, and describes its bug.
 
 A script exits with 0 if the behavior is right and with `BUG_EXIT_STATUS` if the bug shows. Any other status is a failed
 set-up, which is reported as such. With `--control`, a script leaves its trigger out and must exit with 0.

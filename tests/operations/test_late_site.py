@@ -167,7 +167,7 @@ def test_restored_site_ignores_the_effects_of_an_earlier_upload(deployment, rest
 
 
 NO_EARLIER_MAJORITY = pytest.mark.xfail(
-    strict=False, raises=pytest.fail.Exception, reason="journal/bug-merged-site-adopts-reversed-meter.md"
+    strict=False, raises=pytest.fail.Exception, reason="journal/bugs/open/bug-merged-site-adopts-reversed-meter.md"
 )
 
 

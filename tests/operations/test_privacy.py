@@ -186,7 +186,9 @@ def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
 
 
 NO_RECORD_OF_THE_LIST = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-read-only-credentials-lose-listed-columns.md"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/open/bug-read-only-credentials-lose-listed-columns.md",
 )
 
 

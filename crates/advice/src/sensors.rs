@@ -289,7 +289,7 @@ mod tests {
         (0..values.len()).filter(has_fault).collect()
     }
 
-    /// See `journal/bug-coarser-live-sensor-declined.md`.
+    /// See `journal/bugs/fixed/supervisor/bug-coarser-live-sensor-declined.md`.
     #[test]
     fn a_live_feed_that_is_coarser_than_the_log_has_no_fault_after_its_first_run() {
         for seed in 1..20 {
@@ -303,7 +303,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_slowly_updated_sensor_that_freezes_is_detected() {
         let (original, end) = (round_values(&generate_temperatures(1), 0.01), 10 * STEPS_PER_DAY);
@@ -398,7 +398,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-resting-constraint-declined.md`.
+    /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
     #[test]
     fn a_constraint_may_stay_at_a_recurring_extreme_of_its_log() {
         for (hold_count, sign) in [(1, 1.0), (3, 1.0), (1, -1.0)] {
@@ -412,7 +412,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-resting-constraint-declined.md`.
+    /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
     #[test]
     fn a_constraint_may_stay_at_a_recurring_value_between_its_extremes() {
         let mut logged = generate_constraint(0, 0.001, 1);
@@ -420,7 +420,7 @@ mod tests {
         assert!(list_constraint_faults(&logged, &logged, Some(0.0)).is_empty(), "a working sensor has a fault");
     }
 
-    /// See `journal/bug-coarse-live-constraint-declined.md`.
+    /// See `journal/bugs/open/bug-coarse-live-constraint-declined.md`.
     #[test]
     #[should_panic(expected = "a working sensor has a fault")]
     fn a_constraint_that_is_much_coarser_live_than_in_the_log_has_no_fault() {
@@ -428,7 +428,7 @@ mod tests {
         assert!(indexes.iter().all(|&index| index < 2 * STEPS_PER_DAY), "a working sensor has a fault");
     }
 
-    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing() {
         let mut live = generate_constraint(1, 0.001, 24);
@@ -437,7 +437,7 @@ mod tests {
         assert!(indexes.contains(&(live.len() - 1)), "the freeze is not detected");
     }
 
-    /// See `journal/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise() {
         let mut rng = StdRng::seed_from_u64(1);

@@ -18,7 +18,7 @@ use crate::rules::{self, ExclusionStage, Fence};
 use crate::storage::{Storage, StorageResult};
 
 /// An excluded voter counts again only when a majority of the others runs, so a reboot or a passing partition should
-/// not start an exclusion. See `journal/runtime-record.md` for other values.
+/// not start an exclusion. See `journal/decisions/cluster/runtime-record.md` for other values.
 pub const DEFAULT_EXCLUSION_DELAY: Duration = Duration::from_secs(300);
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 

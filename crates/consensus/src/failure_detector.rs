@@ -1,4 +1,4 @@
-//! Decides how long a leader may be silent. See `journal/leader-failover.md`.
+//! Decides how long a leader may be silent. See `journal/decisions/cluster/leader-failover.md`.
 //!
 //! No fixed timeout suits both an idle and an overloaded machine, so it grows with the delays that this node has seen.
 

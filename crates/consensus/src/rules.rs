@@ -9,10 +9,11 @@
 //! - *Reports* from all voters, also those that are joining or leaving, when no leader can commit. See [`decide_from_reports`].
 //!
 //! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
-//! node's forgotten reply and completes its quorum later. See `journal/restart-recovery.md`.
+//! node's forgotten reply and completes its quorum later. See `journal/decisions/cluster/restart-recovery.md`.
 //!
 //! The exception is a minority that all remaining voters have *excluded*: they exchange no Raft messages with it, and
-//! each one's disk covers all that the others ever told it. See [`ExclusionStage`] and `journal/silent-replica.md`.
+//! each one's disk covers all that the others ever told it. See [`ExclusionStage`] and
+//! `journal/decisions/cluster/silent-replica.md`.
 //!
 //! `V` is a vote, ordered by (term, candidate). `L` is a last log ID, ordered by (term, index).
 

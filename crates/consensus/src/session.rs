@@ -24,7 +24,7 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each batch in flight needs a connection. With one per proposal, the TLS handshakes of a burst starved the leader
-/// of an overloaded machine; see `journal/leader-failover.md`.
+/// of an overloaded machine; see `journal/decisions/cluster/leader-failover.md`.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MAX_BATCH_PROPOSALS: usize = 256;
 

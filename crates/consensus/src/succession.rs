@@ -2,7 +2,7 @@
 //!
 //! The guard of a restore or an override cannot see silent replicas, so the running nodes repeat its checks. A new epoch
 //! is *pending* until its founder starts Raft, and *established* afterwards. A pending epoch has acknowledged nothing,
-//! so dropping it loses nothing. See `journal/bug-epoch-takeover.md`.
+//! so dropping it loses nothing. See `journal/bugs/fixed/cluster/bug-epoch-takeover.md`.
 
 use std::collections::BTreeSet;
 

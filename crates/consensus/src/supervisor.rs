@@ -55,7 +55,8 @@ impl From<Fault> for Restart {
     }
 }
 
-/// See `journal/leader-failover.md` for the timeouts. A follower campaigns after the maximum plus a random timeout.
+/// See `journal/decisions/cluster/leader-failover.md` for the timeouts. A follower campaigns after the maximum plus a
+/// random timeout.
 fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
     let election_timeout_max = lease.as_millis() as u64;
     let config = openraft::Config {

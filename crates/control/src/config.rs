@@ -73,7 +73,7 @@ pub struct ControlConfig<C: Connection> {
     /// The plant's Unix time in seconds, which replaces this machine's.
     pub clock: Option<C::Point>,
     /// Lets `clock` differ from this machine's. It is for simulated plants, because a controller that keeps local time
-    /// would shift `hour_of_day` and the recorded rows (journal/library-assumptions.md).
+    /// would shift `hour_of_day` and the recorded rows (journal/decisions/cluster/library-assumptions.md).
     #[serde(default)]
     pub accelerated: bool,
     /// Keyed by the column's name in the site's log. The file may also use the task's.

@@ -496,7 +496,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-late-mount-overwrites-pending-row.md`.
+    /// See `journal/bugs/open/bug-late-mount-overwrites-pending-row.md`.
     #[test]
     #[should_panic(expected = "the log lacks the rows from before the mount")]
     fn late_mount_keeps_the_rows_of_a_service_that_ended_before_it() {

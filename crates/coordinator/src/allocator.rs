@@ -10,8 +10,9 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the freed memory that glibc keeps. Call this before starting threads: the ninth arena fixes the arena limit.
 ///
 /// glibc raises its mmap threshold after each large free, and each thread's arena then keeps the models that passed
-/// through it. With 20 MB uploads the leader grew past 1 GB in six rounds. See journal/upload-path.md.
-/// Each arena also keeps the scores: with 1,000 sites the leader grew to 2 GB. See journal/night-speed.md.
+/// through it. With 20 MB uploads the leader grew past 1 GB in six rounds.
+/// See journal/decisions/cluster/upload-path.md.
+/// Each arena also keeps the scores: with 1,000 sites the leader grew to 2 GB. See journal/measurements/night-speed.md.
 pub fn configure_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: `mallopt` takes the allocator's lock and accesses no memory of ours.
@@ -22,7 +23,8 @@ pub fn configure_allocator() {
 }
 
 /// Returns free pages to the system while the ledger is changing. The next round's evaluations are allocated in other
-/// arenas than the last round's, so the leader would keep the pages of both. See journal/replica-memory.md.
+/// arenas than the last round's, so the leader would keep the pages of both.
+/// See journal/decisions/cluster/replica-memory.md.
 pub async fn release_freed_memory(coordinator: Arc<Coordinator>) {
     let mut status = coordinator.consensus.watch_status();
     loop {

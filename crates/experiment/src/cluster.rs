@@ -24,7 +24,7 @@ const NODE_ID: NodeId = 1;
 
 /// How a night is run, apart from the learner's settings.
 // The switches are controls. Each shows what one input contributes, and is off because a cluster has no such switch.
-// Turn one on only to measure that input again. See `journal/experiment-controls.md`.
+// Turn one on only to measure that input again. See `journal/decisions/learner/experiment-controls.md`.
 #[derive(clap::Args)]
 pub(crate) struct NightOptions {
     /// Number of rounds in a night

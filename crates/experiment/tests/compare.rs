@@ -71,7 +71,7 @@ fn poor_sites_with_the_largest_logs_leave_the_policy_above_the_best_operator() {
 }
 
 /// The fleet check does not see this loss, so it would release any version that overshoots. See
-/// `journal/bug-quarter-errs-near-the-policy.md`.
+/// `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 #[test]
 fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator() {
     let fleet = "--sites 12 --scale 0.1 --scenario unmetered-shortfall --dominant-faults --seed 8106";
@@ -79,7 +79,7 @@ fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_
     assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
 }
 
-/// See `journal/bug-noisy-site-disables-shared-range.md`.
+/// See `journal/bugs/fixed/learner/bug-noisy-site-disables-shared-range.md`.
 #[test]
 fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_operator() {
     let directory = tempfile::tempdir().unwrap();
@@ -101,7 +101,7 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
-/// See `journal/bug-offline-quarter-beside-poor-explorers.md`.
+/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 #[should_panic(expected = "the shared policy is far below the best operator")]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
@@ -136,7 +136,7 @@ fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
     assert!(share > 0.72 - 0.05, "headroom_share {share} is below version 0.2.0's 0.72");
 }
 
-/// See `journal/bug-decline-after-peak.md`.
+/// See `journal/bugs/open/bug-decline-after-peak.md`.
 #[test]
 #[should_panic(expected = "below its peak")]
 fn policy_keeps_its_peak_score_without_a_check() {

@@ -1,6 +1,7 @@
 //! The tuned numbers that are not settings or limits in `site/adaptation.rs`. Unless stated, a state is in a site's
 //! standard deviations, and an action in standard deviations of the logged action at that state. The measurements are
-//! in `journal/learner-bias.md`, `journal/robust-merge.md` and `journal/site-adaptation.md`.
+//! in `journal/decisions/learner/learner-bias.md`, `journal/decisions/learner/robust-merge.md` and
+//! `journal/decisions/learner/site-adaptation.md`.
 
 // Training.
 
@@ -77,7 +78,7 @@ pub const NEW_ROW_OVERSAMPLING: f32 = 2.0;
 /// The weight of the reward's loss, relative to that of all other outcomes together.
 pub const REWARD_LOSS_WEIGHT: f32 = 0.5;
 /// The weight decay of a network that explains none of the reward's residuals. One that fits noise gets the sign of a
-/// small effect wrong; see `journal/closed-loop.md`.
+/// small effect wrong; see `journal/decisions/supervisor/closed-loop.md`.
 pub const MAX_WEIGHT_DECAY: f32 = 1.3;
 /// From this decay on, the differences between days are mostly noise, and are removed.
 pub const MIN_DRIFT_WEIGHT_DECAY: f32 = 0.3;

@@ -2,7 +2,7 @@
 //!
 //! With a few dozen inputs, a wide layer's units are nearly linear combinations of a few of them. The whole network
 //! runs at a sample of the inputs, and each layer of the copy is regressed on the one before it to reproduce that run.
-//! `journal/wide-critics.md` has the errors.
+//! `journal/decisions/learner/wide-critics.md` has the errors.
 
 use pessimist_nn::{Architecture, Matrix, Mlp, Tensor, compute_preactivations};
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 
 /// How the coordinator combines the uploads. All but the first are baselines: they learn worse policies, so select one
-/// only to compare with it. `journal/baseline-tuning.md` has their figures.
+/// only to compare with it. `journal/decisions/learner/baseline-tuning.md` has their figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
@@ -71,10 +71,12 @@ pub struct Settings {
     /// States on which the critics are compared in each round.
     pub probe_count: usize,
     /// In a larger fleet than this, each state gets a random sample of about this many critics. Every critic then counts
-    /// at a part of the states, so the merge's work does not grow with the fleet. See `journal/sampled-merge.md`.
+    /// at a part of the states, so the merge's work does not grow with the fleet.
+    /// See `journal/decisions/learner/sampled-merge.md`.
     pub critics_per_state: usize,
     /// A critic of 500,000 parameters or more runs at this many states, and a pruned copy that is fitted to the result
-    /// runs at all of them. Half of `probe_count` or more turns the pruning off. See `journal/wide-critics.md`.
+    /// runs at all of them. Half of `probe_count` or more turns the pruning off.
+    /// See `journal/decisions/learner/wide-critics.md`.
     pub calibration_count: usize,
     /// Rollouts keep each action within this many standard deviations of the logged behavior.
     pub support_limit: f32,
@@ -90,7 +92,7 @@ pub struct Settings {
     /// Whether a site that loses its trust is named as `reversed_effect` or `unusual_plant`. The policy is the same.
     pub diagnose_effects: bool,
     /// Replaces every critic of a policy by a random function. It is off because it destroys the learning; turn it on
-    /// only to measure what the critics contribute. See `journal/experiment-controls.md`.
+    /// only to measure what the critics contribute. See `journal/decisions/learner/experiment-controls.md`.
     pub noise_critics: bool,
 }
 

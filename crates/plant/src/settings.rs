@@ -34,7 +34,7 @@ pub struct FleetSettings {
     pub form: Form,
     /// Provide no public reference log
     // Off because a reference log saves the first round. Turn it on to test an alliance that can publish no rows.
-    // See `journal/experiment-controls.md`.
+    // See `journal/decisions/learner/experiment-controls.md`.
     #[arg(long)]
     pub no_reference_log: bool,
     /// Give the faulty sites skilled operators, the widest exploration and the largest logs

@@ -9,7 +9,8 @@ use pessimist_task::Task;
 
 use crate::catch_panic;
 
-/// In a larger fleet, a random sample of about this many sites scores the candidate. See `journal/sampled-merge.md`.
+/// In a larger fleet, a random sample of about this many sites scores the candidate.
+/// See `journal/decisions/learner/sampled-merge.md`.
 const CHECK_SAMPLE_SIZE: usize = 500;
 const MEAN_EFFECTS_NAME: &str = "mean_effects";
 

@@ -123,7 +123,7 @@ fn loss_that_remains_at_the_shortest_step_costs_five_rounds() {
     assert_eq!((scores.len() - 1, has_false_evaluators), (12 - 5, true));
 }
 
-/// See `journal/bug-fleet-score-drop.md`.
+/// See `journal/bugs/open/bug-fleet-score-drop.md`.
 #[test]
 #[should_panic(expected = "the release scores over 2% below an earlier version")]
 fn small_drops_of_the_own_score_do_not_add_up_in_a_release() {
@@ -134,7 +134,7 @@ fn small_drops_of_the_own_score_do_not_add_up_in_a_release() {
     assert!(is_near_best, "the release scores over 2% below an earlier version: {scores:?}");
 }
 
-/// See `journal/bug-fleet-score-drop.md`.
+/// See `journal/bugs/open/bug-fleet-score-drop.md`.
 #[test]
 #[should_panic(expected = "a version scores over 2% below its parent")]
 fn loss_that_remains_at_the_shortest_step_is_never_published() {

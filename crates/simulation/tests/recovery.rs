@@ -1,4 +1,5 @@
-//! Model checks of restart recovery at sizes that take seconds. journal/recovery-model.md has the larger ones.
+//! Model checks of restart recovery at sizes that take seconds. journal/decisions/cluster/recovery-model.md has the
+//! larger ones.
 
 use clap::ValueEnum;
 use pessimist_simulation::recovery::membership::{MembershipFlaw, MembershipModel, parse_node_set};

@@ -195,7 +195,8 @@ impl ProgressTracker {
             round: cycle.round,
             base_version: cycle.base_version,
             elapsed_ms: (now - cycle.start).as_millis() as u64,
-            // A guess for the first training would hold rounds open too long (journal/straggler-policy.md).
+            // A guess for the first training would hold rounds open too long
+            // (journal/decisions/cluster/straggler-policy.md).
             remaining_ms: self.durations[Phase::Train as usize].map(|_| remaining.as_millis() as u64),
             upload_count: Some(self.upload_count),
         })

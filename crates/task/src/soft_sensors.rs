@@ -14,7 +14,7 @@ use crate::transitions::has_policy_action;
 use crate::{ImportReport, WarningKind};
 
 /// The own controller is assumed to violate a constraint on at most this fraction of the rows. See
-/// `journal/soft-sensors.md`.
+/// `journal/decisions/supervisor/soft-sensors.md`.
 const MAX_OWN_VIOLATION_RATE: f64 = 0.4;
 /// A week of five-minute steps.
 const MIN_CALIBRATION_ROW_COUNT: usize = 2_000;

@@ -293,7 +293,7 @@ fn gap_within_a_block_is_missing_but_a_stop_is_not() {
     }
 }
 
-/// See `journal/bug-slow-network-biases-savings.md`.
+/// See `journal/bugs/open/bug-slow-network-biases-savings.md`.
 #[test]
 #[should_panic(expected = "the saving is biased with settling_fraction 0.05")]
 fn saving_is_unbiased_on_a_network_that_settles_slowly() {

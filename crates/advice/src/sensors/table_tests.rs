@@ -1,5 +1,5 @@
 //! Simulated sensors, working and faulty, through import, the row reader and the monitor.
-//! `journal/frozen-sensor-table.md` compares the results with earlier versions.
+//! `journal/measurements/frozen-sensor-table.md` compares the results with earlier versions.
 
 use std::f64::consts::TAU;
 use std::ops::Range;
@@ -349,21 +349,21 @@ fn assert_never_declined(name: &str) {
     assert_eq!(measure_case(name)[0], 0, "a working sensor is declined");
 }
 
-/// See `journal/bug-slow-sensor-freeze-undetected.md`.
+/// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
 #[test]
 #[should_panic(expected = "the freeze is not detected")]
 fn a_coarse_constraint_that_freezes_is_detected() {
     assert!(measure_case("1 K")[1] < FAULT_STEP_COUNT, "the freeze is not detected");
 }
 
-/// See `journal/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
 fn a_signed_input_may_rest_at_zero() {
     assert_never_declined("signed tank power");
     assert_never_declined("signed peak boiler");
 }
 
-/// See `journal/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
 #[should_panic(expected = "a working sensor is declined")]
 fn equipment_that_was_never_off_in_the_log_may_be_off() {

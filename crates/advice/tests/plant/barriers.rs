@@ -138,7 +138,7 @@ fn a_constraint_sensor_of_the_log_is_not_absent_if_it_failed_before_the_first_li
     assert!(plant.run_days(3).iter().any(|step| step.status == Status::Ok));
 }
 
-/// See `journal/bug-soft-sensor-hides-violation.md`.
+/// See `journal/bugs/open/bug-soft-sensor-hides-violation.md`.
 #[test]
 #[should_panic(expected = "the soft sensor hid a violation")]
 fn a_soft_sensor_on_a_setpoint_keeps_the_constraint_after_a_pump_loss() {

@@ -289,7 +289,7 @@ fn a_trial_pauses_and_books_no_saving_while_its_reward_has_failed_to_zero() {
     }
 }
 
-/// See `journal/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
 fn overlapping_queries_change_no_decision_of_their_newest_rows() {
     let policy = encode_site_policy(110.0, Adopted, 1);
@@ -354,13 +354,13 @@ fn a_loss_is_detected_in_a_feed_that_resends_1440_rows() {
     assert_loss_is_detected(|rows| rows[rows.len() - 1440..].to_vec());
 }
 
-/// See `journal/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_in_a_feed_that_resends_1500_rows() {
     assert_loss_is_detected(|rows| rows[rows.len() - 1500..].to_vec());
 }
 
-/// See `journal/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_in_a_feed_that_resends_revised_readings() {
     assert_loss_is_detected(|rows| {
@@ -462,7 +462,7 @@ fn the_steps_after_a_setback_of_the_clock_still_count_when_it_has_caught_up() {
     }
 }
 
-/// See `journal/bug-future-row-resets-supervisor.md`.
+/// See `journal/bugs/open/bug-future-row-resets-supervisor.md`.
 #[test]
 fn no_sequence_of_wrong_timestamps_refunds_a_violation_or_a_loss() {
     /// Gets a step's index, and returns the index and the shift in steps of each row that is sent then.
@@ -533,7 +533,7 @@ fn a_revised_reward_in_a_long_query_does_not_charge_the_other_rows_again() {
     assert!((expected..2.0 * expected).contains(&actual), "debt {actual}, and {expected} without the queries");
 }
 
-/// See `journal/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
 #[should_panic(expected = "revision 0.001: Some(\"mean_load needs 71 earlier steps")]
 fn a_short_query_with_revised_readings_keeps_a_long_window() {
@@ -553,7 +553,7 @@ fn a_short_query_with_revised_readings_keeps_a_long_window() {
     }
 }
 
-/// See `journal/bug-future-row-resets-supervisor.md`.
+/// See `journal/bugs/open/bug-future-row-resets-supervisor.md`.
 #[test]
 #[should_panic(expected = "the revised rewards were charged again")]
 fn queries_that_revise_every_reward_charge_a_loss_once() {

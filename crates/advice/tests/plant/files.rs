@@ -453,7 +453,7 @@ fn history_that_a_restarted_feed_repeats_does_not_change_the_supervisor() {
     }
 }
 
-/// See `journal/bug-resent-rows-move-setpoint.md`.
+/// See `journal/bugs/fixed/supervisor/bug-resent-rows-move-setpoint.md`.
 #[test]
 fn repeated_rows_with_unknown_lags_do_not_change_a_running_supervisor() {
     let directory = tempfile::tempdir().unwrap();
@@ -635,7 +635,7 @@ fn read_stored_supervisor(path: &Path) -> serde_json::Value {
     serde_json::to_value(SupervisorState::load_file(path).unwrap()).unwrap()["series"][""]["supervisor"].take()
 }
 
-/// See `journal/bug-piped-history-spends-budgets.md`.
+/// See `journal/bugs/open/bug-piped-history-spends-budgets.md`.
 #[test]
 #[should_panic(expected = "the history changed the supervisor")]
 fn piped_history_counts_as_the_own_controllers_in_the_budgets() {
@@ -667,7 +667,7 @@ fn piped_history_counts_as_the_own_controllers_in_the_budgets() {
     }
 }
 
-/// See `journal/bug-piped-history-spends-budgets.md`.
+/// See `journal/bugs/open/bug-piped-history-spends-budgets.md`.
 #[test]
 #[should_panic(expected = "the history's violations paused advice")]
 fn the_own_controllers_violations_in_a_piped_history_do_not_pause_advice() {
@@ -710,7 +710,7 @@ fn a_delayed_feed_with_a_process_for_each_row_is_charged_for_its_advice() {
     assert!(expected > 0.0 && (actual - expected).abs() < 1e-9, "{actual} {expected}");
 }
 
-/// See `journal/bug-site-backup-refused-after-advise-start.md`.
+/// See `journal/bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md`.
 #[test]
 fn the_states_continue_a_copy_with_advice_that_was_taken_back() {
     let directory = tempfile::tempdir().unwrap();
@@ -738,7 +738,7 @@ fn the_states_continue_a_copy_with_advice_that_was_taken_back() {
     assert_eq!(compare_copies(&later_copy), [false; 2]);
 }
 
-/// See `journal/bug-site-backup-refused-after-advise-start.md`.
+/// See `journal/bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md`.
 #[test]
 fn the_state_continues_a_copy_from_a_history_that_first_looked_followed() {
     let directory = tempfile::tempdir().unwrap();

@@ -1,5 +1,5 @@
 //! The district-heating template at a plant whose fuel meter lacks a new reading in some steps. One step's fuel costs
-//! more than an hour of the template's avoidable cost. See `journal/bug-irregular-meter-hides-loss.md`.
+//! more than an hour of the template's avoidable cost. See `journal/bugs/open/bug-irregular-meter-hides-loss.md`.
 
 use std::f64::consts::TAU;
 

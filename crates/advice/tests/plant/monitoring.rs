@@ -132,7 +132,7 @@ fn scheduled_gaps_that_pause_at_night_spend_no_budget() {
     }
 }
 
-/// See journal/bug-scheduled-gaps-spend-violation-budget.md.
+/// See journal/bugs/open/bug-scheduled-gaps-spend-violation-budget.md.
 #[test]
 #[should_panic(expected = "independent gaps spent the budget")]
 fn scheduled_gaps_with_two_pauses_per_day_spend_no_budget() {
@@ -274,7 +274,7 @@ fn a_sensor_that_stays_beyond_its_range_is_no_violation() {
     assert_eq!(ViolationRates::measure_constraints(&plant.import_log(), None)[0].recent_percent, Some(0.0));
 }
 
-/// See `journal/bug-bad-quality-on-overrange.md`.
+/// See `journal/bugs/open/bug-bad-quality-on-overrange.md`.
 #[test]
 #[should_panic(expected = "the rare violations spent no budget")]
 fn a_reading_that_goes_missing_after_hours_of_advice_spends_the_budget() {
@@ -284,7 +284,7 @@ fn a_reading_that_goes_missing_after_hours_of_advice_spends_the_budget() {
     assert!(spent_fraction > 0.0, "the rare violations spent no budget in {} fallbacks", changes.len());
 }
 
-/// See `journal/bug-trial-continues-on-zero-reward.md`.
+/// See `journal/bugs/open/bug-trial-continues-on-zero-reward.md`.
 #[test]
 #[should_panic(expected = "the trial continued with cost_fraction 0.2")]
 fn a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero() {
@@ -299,7 +299,7 @@ fn a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero() {
     }
 }
 
-/// See journal/bug-small-offsets-exceed-violation-budget.md.
+/// See journal/bugs/open/bug-small-offsets-exceed-violation-budget.md.
 #[test]
 fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
     let mut plant = Plant::new("");
@@ -365,7 +365,7 @@ fn advice_continues_at_a_plant_whose_own_controller_violates_as_often() {
     }
 }
 
-/// See journal/bug-small-offsets-exceed-violation-budget.md.
+/// See journal/bugs/open/bug-small-offsets-exceed-violation-budget.md.
 #[test]
 #[should_panic(expected = "the added violations exceed the budget")]
 fn advice_keeps_the_violation_budget_if_the_own_controller_violates_too() {

@@ -181,7 +181,7 @@ fn advised_periods_outlive_the_supervisors_of_idle_series() {
     assert_eq!(state["advised_periods"][""].as_array(), Some(&expected));
 }
 
-/// See `journal/bug-reference-error-hides-loss.md`.
+/// See `journal/bugs/open/bug-reference-error-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the loss exceeds 3% with daily_price_change -0.02")]
 fn a_loss_stays_within_the_budget_while_an_unlogged_price_falls() {
@@ -198,7 +198,7 @@ fn a_loss_stays_within_the_budget_while_an_unlogged_price_falls() {
     }
 }
 
-/// See `journal/bug-trial-lost-when-series-is-named.md`.
+/// See `journal/bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md`.
 #[test]
 fn a_spent_budget_stays_spent_when_the_series_gains_a_name() {
     for series in ["", "main"] {
@@ -230,7 +230,7 @@ fn measure_fortnight_loss(plant: &mut Plant, advisor: &mut Advisor) -> f64 {
     -plant.true_saving / (14.0 * plant.price * MEAN_DAILY_COST)
 }
 
-/// See `journal/bug-reference-error-hides-loss.md`.
+/// See `journal/bugs/open/bug-reference-error-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the loss exceeds 4% with price 0.85")]
 fn a_loss_is_detected_after_the_plant_has_become_cheaper_than_its_log() {
@@ -244,7 +244,7 @@ fn a_loss_is_detected_after_the_plant_has_become_cheaper_than_its_log() {
     }
 }
 
-/// See `journal/bug-stale-bias-hides-loss.md`.
+/// See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives() {
     for (price, delay_days) in [(1.4, 14), (1.4, 0), (0.7, 3), (0.7, 0)] {
@@ -266,7 +266,7 @@ fn a_loss_is_detected_whenever_the_reference_for_a_new_price_arrives() {
     }
 }
 
-/// See `journal/bug-stale-bias-hides-loss.md`.
+/// See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_measured_price_decrease_survives_references_that_alternate() {
     for (other_price, cycle_count) in [(0.7, 1), (0.98, 10)] {
@@ -309,7 +309,7 @@ fn assert_loss_is_detected(reference_price: f64) {
     assert!(loss < 0.04, "the loss exceeds 4% with reference_price {reference_price}: {loss}");
 }
 
-/// See `journal/bug-stale-bias-hides-loss.md`.
+/// See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 fn a_loss_is_detected_while_only_the_reference_has_a_higher_price() {
     for reference_price in [1.0, 1.4] {
@@ -347,7 +347,7 @@ fn a_loss_is_detected_after_the_policy_file_of_a_higher_price_is_copied_back() {
     }
 }
 
-/// See `journal/bug-stale-bias-hides-loss.md`.
+/// See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the loss exceeds 4% with reference_price 1.1:")]
 fn a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price() {
@@ -356,7 +356,7 @@ fn a_loss_is_detected_while_only_the_reference_has_a_slightly_higher_price() {
     }
 }
 
-/// See `journal/bug-stale-bias-hides-loss.md`.
+/// See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the loss exceeds 4%")]
 fn a_loss_is_detected_while_the_first_reference_has_a_higher_price() {
@@ -366,7 +366,7 @@ fn a_loss_is_detected_while_the_first_reference_has_a_higher_price() {
     assert!(loss < 0.04, "the loss exceeds 4%: {loss}");
 }
 
-/// Advice costs 30% more, which looks like the new price. See `journal/bug-stale-bias-hides-loss.md`.
+/// Advice costs 30% more, which looks like the new price. See `journal/bugs/open/bug-stale-bias-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the loss exceeds 4% with delay_day_count 0:")]
 fn a_loss_is_detected_if_it_starts_with_the_reference_of_a_higher_price() {

@@ -206,7 +206,7 @@ fn rows_without_a_series_belong_to_the_logs_only_series() {
     assert!(expected.0.is_some() && named == expected, "{:?} {:?}", named.0, expected.0);
 }
 
-/// See `journal/bug-ignored-advice-spends-violation-budget.md`.
+/// See `journal/bugs/open/bug-ignored-advice-spends-violation-budget.md`.
 #[test]
 #[should_panic(expected = "ignored advice has spent the violation budget")]
 fn violations_under_ignored_advice_do_not_spend_the_budget() {

@@ -1,5 +1,5 @@
 //! A file that is deleted when the disk is full, for file systems on which allocating inside the Raft files reserves
-//! nothing. See `journal/bug-full-copy-on-write-disk.md`.
+//! nothing. See `journal/bugs/open/bug-full-copy-on-write-disk.md`.
 
 use std::fs;
 use std::io;

@@ -2,7 +2,7 @@
 //!
 //! It names the log's last transaction, and is updated before that transaction is acknowledged. It survives the process
 //! but not the boot, and no copy of a disk includes it. Losing it is always safe: the node then recovers as after a
-//! power loss. See `journal/runtime-record.md`.
+//! power loss. See `journal/decisions/cluster/runtime-record.md`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};

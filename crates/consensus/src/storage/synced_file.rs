@@ -1,7 +1,7 @@
 //! Files that are changed in place, and what a failed fsync does to them.
 //!
 //! Linux reports a failed writeback once, and marks the unwritten pages clean. Reads then return bytes that the disk
-//! lacks, and the next fsync succeeds without writing them. See `journal/failed-fsync.md`.
+//! lacks, and the next fsync succeeds without writing them.
 
 use std::fs::File;
 use std::io;

@@ -195,7 +195,7 @@ async fn only_remaining_replica_waits_for_the_replicas_in_its_configuration() {
     cluster.assert_sites_everywhere(&["saved"]).await;
 }
 
-/// See `journal/bug-sole-replica-waits-for-removed-replicas.md`.
+/// See `journal/bugs/open/bug-sole-replica-waits-for-removed-replicas.md`.
 #[tokio::test]
 #[should_panic(expected = "the replica waits for the removed ones")]
 async fn only_remaining_replica_restarts_without_the_removed_ones() {

@@ -206,7 +206,7 @@ async fn assert_commit_without(cluster: &TestCluster, silent_name: &str) {
     cluster.wait_until("node 0 commits or waits", commit_site).await;
 }
 
-/// See `journal/bug-majority-waits-after-reboot.md`.
+/// See `journal/bugs/open/bug-majority-waits-after-reboot.md`.
 #[tokio::test]
 #[should_panic(expected = "the running majority waits for node-2")]
 async fn majority_commits_after_a_reboot_beside_a_replica_that_is_not_yet_excluded() {

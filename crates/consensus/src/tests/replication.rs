@@ -59,7 +59,7 @@ async fn commit_large_entry(cluster: &TestCluster, proposer: usize, links: &[(us
     }
 }
 
-/// See `journal/bug-leader-loses-large-packets.md`.
+/// See `journal/bugs/open/bug-leader-loses-large-packets.md`.
 #[tokio::test]
 async fn leader_that_cannot_replicate_a_large_entry_is_replaced() {
     let cluster = TestCluster::start_voters(3).await;
@@ -93,7 +93,7 @@ async fn leader_whose_large_entry_misses_two_of_five_voters_beside_a_dead_one_is
     commit_large_entry(&cluster, order[1], &[(order[0], order[2]), (order[0], order[3])], 300).await;
 }
 
-/// See `journal/bug-leader-loses-large-packets.md`.
+/// See `journal/bugs/open/bug-leader-loses-large-packets.md`.
 #[tokio::test]
 #[should_panic(expected = "the large entry blocks the ledger")]
 async fn leader_that_receives_only_small_proposals_is_replaced_while_it_commits_them() {

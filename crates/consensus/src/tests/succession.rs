@@ -501,7 +501,7 @@ async fn sufficient_poll_waits_for_a_moved_replica_whose_former_machine_tests_a_
     assert!(!poll.has_departed_replica() || duration >= REPORT_TIMEOUT, "the poll ended after {duration:?}");
 }
 
-/// See `journal/bug-backup-test-stops-cluster-after-move.md`.
+/// See `journal/bugs/open/bug-backup-test-stops-cluster-after-move.md`.
 #[tokio::test]
 #[should_panic(expected = "the backup test stopped node 0")]
 async fn backup_test_on_the_former_machine_of_a_silent_replica_leaves_the_cluster_alone() {

@@ -36,7 +36,8 @@ pub struct Settings {
     #[serde(default, rename = "request_delay_seconds")]
     request_delay: Delay,
     /// Uses function codes 15 and 16 from the first write. It is off because some devices have only 5 and 6; turn it on
-    /// for one that refuses those without the exception "illegal function" (journal/plant-connection.md).
+    /// for one that refuses those without the exception "illegal function"
+    /// (journal/decisions/site/plant-connection.md).
     #[serde(default)]
     write_multiple: bool,
     max_age_seconds: Option<f64>,

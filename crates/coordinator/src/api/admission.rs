@@ -1,4 +1,5 @@
-//! Admission control: requests that a whole fleet can make at once wait in bounded memory. See journal/admission.md.
+//! Admission control: requests that a whole fleet can make at once wait in bounded memory.
+//! See journal/decisions/cluster/admission.md.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Lets the sites prove to a recovering replica how far the log was committed.
 //!
 //! After a reboot, no replica may know that a disk is old. Sites are not trusted, so a proof carries a MAC. Its key is the
-//! authority's, since a recovering replica cannot read the ledger. See `journal/bug-waiver-with-old-disk.md`.
+//! authority's, since a recovering replica cannot read the ledger. See `journal/bugs/open/bug-waiver-with-old-disk.md`.
 
 use axum::http::HeaderValue;
 use pessimist_consensus::{Phase, Status};

@@ -1,4 +1,5 @@
-//! The cluster's time, which a minority of wrong system clocks cannot move. See `journal/cluster-clock.md`.
+//! The cluster's time, which a minority of wrong system clocks cannot move.
+//! See `journal/decisions/cluster/cluster-clock.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,4 +1,5 @@
-//! The first version of a changed task. `journal/bug-new-policy-skips-gate.md` explains the expected failures.
+//! The first version of a changed task. `journal/bugs/open/bug-new-policy-skips-gate.md` explains the expected
+//! failures.
 
 use pessimist_learn::GlobalModel;
 use pessimist_nn::{Matrix, Policy};

@@ -116,7 +116,7 @@ async fn failed_call_on_any_replica_does_not_skip_the_comparison_of_scores() {
     }
 }
 
-/// See `journal/bug-leader-keeps-outdated-check.md`.
+/// See `journal/bugs/open/bug-leader-keeps-outdated-check.md`.
 #[tokio::test]
 #[should_panic(expected = "the outdated check passed the candidate")]
 async fn outdated_check_that_agrees_on_the_previous_version_does_not_gate_the_candidate() {

@@ -83,7 +83,7 @@ async fn held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged() {
     }
 }
 
-/// See `journal/bug-old-held-agent-misses-second-rollback.md`.
+/// See `journal/bugs/open/bug-old-held-agent-misses-second-rollback.md`.
 #[tokio::test]
 #[should_panic(expected = "the agent applies rollback 5 to release 3 only")]
 async fn held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback() {
@@ -126,7 +126,7 @@ async fn start_cluster_with_scored_release() -> Cluster {
     cluster
 }
 
-/// See `journal/bug-check-input-change-unnoticed.md`.
+/// See `journal/bugs/open/bug-check-input-change-unnoticed.md`.
 #[tokio::test]
 #[should_panic(expected = "noise hid the rise of all scores")]
 async fn noisy_rise_of_all_scores_does_not_replace_a_better_release() {
@@ -138,7 +138,7 @@ async fn noisy_rise_of_all_scores_does_not_replace_a_better_release() {
     assert_eq!(cluster.wait_until_finished(run).await.released_version, None, "noise hid the rise of all scores");
 }
 
-/// See `journal/bug-lower-scores-refuse-rounds.md`.
+/// See `journal/bugs/open/bug-lower-scores-refuse-rounds.md`.
 #[tokio::test]
 #[should_panic(expected = "the faulty command released a worse version")]
 async fn command_that_is_faulty_from_the_start_of_a_run_releases_no_worse_version() {
@@ -161,7 +161,7 @@ async fn small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines() {
     }
 }
 
-/// See `journal/bug-check-input-change-unnoticed.md`.
+/// See `journal/bugs/open/bug-check-input-change-unnoticed.md`.
 #[tokio::test]
 #[should_panic(expected = "noise gave the check a new ID")]
 async fn noisy_scores_that_are_equal_by_chance_keep_the_baselines() {

@@ -1,7 +1,7 @@
 //! Detects that the policy has left all logs on the estimates of a minority, against those of the next nearest sites.
 //!
 //! Distant sites know nothing there, so no majority decides which group is right. The operators' range is safe in
-//! both cases. See `journal/bug-quarter-errs-near-the-policy.md`.
+//! both cases. See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 
 use super::aggregation::{AggregateEstimate, Vote, compute_capped_median};
 use super::exploration::count_minority;
@@ -110,7 +110,7 @@ mod tests {
         assert!(!is_disputed(&votes));
     }
 
-    /// See `journal/bug-absent-site-disables-shared-range.md`.
+    /// See `journal/bugs/fixed/learner/bug-absent-site-disables-shared-range.md`.
     #[test]
     fn an_action_of_a_quarter_of_the_roster_is_unconfirmed_while_another_site_is_absent() {
         let mut votes = create_votes(&[-9.0, -9.0, -9.0, 2.0, -9.0, -9.0, -9.0, -9.0, -9.0, -9.0, -9.0]);

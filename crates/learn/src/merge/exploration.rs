@@ -1,7 +1,7 @@
 //! Keeps a quarter of the sites from leading the policy beyond the operators' range by exploring widely.
 //!
 //! No other site has logged those actions, so none could dispute an error before a version with it is published. See
-//! `journal/bug-quarter-errs-near-the-policy.md`.
+//! `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 
 use super::aggregation::Vote;
 use crate::constants::*;
@@ -98,7 +98,7 @@ mod tests {
         assert_eq!(results, [true, false, false]);
     }
 
-    /// See `journal/bug-noisy-site-disables-shared-range.md`.
+    /// See `journal/bugs/fixed/learner/bug-noisy-site-disables-shared-range.md`.
     #[test]
     fn the_range_stays_limited_with_over_a_quarter_of_wide_sites() {
         assert!(is_range_limited(4, 8, 12) && is_range_limited(5, 7, 12));
@@ -111,7 +111,7 @@ mod tests {
         assert_eq!(results, [false, false, true, true]);
     }
 
-    /// See `journal/bug-absent-site-disables-shared-range.md`.
+    /// See `journal/bugs/fixed/learner/bug-absent-site-disables-shared-range.md`.
     #[test]
     fn a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent() {
         assert!(is_range_limited(3, 8, 11), "no site counts as wide");
@@ -123,7 +123,7 @@ mod tests {
         assert_eq!(counts, [3, 3, 2, 0]);
     }
 
-    /// See `journal/bug-one-noisy-site-disputes-action.md`.
+    /// See `journal/bugs/fixed/learner/bug-one-noisy-site-disputes-action.md`.
     #[test]
     fn a_wide_site_leads_only_a_step_that_it_requests_with_most_of_the_weight() {
         let create_vote = |gradient, relevance| Vote {

@@ -202,7 +202,7 @@ fn a_reversed_meter_is_flagged_in_a_fleet_of_two() {
     assert!(candidate.evidence[0].flagged, "the reversed meter is not flagged");
 }
 
-/// See `journal/bug-wrong-meter-in-a-fleet-of-two.md`.
+/// See `journal/bugs/open/bug-wrong-meter-in-a-fleet-of-two.md`.
 #[test]
 #[should_panic(expected = "the meter with a constant gain error is not flagged")]
 fn a_meter_with_a_constant_gain_error_is_flagged() {
@@ -233,7 +233,7 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     assert!(cost < 4.0, "cost {cost}");
 }
 
-/// See `journal/bug-trial-plant-flagged-wrong-unit.md`.
+/// See `journal/bugs/open/bug-trial-plant-flagged-wrong-unit.md`.
 #[test]
 fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
     let mut task = create_task();
@@ -253,7 +253,7 @@ fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
     assert_eq!(cases.map(|(margin, flow_factor)| has_wrong_unit(margin, flow_factor)), [false, true, true, true]);
 }
 
-/// See `journal/bug-trial-plant-flagged-wrong-unit.md`.
+/// See `journal/bugs/open/bug-trial-plant-flagged-wrong-unit.md`.
 #[test]
 #[should_panic(expected = "the sensor in Fahrenheit is not flagged")]
 fn a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit() {
@@ -301,7 +301,7 @@ fn generate_logs_with_wrong_optimum(margin: f32, optimum_error: f32) -> Vec<Log>
     logs
 }
 
-/// See `journal/bug-quarter-errs-near-the-policy.md`.
+/// See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 #[test]
 fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators() {
     for optimum_error in [0.0, 12.0] {
@@ -313,7 +313,7 @@ fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators
     }
 }
 
-/// See `journal/bug-absent-site-disables-shared-range.md`.
+/// See `journal/bugs/fixed/learner/bug-absent-site-disables-shared-range.md`.
 #[test]
 fn a_faulty_quarter_is_disputed_while_honest_sites_are_absent() {
     for (absent_sites, optimum_error) in [(&[4][..], 12.0), (&[5, 6, 7, 11], 12.0), (&[5, 6, 7, 11], 0.0)] {
@@ -353,7 +353,7 @@ fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
     assert_eq!([16, 0].map(list_disputed_actions), [vec![0], vec![]]);
 }
 
-/// See `journal/bug-quarter-errs-near-the-policy.md`.
+/// See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 #[test]
 #[should_panic(expected = "the policy loses to the honest operators")]
 fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators() {

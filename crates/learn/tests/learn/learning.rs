@@ -165,14 +165,14 @@ fn learn_speeds(get_level: fn(u8) -> Option<f32>, level_range: f32) -> [f32; 2] 
         .map(|log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[0.25, log.observations[1]]))
 }
 
-/// See `journal/bug-small-constant-stops-training.md`.
+/// See `journal/bugs/fixed/learner/bug-small-constant-stops-training.md`.
 #[test]
 fn a_small_constant_does_not_prevent_training() {
     let speeds = [learn_speeds(|_| Some(0.002), 0.0), learn_speeds(|index| Some(1e-4 + 1e-5 * f32::from(index)), 0.0)];
     assert!(speeds.as_flattened().iter().all(|speed| (speed - 0.25).abs() < 0.1), "speeds {speeds:?}");
 }
 
-/// See `journal/bug-small-constant-stops-training.md`.
+/// See `journal/bugs/fixed/learner/bug-small-constant-stops-training.md`.
 #[test]
 fn an_optional_observation_far_from_zero_is_learned_with_and_without_its_sensor() {
     let speeds = learn_speeds(|index| (index < 3).then_some(20.0), 1.0);
@@ -209,7 +209,7 @@ fn assert_dithering_sites_improve_policy(site_count: u64, dither_count: u64, var
     );
 }
 
-/// See `journal/bug-narrow-majority-outvotes-dithering-sites.md`.
+/// See `journal/bugs/open/bug-narrow-majority-outvotes-dithering-sites.md`.
 #[test]
 fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation() {
     assert_dithering_sites_improve_policy(12, 5, 4.0);

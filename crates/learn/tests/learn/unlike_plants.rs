@@ -397,7 +397,7 @@ fn a_fleet_gets_a_first_policy_although_sizes_and_flags_depend_on_each_other() {
     }
 }
 
-/// See journal/bug-first-policy-never-initialized.md.
+/// See journal/bugs/open/bug-first-policy-never-initialized.md.
 #[test]
 fn a_high_price_is_no_reason_for_a_flag() {
     let task = create_pump_task("");
@@ -413,7 +413,7 @@ fn a_high_price_is_no_reason_for_a_flag() {
 }
 
 /// The best speed is 1 at the low price and 0.6 at the high one, so every site's mean gradient is positive. See
-/// journal/bug-first-policy-never-initialized.md.
+/// journal/bugs/open/bug-first-policy-never-initialized.md.
 #[test]
 #[should_panic(expected = "the shared policy ignores the price")]
 fn a_high_price_that_reverses_no_gradient_is_no_size() {
@@ -447,7 +447,7 @@ fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
     assert!((speed - 0.25).abs() < 0.06, "speed {speed} at a quarter of the load");
 }
 
-/// See journal/bug-first-policy-never-initialized.md.
+/// See journal/bugs/open/bug-first-policy-never-initialized.md.
 #[test]
 fn large_plants_in_a_later_night_are_not_flagged() {
     let (mut fleet, _) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
@@ -474,7 +474,7 @@ fn has_sizes(model: &GlobalModel, logs: &[Log]) -> bool {
     compute_speed(&logs[0]) != compute_speed(&logs[logs.len() - 1])
 }
 
-/// See journal/bug-slow-site-changes-sizes.md.
+/// See journal/bugs/fixed/cluster/bug-slow-site-changes-sizes.md.
 #[test]
 fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
     let task = create_pump_task("");
@@ -577,7 +577,7 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
     }
 }
 
-/// See `journal/bug-absent-sensor-shifts-policies.md`.
+/// See `journal/bugs/open/bug-absent-sensor-shifts-policies.md`.
 #[test]
 #[should_panic(expected = "the shared policy extrapolates the stuck sensor's input")]
 fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round() {
@@ -638,7 +638,7 @@ fn measure_remaining_sensor_effect(
     measure_slope(&model) / earlier_slope
 }
 
-/// See `journal/bug-absent-sensor-shifts-policies.md`.
+/// See `journal/bugs/open/bug-absent-sensor-shifts-policies.md`.
 #[test]
 fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
     for case @ (is_holder_present, has_check, step_scale, round_count) in [(true, false, 0.5, 2), (true, false, 1.0, 1)]

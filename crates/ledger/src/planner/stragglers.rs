@@ -1,4 +1,5 @@
-//! When to seal a round that has its quorum. The options and their figures are in journal/straggler-policy.md.
+//! When to seal a round that has its quorum. The options and their figures are in
+//! journal/decisions/cluster/straggler-policy.md.
 //!
 //! A site's cycle is its time to download, train and upload. Its work stays usable for three publications, so the wait
 //! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum for

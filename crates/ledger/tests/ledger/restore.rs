@@ -523,7 +523,7 @@ fn restore_accepts_the_history_of_an_earlier_restore_under_a_fast_clock() {
     second.apply_valid(create_adoption(&first, version, true));
 }
 
-/// See `journal/bug-restore-ignores-later-sites.md`.
+/// See `journal/bugs/open/bug-restore-ignores-later-sites.md`.
 #[test]
 #[should_panic(expected = "version 2 has a second manifest")]
 fn restore_reuses_no_number_that_only_a_silent_later_site_has_seen() {

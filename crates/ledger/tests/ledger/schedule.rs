@@ -330,7 +330,7 @@ fn rollback_before_a_restore_does_not_return_the_schedule_to_the_replaced_task()
     check_rollback_keeps_the_replaced_task_from_running(true);
 }
 
-/// See `journal/bug-restore-reverts-task.md`.
+/// See `journal/bugs/open/bug-restore-reverts-task.md`.
 #[test]
 #[should_panic(expected = "the run of the replaced task was released")]
 fn manual_run_after_a_restore_does_not_release_the_replaced_task() {

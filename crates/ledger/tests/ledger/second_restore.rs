@@ -103,7 +103,7 @@ fn only_an_unreported_site_attests_after_the_first_round() {
     assert_eq!(list_revoked_identities(&newer), ["operator first"]);
 }
 
-/// Open: see `journal/bug-newer-backup-refuses-restored-history.md`.
+/// Open: see `journal/bugs/open/bug-newer-backup-refuses-restored-history.md`.
 #[test]
 #[should_panic(expected = "the revocation is lost with attesting_site_count 2")]
 fn newer_backup_recovers_a_revocation_that_half_of_the_sites_saw() {

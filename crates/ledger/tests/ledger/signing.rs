@@ -92,7 +92,7 @@ fn backup_without_a_key_refuses_one_sites_forged_version() {
     assert!(result.is_err(), "a ledger without a key adopted a forged version");
 }
 
-/// See `journal/bug-signing-key-not-rotated.md`.
+/// See `journal/bugs/open/bug-signing-key-not-rotated.md`.
 #[test]
 #[should_panic(expected = "the older backup adopted a forged version")]
 fn backup_before_a_rotation_refuses_what_the_earlier_key_signed_after_it() {
@@ -155,7 +155,7 @@ fn second_restore_exempts_only_the_site_that_the_first_one_missed_from_the_newer
     ledger.assert_outdated(create_command(0));
 }
 
-/// See `journal/bug-revoked-site-counts-against-attestation.md`.
+/// See `journal/bugs/open/bug-revoked-site-counts-against-attestation.md`.
 #[test]
 #[should_panic(expected = "the revoked site prevents the attestation")]
 fn only_site_of_a_restored_cluster_attests_its_history() {

@@ -3,7 +3,7 @@
 //! The kernels work on *panels*. A panel holds `panel_width` samples, transposed: one row per feature, one SIMD
 //! lane per sample. A weight is then a broadcast scalar, which is read from the parameter vector at any stride, so
 //! no `f32` product packs or transposes weights, and a layer of width 1 or 22 wastes no lanes. See
-//! `journal/network-kernels.md`.
+//! `journal/decisions/learner/network-kernels.md`.
 
 mod activation;
 mod elementwise;

@@ -28,7 +28,8 @@ pub enum Precision {
     /// Permits BF16 operands with `f32` accumulation between hidden layers of width 64 or more, on CPUs with
     /// AVX-512 BF16. It nearly doubles the speed of wide networks. It is off by default because operands keep 8
     /// significant bits and results then depend on the CPU. Turn it on for training and for input
-    /// gradients, but not to subtract two nearly equal outputs. `journal/bf16-products.md` has the measured errors.
+    /// gradients, but not to subtract two nearly equal outputs. `journal/decisions/learner/bf16-products.md` has the
+    /// measured errors.
     Bf16,
 }
 

@@ -1,7 +1,8 @@
 //! Training of one wide network on several threads.
 //!
 //! A *shard* is a range of one layer's units. Its thread computes their values, deltas and gradients, and updates their
-//! weights. No sum is split between shards, so their number changes no bit. See `journal/parallel-fit.md`.
+//! weights. No sum is split between shards, so their number changes no bit.
+//! See `journal/decisions/learner/parallel-fit.md`.
 
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
 //! A forward pass that reads the parameters from a stored tensor, one cache-sized block at a time.
 //!
 //! [`super::Tape`] needs all parameters as `f32` and again packed, which is 60 MB for a network of 20 MB. See
-//! `journal/wide-critics.md`.
+//! `journal/decisions/learner/wide-critics.md`.
 
 use super::forward::create_bias_epilogue;
 use super::layout::AlignedBuffer;

@@ -96,7 +96,8 @@ fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
 /// Returns the gradient, in the network's parameters, of the total cost of `episodes`.
 ///
 /// The warm-up's cost counts, and the last `lookahead_steps` use constant parameters. Otherwise the controller
-/// learns to tell the time, stores heat while that is free and spends it before the end (journal/ceiling.md).
+/// learns to tell the time, stores heat while that is free and spends it before the end
+/// (journal/decisions/learner/ceiling.md).
 fn compute_cost_gradient(network: &Mlp, episodes: &[Episode], lookahead_steps: usize, tapes: &mut [Tape]) -> Vec<f32> {
     let mut states: Vec<State<f32>> = episodes.iter().map(|episode| episode.initial_state).collect();
     let mut input = Matrix::create_zeros(episodes.len(), STANDARD_OBSERVATION_COUNT);

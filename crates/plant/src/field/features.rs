@@ -38,7 +38,7 @@ pub enum Feature {
     /// The logged cost includes the fuel for heat that is stored in the pipes and the tank
     HeatCarryOver,
     // The last three are controls for experiments. They are off because plants do not dither, can subtract their sales
-    // and log their true setpoints. See `journal/field-form.md`.
+    // and log their true setpoints. See `journal/decisions/learner/field-form.md`.
     /// Off by default: operators dither every setpoint hourly
     Dither,
     /// Off by default: the reward includes the fuel for the heat sold

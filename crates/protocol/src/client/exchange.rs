@@ -2,7 +2,7 @@
 //!
 //! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a moment starts
 //! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all
-//! pings alike, and a busy node still answers its own. See journal/client-failover.md.
+//! pings alike, and a busy node still answers its own. See journal/decisions/cluster/client-failover.md.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};

@@ -19,7 +19,8 @@ pub use token::EnrolmentToken;
 /// The DNS name in every node certificate, and in no other. Clients verify it instead of the host that they dialled.
 pub const NODE_SERVER_NAME: &str = "node.pessimist.invalid";
 
-/// With rcgen's default, P-384, handshakes took over half of a loaded node's time. See journal/admission.md.
+/// With rcgen's default, P-384, handshakes took over half of a loaded node's time.
+/// See journal/decisions/cluster/admission.md.
 fn generate_key() -> Result<rcgen::KeyPair, rcgen::Error> {
     rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

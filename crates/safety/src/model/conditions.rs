@@ -20,7 +20,8 @@ const MAX_ROW_COUNT: usize = 40_000;
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;
 /// The fraction of rows that may lie beyond a range.
 const TAIL: f32 = 0.01;
-/// The time for which an offset affects a constraint, in horizons. See journal/comfort-violations.md.
+/// The time for which an offset affects a constraint, in horizons.
+/// See journal/decisions/supervisor/comfort-violations.md.
 const LOOKAHEAD: f32 = 0.4;
 /// Offsets are averaged over this many horizons, since a brief dither does not show that its level can be held.
 const HOLD_DURATION: f32 = 0.25;

@@ -91,7 +91,7 @@ fn a_switch_that_was_never_on_stays_off() {
     assert!(derive_policy(&SiteModel::from_log(&task, &log).unwrap(), 60.0).is_action_fixed(0));
 }
 
-/// See `journal/bug-policy-file-ignores-compound-constraint.md`.
+/// See `journal/bugs/open/bug-policy-file-ignores-compound-constraint.md`.
 #[test]
 fn a_violated_constraint_on_several_observations_is_invalid() {
     // The sum is 80 in each of these states.
@@ -110,7 +110,7 @@ fn a_violated_constraint_on_several_observations_is_invalid() {
     }
 }
 
-/// Open: see `journal/bug-policy-file-ignores-compound-constraint.md`.
+/// Open: see `journal/bugs/open/bug-policy-file-ignores-compound-constraint.md`.
 #[test]
 #[should_panic(expected = "the file is valid although hour_of_day + flow + 1 is positive")]
 fn a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid() {
@@ -121,7 +121,7 @@ fn a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid() {
     }
 }
 
-/// See `journal/bug-policy-file-rows-count-as-own.md`.
+/// See `journal/bugs/open/bug-policy-file-rows-count-as-own.md`.
 #[test]
 #[should_panic(expected = "the file's own rows widened its trust region")]
 fn rows_under_a_policy_file_do_not_widen_the_next_files_trust_region() {

@@ -90,7 +90,7 @@ fn reversed_meter_is_refused_without_a_diagnosis() {
     assert!([merged, initial].iter().all(|version| derive_verdict(&MODELS[0], -2.0, version).is_adopted()));
 }
 
-/// See `journal/bug-late-site-adopts-reversed-meter.md`.
+/// See `journal/bugs/open/bug-late-site-adopts-reversed-meter.md`.
 #[test]
 #[should_panic(expected = "a reversed meter was adopted")]
 fn reversed_meter_is_refused_under_a_version_without_effect_signs() {
@@ -227,7 +227,7 @@ fn control_returns_where_a_sensor_saturates_unless_constraints_guard_the_plant()
     }
 }
 
-/// See `journal/bug-one-step-episodes.md`.
+/// See `journal/bugs/open/bug-one-step-episodes.md`.
 #[test]
 #[should_panic(expected = "in the same episode")]
 fn one_step_episodes_with_a_clear_gain_are_not_vetoed() {
@@ -238,7 +238,7 @@ fn one_step_episodes_with_a_clear_gain_are_not_vetoed() {
     assert_ne!(verdict.kind, VerdictKind::Vetoed, "{}", verdict.reason);
 }
 
-/// See `journal/bug-policy-file-overrides-operator.md`.
+/// See `journal/bugs/open/bug-policy-file-overrides-operator.md`.
 #[test]
 #[should_panic(expected = "the file added violations with heat_loss 3")]
 fn policy_file_keeps_an_operators_compensation_for_a_fault() {
@@ -256,7 +256,7 @@ fn policy_file_keeps_an_operators_compensation_for_a_fault() {
     }
 }
 
-/// See `journal/bug-honest-plant-counts-as-opposed.md`.
+/// See `journal/bugs/open/bug-honest-plant-counts-as-opposed.md`.
 #[test]
 #[should_panic(expected = "the plant with margin -10 counts as opposed")]
 fn honest_plant_beyond_its_optimum_is_not_opposed() {

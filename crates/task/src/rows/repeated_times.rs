@@ -184,7 +184,7 @@ mod tests {
         }
     }
 
-    /// Open: see `journal/bug-repeated-row-in-autumn-hour-misdated.md`.
+    /// Open: see `journal/bugs/open/bug-repeated-row-in-autumn-hour-misdated.md`.
     #[test]
     #[should_panic(expected = "an overlap of one hour is misdated")]
     fn a_resent_hour_keeps_its_times() {
@@ -226,7 +226,7 @@ mod tests {
         }
     }
 
-    /// Open: see `journal/bug-stream-starts-in-second-autumn-hour.md`.
+    /// Open: see `journal/bugs/open/bug-stream-starts-in-second-autumn-hour.md`.
     #[test]
     #[should_panic(expected = "the first line is an hour early with delay_seconds 900")]
     fn a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it() {

@@ -83,7 +83,7 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(shut_down), None);
 }
 
-/// See `journal/bug-standby-boiler-stops-advice.md`.
+/// See `journal/bugs/open/bug-standby-boiler-stops-advice.md`.
 #[test]
 #[should_panic(expected = "with switch_step 200: meter is frozen")]
 fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
@@ -219,7 +219,7 @@ fn count_declined_zeros(first_step: usize, is_zero: impl Fn(f64) -> bool) -> usi
     read_rows(&create_reader(&task, ""), &text)[first_step..].iter().filter(|row| row.problem.is_some()).count()
 }
 
-/// See `journal/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
 #[should_panic(expected = "the first weekly rest is declined")]
 fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
@@ -227,7 +227,7 @@ fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
     assert_eq!(declined_count, 0, "the first weekly rest is declined");
 }
 
-/// See `journal/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
 #[should_panic(expected = "the failure from step 2316 passes for a weekly rest")]
 fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
@@ -252,7 +252,7 @@ fn a_second_failure_of_a_signed_pressure_is_no_weekly_rest() {
     }
 }
 
-/// See `journal/bug-signed-sensor-dead-at-zero-kept.md`.
+/// See `journal/bugs/open/bug-signed-sensor-dead-at-zero-kept.md`.
 #[test]
 #[should_panic(expected = "a failed sensor is kept")]
 fn a_signed_temperature_without_a_unit_is_frozen_at_zero() {
@@ -289,7 +289,7 @@ fn the_sensor_history_carries_faults_across_a_restart() {
     assert_eq!((row.is_observation_absent[1], row.is_constraint_absent[0]), (true, true));
 }
 
-/// See `journal/bug-sensor-frozen-at-an-extreme.md`.
+/// See `journal/bugs/open/bug-sensor-frozen-at-an-extreme.md`.
 #[test]
 #[should_panic(expected = "flow is not frozen at 5000")]
 fn an_equipment_sensor_is_frozen_also_at_an_extreme() {

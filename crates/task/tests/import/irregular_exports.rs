@@ -100,7 +100,7 @@ fn the_period_of_a_missing_file_is_reported() {
     }
 }
 
-/// Open: see `journal/bug-complete-monthly-export-loses-rows.md`.
+/// Open: see `journal/bugs/open/bug-complete-monthly-export-loses-rows.md`.
 #[test]
 #[should_panic(expected = "a month without a change is dropped")]
 fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
@@ -108,7 +108,7 @@ fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
     assert_eq!(count, expected_count, "a month without a change is dropped");
 }
 
-/// Open: see `journal/bug-extra-rows-disable-phase-search.md`.
+/// Open: see `journal/bugs/open/bug-extra-rows-disable-phase-search.md`.
 #[test]
 #[should_panic(expected = "the phase moved with has_extra_rows = true")]
 fn a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row() {

@@ -287,7 +287,7 @@ fn a_long_row_waits_for_a_ramped_setpoint_that_is_sent_on_change_after_the_senso
     assert_eq!(setpoints, [80.0, 80.0, 83.0, 83.0, 83.0, 86.0, 86.0]);
 }
 
-/// See journal/bug-stop-between-rows-counts-as-violation.md.
+/// See journal/bugs/open/bug-stop-between-rows-counts-as-violation.md.
 #[test]
 #[should_panic(expected = "the stop counts as a violation")]
 fn a_stop_between_two_rows_is_no_violation_of_a_held_sensor() {
@@ -418,7 +418,7 @@ fn a_ramped_setpoint_that_preceded_the_sensors_may_follow_them_at_its_next_chang
     assert_eq!(follow_on_change_setpoint("600,setpoint,90")[2].as_ref().unwrap().previous_action, [90.0]);
 }
 
-/// See journal/bug-on-change-setpoint-delays-every-answer.md.
+/// See journal/bugs/open/bug-on-change-setpoint-delays-every-answer.md.
 #[test]
 #[should_panic(expected = "the row waits for a later time")]
 fn a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once() {
@@ -522,7 +522,7 @@ fn an_unshared_sensor_may_be_repeated_and_have_another_decimal_mark() {
     }
 }
 
-/// See `journal/bug-relative-seconds-read-as-days.md`.
+/// See `journal/bugs/open/bug-relative-seconds-read-as-days.md`.
 #[test]
 #[should_panic(expected = "the first row is misdated")]
 fn the_first_numeric_timestamp_has_the_unit_of_the_later_ones() {

@@ -167,7 +167,7 @@ fn a_corrupt_file_takes_the_date_order_of_the_others_and_ends_holds_only_in_its_
     assert_eq!(report.transition_count, 299 + 120);
 }
 
-/// Open: see `journal/bug-held-value-survives-damage.md`.
+/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
 #[should_panic(expected = "the setpoint outlives an update that cannot be decoded")]
 fn an_update_in_the_undecodable_part_of_a_file_ends_a_hold() {
@@ -251,7 +251,7 @@ fn a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it() {
     assert!(!loads.contains(&2.0), "the setpoint outlives its missing file");
 }
 
-/// Open: see `journal/bug-held-value-survives-damage.md`.
+/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
 #[should_panic(expected = "the setpoint outlives a gap of 6 steps")]
 fn a_missing_export_of_under_an_hour_ends_a_hold() {
@@ -261,7 +261,7 @@ fn a_missing_export_of_under_an_hour_ends_a_hold() {
     }
 }
 
-/// Open: see `journal/bug-held-value-survives-damage.md`.
+/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
 #[should_panic(expected = "the setpoint outlives its missing file with step_range 36")]
 fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
@@ -276,7 +276,7 @@ fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
     }
 }
 
-/// Open: see `journal/bug-gaps-end-held-values.md`.
+/// Open: see `journal/bugs/open/bug-gaps-end-held-values.md`.
 #[test]
 #[should_panic(expected = "the setpoint outlives the missing days [7, 14, 21]")]
 fn missing_exports_of_the_same_weekday_end_a_hold() {

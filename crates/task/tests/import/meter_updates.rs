@@ -86,7 +86,7 @@ fn averaging_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum() {
     [25.0, 50.0].into_iter().for_each(assert_rounding_error_is_averaged);
 }
 
-/// See journal/bug-hourly-meter-misleads-learner.md.
+/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
 #[test]
 #[should_panic(expected = "the rounding error remains")]
 fn averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps() {
@@ -117,7 +117,7 @@ fn other_meters_keep_their_rewards() {
     }
 }
 
-/// See journal/bug-hourly-meter-misleads-learner.md.
+/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
 #[test]
 #[should_panic(expected = "the meter is not recognized")]
 fn averaging_restores_the_rewards_of_an_hourly_meter_with_jitter() {
@@ -142,7 +142,7 @@ fn is_expected_reward(reward: &f32) -> bool {
     (reward + 20.0).abs() < 0.01
 }
 
-/// See `journal/bug-two-minute-feed-hides-metered-loss.md`.
+/// See `journal/bugs/open/bug-two-minute-feed-hides-metered-loss.md`.
 #[test]
 fn a_live_feed_whose_interval_does_not_divide_the_step_has_rewards() {
     for interval_seconds in [61, 90, 120, 240, 305] {

@@ -455,7 +455,7 @@ fn stream_ignores_a_similar_tag_whose_first_reading_is_the_newest() {
     assert!(loads.len() >= 3 && loads.iter().all(|&load| load == 900.0), "{loads:?}");
 }
 
-/// Open: see `journal/bug-misread-time.md`.
+/// Open: see `journal/bugs/open/bug-misread-time.md`.
 #[test]
 #[should_panic(expected = "the year was read as the day")]
 fn leading_two_digit_year_is_not_misread_in_a_log_of_one_day() {
@@ -491,7 +491,7 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
     }
 }
 
-/// Open: see `journal/bug-wrong-column.md`.
+/// Open: see `journal/bugs/open/bug-wrong-column.md`.
 #[test]
 #[should_panic(expected = "the truncated last value was read")]
 fn a_last_line_that_is_truncated_in_its_last_field_is_not_read() {
@@ -555,7 +555,7 @@ fn rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read() {
     assert_eq!(count_damaged_rows(200, &|index| index < 100), 0);
 }
 
-/// Open: see `journal/bug-misread-time.md`.
+/// Open: see `journal/bugs/open/bug-misread-time.md`.
 #[test]
 #[should_panic(expected = "22/03/24 was dated 2024")]
 fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
@@ -566,7 +566,7 @@ fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
     }
 }
 
-/// Open: see `journal/bug-merged-header-reads-minimum.md`.
+/// Open: see `journal/bugs/open/bug-merged-header-reads-minimum.md`.
 #[test]
 #[should_panic(expected = "the minimum was read under Bottom,Center,Top")]
 fn name_over_statistics_with_unknown_labels_gives_no_minimum() {

@@ -368,7 +368,7 @@ fn coverage_ignores_spikes_and_copies_no_logged_value() {
     );
 }
 
-/// See `journal/bug-partial-reward-sum-hides-loss.md`.
+/// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
 #[test]
 #[should_panic(expected = "the partial sum passed for the step's reward")]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
@@ -383,7 +383,7 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
     assert!(partial_sum.is_nan(), "the partial sum passed for the step's reward: {partial_sum}");
 }
 
-/// See `journal/bug-partial-reward-sum-hides-loss.md`.
+/// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
 #[test]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
@@ -396,7 +396,7 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     assert!(partial_sum.is_nan() || partial_sum == -5.0, "the partial sum passed for the step's reward: {partial_sum}");
 }
 
-/// See `journal/bug-zero-omitting-feed-hides-loss.md`.
+/// See `journal/bugs/open/bug-zero-omitting-feed-hides-loss.md`.
 #[test]
 #[should_panic(expected = "no step has a reward")]
 fn a_held_feed_that_omits_its_zeros_has_rewards() {
@@ -446,7 +446,7 @@ fn follow_lagged_feed(samples: impl Iterator<Item = (i64, i64)>, is_long: bool) 
     read_live_rows(&reader, &if is_long { convert_to_long_layout(&text) } else { text })
 }
 
-/// See `journal/bug-repeated-live-rows-drop-history.md`.
+/// See `journal/bugs/fixed/supervisor/bug-repeated-live-rows-drop-history.md`.
 #[test]
 fn repeated_live_rows_change_no_later_row() {
     let create_sample = |step: i64| (step, step * step);

@@ -125,7 +125,7 @@ fn a_meter_that_sticks_on_standby_is_frozen_when_its_boiler_resumes() {
     assert!((504..700).all(|step| steps.contains(&step)) && columns.contains(&"gas".to_string()), "{columns:?}");
 }
 
-/// Open: see `journal/bug-standby-extends-frozen-timeout.md`.
+/// Open: see `journal/bugs/open/bug-standby-extends-frozen-timeout.md`.
 #[test]
 #[should_panic(expected = "a stuck meter is accepted")]
 fn a_stuck_meter_is_frozen_within_three_hours_after_daily_changeovers() {

@@ -119,7 +119,7 @@ fn a_constant_that_contradicts_the_log_is_reported() {
     assert!(import_efficiency(800.0).unwrap_err().to_string().contains("usual_efficiency = 800, outside"));
 }
 
-/// See `journal/bug-reward-pays-for-undersupply.md`.
+/// See `journal/bugs/open/bug-reward-pays-for-undersupply.md`.
 #[test]
 #[should_panic(expected = "undersupply raised the reward")]
 fn undersupply_does_not_raise_the_reward() {

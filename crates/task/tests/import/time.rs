@@ -416,7 +416,7 @@ fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
     }
 }
 
-/// Open: see `journal/bug-short-gap-shifts-import-grid.md`.
+/// Open: see `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
 #[test]
 #[should_panic(expected = "the phase moved after gap_minutes 72")]
 fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap() {
@@ -508,7 +508,7 @@ fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions() {
     assert!(transition_count >= 195, "{transition_count}");
 }
 
-/// Open: see `journal/bug-short-gap-shifts-import-grid.md`.
+/// Open: see `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
 #[test]
 #[should_panic(expected = "jitter moved the phase")]
 fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase() {

@@ -1,0 +1,595 @@
+# Journal
+
+One file for each design decision, measurement and bug, with the options that were tried and their numbers.
+`python -m tools.journal.index` generates this page.
+
+## Decisions: cluster
+
+- [admission](decisions/cluster/admission.md): 10,000 sites: admission control and connections
+- [blob-durability](decisions/cluster/blob-durability.md): Copies, hedging and deletion of blobs
+- [certificates](decisions/cluster/certificates.md): Enrolment, renewal and revocation
+- [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica
+- [cluster-clock](decisions/cluster/cluster-clock.md): The cluster's clock, and what a node reports
+- [command-scaling](decisions/cluster/command-scaling.md): The time of a node's removal
+- [fault-test](decisions/cluster/fault-test.md): The black-box fault test
+- [fleet-check-protocol](decisions/cluster/fleet-check-protocol.md): How the fleet check reaches the ledger
+- [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
+- [ledger-design](decisions/cluster/ledger-design.md): The ledger's state and formats
+- [library-assumptions](decisions/cluster/library-assumptions.md): Assumptions about libraries
+- [membership](decisions/cluster/membership.md): Membership changes, and models that a restore lacks
+- [operator-changes](decisions/cluster/operator-changes.md): Who changed what
+- [raft-storage](decisions/cluster/raft-storage.md): Raft storage
+- [recovery-model](decisions/cluster/recovery-model.md): Model-checking restart recovery
+- [release-rule](decisions/cluster/release-rule.md): What a run may release
+- [replica-memory](decisions/cluster/replica-memory.md): A leader's memory with 1,000 sites
+- [restart-recovery](decisions/cluster/restart-recovery.md): Restart recovery
+- [restores](decisions/cluster/restores.md): What a restore may state, and what a backup must hold
+- [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
+- [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
+- [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
+- [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
+- [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
+- [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster
+- [upload-path](decisions/cluster/upload-path.md): The upload path
+
+## Decisions: site
+
+- [plant-connection](decisions/site/plant-connection.md): The connection to a plant
+- [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
+
+## Decisions: import
+
+- [import-ambiguities](decisions/import/import-ambiguities.md): Hidden cells, stated units and local times
+- [log-import](decisions/import/log-import.md): Log import
+
+## Decisions: supervisor
+
+- [advice](decisions/supervisor/advice.md): Advice: what the fleet has seen, and where a ramp starts
+- [closed-loop](decisions/supervisor/closed-loop.md): What limits the closed loop
+- [comfort-violations](decisions/supervisor/comfort-violations.md): Comfort violations from delayed effects
+- [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
+- [measured-savings](decisions/supervisor/measured-savings.md): Measuring a saving for any period
+- [soft-sensors](decisions/supervisor/soft-sensors.md): Soft sensors
+- [supervisor](decisions/supervisor/supervisor.md): One supervisor instead of the trial's search
+- [trial-equipment-faults](decisions/supervisor/trial-equipment-faults.md): Trials after an equipment fault
+- [trials](decisions/supervisor/trials.md): Trials: how offsets move, and how a saving is measured
+
+## Decisions: learner
+
+- [baseline-tuning](decisions/learner/baseline-tuning.md): Tuning the baselines
+- [bf16-products](decisions/learner/bf16-products.md): BF16 products
+- [ceiling](decisions/learner/ceiling.md): The ceiling
+- [compare-on-the-ledger](decisions/learner/compare-on-the-ledger.md): `compare` on the product's ledger
+- [critic-targets](decisions/learner/critic-targets.md): What the critics learn from
+- [dynamics-model](decisions/learner/dynamics-model.md): The sites' dynamics and behavior models
+- [ensemble-merge](decisions/learner/ensemble-merge.md): The merge: probes, weights, the bound and the step
+- [experiment-controls](decisions/learner/experiment-controls.md): The controls of `pessimist compare`
+- [field-form](decisions/learner/field-form.md): The field form
+- [generalisation](decisions/learner/generalisation.md): Generalisation to other simulators
+- [independent-simulator](decisions/learner/independent-simulator.md): An independent simulator
+- [learner-bias](decisions/learner/learner-bias.md): Where the learner's bias came from
+- [log-only-check](decisions/learner/log-only-check.md): A reference check from a log alone
+- [network-kernels](decisions/learner/network-kernels.md): Network kernels
+- [nightly-training-cost](decisions/learner/nightly-training-cost.md): The cost of a site's night
+- [own-log-policies](decisions/learner/own-log-policies.md): Policy files from the plant's own log
+- [parallel-fit](decisions/learner/parallel-fit.md): Fitting a wide global policy
+- [robust-merge](decisions/learner/robust-merge.md): A merge that one site cannot set
+- [sampled-merge](decisions/learner/sampled-merge.md): A merge whose work does not grow with the fleet
+- [simulator](decisions/learner/simulator.md): The heating simulator and its operators
+- [site-adaptation](decisions/learner/site-adaptation.md): Each site trains its own policy
+- [site-policies](decisions/learner/site-policies.md): Site policies, the veto and the fleet check
+- [supervised-fleet-check](decisions/learner/supervised-fleet-check.md): A fleet check for supervised policies
+- [template-reward](decisions/learner/template-reward.md): The district heating template's reward
+- [tensor-and-policy-files](decisions/learner/tensor-and-policy-files.md): Tensor and policy files
+- [trust-and-constants](decisions/learner/trust-and-constants.md): Trust, vetoes, and a policy that does not memorize plants
+- [wide-critics](decisions/learner/wide-critics.md): Evaluating 120 critics of 20 MB
+
+## Measurements
+
+- [baseline](measurements/baseline.md): The baseline commit
+- [build-time](measurements/build-time.md): Build time
+- [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
+- [night-speed](measurements/night-speed.md): The speed of a night
+- [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
+- [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
+- [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
+- [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
+- [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
+- [year-benchmark](measurements/year-benchmark.md): The year benchmark
+
+## Open bugs
+
+- [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
+- [absent-sensor-shifts-policies](bugs/open/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused (partly open)
+- [backup-replaces-task-with-outdated-copy](bugs/open/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one (partly open)
+- [backup-test-captures-sites](bugs/open/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
+- [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
+- [bad-quality-on-overrange](bugs/open/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad` (partly open)
+- [check-input-change-unnoticed](bugs/open/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines (partly open)
+- [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
+- [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
+- [copy-in-place-restores-withdrawn-policy](bugs/open/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files (partly open)
+- [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
+- [drifting-sensor](bugs/open/bug-drifting-sensor.md): A drifting sensor gives a false margin (partly open)
+- [estimated-gain-too-high](bugs/open/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25, partly open)
+- [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
+- [false-evaluators](bugs/open/bug-false-evaluators.md): False evaluators hid a candidate's loss (partly open)
+- [fast-clock-at-restore-blocks-next-restore](bugs/open/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore, open)
+- [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
+- [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
+- [fleet-score-drop](bugs/open/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower (partly open)
+- [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
+- [future-row-resets-supervisor](bugs/open/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets (partly open)
+- [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
+- [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
+- [held-value-survives-damage](bugs/open/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export (partly open)
+- [hold-on-full-disk-lifts-veto](bugs/open/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto (open)
+- [honest-plant-counts-as-opposed](bugs/open/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed (open)
+- [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
+- [ignored-advice-spends-violation-budget](bugs/open/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget (open)
+- [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
+- [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
+- [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
+- [late-mount-overwrites-pending-row](bugs/open/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation (partly open)
+- [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
+- [leader-keeps-outdated-check](bugs/open/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose (partly open)
+- [leader-loses-large-packets](bugs/open/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term (partly open)
+- [lower-scores-refuse-rounds](bugs/open/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused (open)
+- [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
+- [memorized-row](bugs/open/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26, open)
+- [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
+- [merged-header-reads-minimum](bugs/open/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
+- [merged-site-adopts-reversed-meter](bugs/open/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter (partly open)
+- [misread-time](bugs/open/bug-misread-time.md): Dates and offsets were misread (partly open)
+- [missing-file-at-daylight-saving](bugs/open/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time (partly open)
+- [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
+- [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
+- [new-policy-skips-gate](bugs/open/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate (partly open)
+- [newer-backup-refuses-restored-history](bugs/open/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history, partly open)
+- [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
+- [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
+- [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
+- [on-change-setpoint-delays-every-answer](bugs/open/bug-on-change-setpoint-delays-every-answer.md): A setpoint that is sent on change delays the answers (open)
+- [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
+- [overlapping-feed-hides-loss](bugs/open/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
+- [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
+- [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
+- [piped-history-spends-budgets](bugs/open/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets (open)
+- [policy-file-ignores-compound-constraint](bugs/open/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36, partly open)
+- [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
+- [policy-file-rows-count-as-own](bugs/open/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32, open)
+- [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
+- [read-only-credentials-lose-listed-columns](bugs/open/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column (partly open)
+- [read-only-disk-keeps-withdrawn-policy](bugs/open/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted (partly open)
+- [reference-error-hides-loss](bugs/open/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss (open)
+- [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
+- [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
+- [repeated-row-in-autumn-hour-misdated](bugs/open/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late (partly open)
+- [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
+- [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
+- [resting-constraint-declined](bugs/open/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen (partly open)
+- [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
+- [restore-keeps-revoked-node](bugs/open/bug-restore-keeps-revoked-node.md): A replica that was revoked after the backup stays a voter after the restore (open)
+- [restore-keeps-version-released-twice](bugs/open/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice (partly open)
+- [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A restore loses the upload records after its backup (open)
+- [restore-of-other-clusters-backup](bugs/open/bug-restore-of-other-clusters-backup.md): `restore` accepted another cluster's backup (partly open)
+- [restore-reverts-task](bugs/open/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task (partly open)
+- [restore-without-signing-key](bugs/open/bug-restore-without-signing-key.md): A restored backup of 0.1.0 accepts any version (J25, open)
+- [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
+- [revoked-site-counts-against-attestation](bugs/open/bug-revoked-site-counts-against-attestation.md): A site that a restored cluster revoked counts against its attestation (open)
+- [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (open)
+- [scheduled-gaps-spend-violation-budget](bugs/open/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget (open)
+- [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
+- [second-forced-restore-reuses-versions](bugs/open/bug-second-forced-restore-reuses-versions.md): A second forced restore, from a newer backup, reused version numbers (partly open)
+- [sensor-frozen-at-an-extreme](bugs/open/bug-sensor-frozen-at-an-extreme.md): A sensor that froze at 0 or at an extreme was accepted (partly open)
+- [setpoint-jump-starts-fallback](bugs/open/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback (open)
+- [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
+- [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
+- [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
+- [signing-key-not-rotated](bugs/open/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8, partly open)
+- [site-restore-uses-stale-uploaded-effects](bugs/open/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one (partly open)
+- [sites-read-others-evidence](bugs/open/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23, open)
+- [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
+- [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
+- [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
+- [small-offsets-exceed-violation-budget](bugs/open/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them (partly open)
+- [soft-sensor-hides-violation](bugs/open/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation (open)
+- [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
+- [stale-bias-hides-loss](bugs/open/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one (partly open)
+- [standby-boiler-stops-advice](bugs/open/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice (open)
+- [standby-extends-frozen-timeout](bugs/open/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter (open)
+- [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
+- [stream-starts-in-second-autumn-hour](bugs/open/bug-stream-starts-in-second-autumn-hour.md): A stream that started in the second autumn hour was dated an hour early (partly open)
+- [swapped-dates-in-daily-workbooks](bugs/open/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day (partly open)
+- [trial-continues-on-zero-reward](bugs/open/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0 (partly open)
+- [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
+- [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
+- [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
+- [two-minute-feed-hides-metered-loss](bugs/open/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured (partly open)
+- [unconfirmed-clock-dates-requests](bugs/open/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests (partly open)
+- [unreadable-violation](bugs/open/bug-unreadable-violation.md): A violation beyond the sensor's range cost nothing (partly open)
+- [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
+- [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
+- [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
+- [wrong-column](bugs/open/bug-wrong-column.md): A value came from another tag's column, or from a cut row (partly open)
+- [wrong-meter-in-a-fleet-of-two](bugs/open/bug-wrong-meter-in-a-fleet-of-two.md): A wrong meter is not found in a fleet of two (open)
+- [zero-omitting-feed-hides-loss](bugs/open/bug-zero-omitting-feed-hides-loss.md): A live feed that omits a zero reward in every step hides any loss (open)
+
+## Fixed bugs: cluster
+
+- [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
+- [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
+- [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
+- [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
+- [backup-fails-forever-after-lost-model](bugs/fixed/cluster/bug-backup-fails-forever-after-lost-model.md): After a restore that lost an old model, every `backup` exited with 1
+- [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
+- [backup-replaced-after-disk-rollback](bugs/fixed/cluster/bug-backup-replaced-after-disk-rollback.md): `backup` replaced a backup that held a withdrawal which the cluster had lost
+- [backup-replaces-fuller-backup](bugs/fixed/cluster/bug-backup-replaces-fuller-backup.md): A backup of the cluster replaced one that held more
+- [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
+- [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
+- [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
+- [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
+- [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
+- [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
+- [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
+- [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
+- [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
+- [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
+- [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
+- [epoch-guard](bugs/fixed/cluster/bug-epoch-guard.md): The guard of an override accepted what it could not verify
+- [epoch-takeover](bugs/fixed/cluster/bug-epoch-takeover.md): Any higher epoch replaced the cluster
+- [exclusion-test-under-load](bugs/fixed/cluster/bug-exclusion-test-under-load.md): An exclusion test assumed that a restart takes under a second
+- [exhausted-descriptors-final-error](bugs/fixed/cluster/bug-exhausted-descriptors-final-error.md): A node without free file descriptors refused a run with a final error
+- [existing-page-mode](bugs/fixed/cluster/bug-existing-page-mode.md): An existing plant page stayed readable (existing-plant-page-stays-readable)
+- [fail-on-skip](bugs/fixed/cluster/bug-fail-on-skip.md): An expected failure failed CI
+- [failed-call-keeps-outdated-check](bugs/fixed/cluster/bug-failed-call-keeps-outdated-check.md): One failed call let a leader keep an outdated check
+- [failed-renewal-hides-expiry](bugs/fixed/cluster/bug-failed-renewal-hides-expiry.md): A renewal that the site cannot store hides the certificate's expiry
+- [failover-drops-release](bugs/fixed/cluster/bug-failover-drops-release.md): A change of the leader in a run's last round dropped the release
+- [fast-site-clock-repeats-renewal](bugs/fixed/cluster/bug-fast-site-clock-repeats-renewal.md): A site whose clock is far ahead renews its certificate every 10 s
+- [forbidden-release-after-restore](bugs/fixed/cluster/bug-forbidden-release-after-restore.md): After a restore, a policy outside the task's new limits kept the release
+- [forced-restore-ignores-late-withdrawal](bugs/fixed/cluster/bug-forced-restore-ignores-late-withdrawal.md): After a forced restore, a late site's withdrawal and revocations were discarded
+- [forced-sensor](bugs/fixed/cluster/bug-forced-sensor.md): A forced OPC UA value counted as a reading
+- [format-byte-keeps-replica-failed](bugs/fixed/cluster/bug-format-byte-keeps-replica-failed.md): A flipped format byte keeps a replica failed
+- [from-backup-issues-revoked-operator](bugs/fixed/cluster/bug-from-backup-issues-revoked-operator.md): `cluster create --from-backup` issued credentials under a revoked name
+- [full-disk-test-timed-out](bugs/fixed/cluster/bug-full-disk-test-timed-out.md): A test of the full disk's recovery timed out once (cause not established)
+- [held-site-misses-withdrawal-after-forced-restore](bugs/fixed/cluster/bug-held-site-misses-withdrawal-after-forced-restore.md): A held site missed a withdrawal whose number a forced restore used again
+- [hidden-row](bugs/fixed/cluster/bug-hidden-row.md): A flipped bit hid a row on a running replica (J10)
+- [hidden-voter](bugs/fixed/cluster/bug-hidden-voter.md): `worker = true` left a hidden voter
+- [hung-check-timeouts](bugs/fixed/cluster/bug-hung-check-timeouts.md): A hung check cost more than two timeouts in a task's first round
+- [hung-disk-goes-unreported](bugs/fixed/cluster/bug-hung-disk-goes-unreported.md): A leader with a hung disk kept its term (leader-on-hung-network-volume, low-space-hides-hung-leader-disk)
+- [hung-follower-check-stalls-run](bugs/fixed/cluster/bug-hung-follower-check-stalls-run.md): A command that hung on one follower delayed every run
+- [hung-task-directory](bugs/fixed/cluster/bug-hung-task-directory.md): A leader whose task directory hung kept leading
+- [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
+- [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
+- [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
+- [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
+- [large-heartbeat](bugs/fixed/cluster/bug-large-heartbeat.md): One large heartbeat broke the replicas' pings
+- [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
+- [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
+- [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
+- [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
+- [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
+- [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
+- [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
+- [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
+- [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
+- [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
+- [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
+- [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed
+- [no-withdrawal-after-restore-of-early-backup](bugs/fixed/cluster/bug-no-withdrawal-after-restore-of-early-backup.md): After the restore of a backup without versions, `releases withdraw` was refused
+- [node-list-without-leader](bugs/fixed/cluster/bug-node-list-without-leader.md): `nodes list` showed no leader
+- [nodes-add-stops-agents](bugs/fixed/cluster/bug-nodes-add-stops-agents.md): Adding a node that created its own cluster stops agents
+- [noisy-check-waits-for-dead-replica](bugs/fixed/cluster/bug-noisy-check-waits-for-dead-replica.md): Rounding errors stopped a run while a replica was down
+- [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
+- [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
+- [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
+- [outdated-task-on-node](bugs/fixed/cluster/bug-outdated-task-on-node.md): One node's outdated task.toml changed the cluster's task
+- [override-forgets-awaited-sites](bugs/fixed/cluster/bug-override-forgets-awaited-sites.md): An override during a restore forgot the awaited sites that the backup lacked
+- [override-omits-slow-survivor](bugs/fixed/cluster/bug-override-omits-slow-survivor.md): An override omitted a survivor that answered late
+- [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
+- [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
+- [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
+- [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
+- [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
+- [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
+- [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
+- [removal-drops-last-model-copy](bugs/fixed/cluster/bug-removal-drops-last-model-copy.md): `nodes remove` dropped the last intact copy of a model
+- [renewal-overwrites-copied-credentials](bugs/fixed/cluster/bug-renewal-overwrites-copied-credentials.md): A renewal overwrote the credentials of a rotation
+- [replica-addresses-override-stored](bugs/fixed/cluster/bug-replica-addresses-override-stored.md): `replica_addresses` overwrites the announced addresses
+- [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
+- [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
+- [restore-ignores-re-enrolled-site](bugs/fixed/cluster/bug-restore-ignores-re-enrolled-site.md): A restore did not wait for a site that had enrolled again (restore-ignores-re-enrolled-site)
+- [restore-lifts-suspension](bugs/fixed/cluster/bug-restore-lifts-suspension.md): A restore lifted a suspension that the backup held
+- [restore-lifts-veto](bugs/fixed/cluster/bug-restore-lifts-veto.md): A restore lifted a plant's veto
+- [restore-repeats-scheduled-night](bugs/fixed/cluster/bug-restore-repeats-scheduled-night.md): A restore repeated a scheduled night (restore-repeats-scheduled-night)
+- [restore-revives-token](bugs/fixed/cluster/bug-restore-revives-token.md): A restore revived a used enrolment token, or a revoked site
+- [restore-revives-unused-token](bugs/fixed/cluster/bug-restore-revives-unused-token.md): A restore revived a token that was revoked, replaced or used after the backup
+- [restore-with-clock-behind](bugs/fixed/cluster/bug-restore-with-clock-behind.md): A forced restore with a clock that was behind reused numbers
+- [returned-list-invalidates-new-token](bugs/fixed/cluster/bug-returned-list-invalidates-new-token.md): A returned list invalidated a token from after the restore
+- [returned-task-blocks-replica](bugs/fixed/cluster/bug-returned-task-blocks-replica.md): One site's returned task blocked a replica
+- [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
+- [revoked-certificate-opens-unlimited-connections](bugs/fixed/cluster/bug-revoked-certificate-opens-unlimited-connections.md): A revoked certificate opens unlimited connections
+- [revoked-operator-finishes-request](bugs/fixed/cluster/bug-revoked-operator-finishes-request.md): A revoked operator finished a request
+- [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
+- [revoked-site-blocks-restore](bugs/fixed/cluster/bug-revoked-site-blocks-restore.md): A revoked site blocked a restore
+- [rollback-after-forced-restore-ends-held-policy](bugs/fixed/cluster/bug-rollback-after-forced-restore-ends-held-policy.md): After a forced restore, a late site misjudged the restored cluster's releases
+- [rollback-lost-with-its-model](bugs/fixed/cluster/bug-rollback-lost-with-its-model.md): A held site kept a rolled-back policy after a restore
+- [rollback-of-ledger-version-1](bugs/fixed/cluster/bug-rollback-of-ledger-version-1.md): Rollbacks during and after the upgrade from 0.1.0
+- [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
+- [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
+- [rotation-from-outdated-directory](bugs/fixed/cluster/bug-rotation-from-outdated-directory.md): A rotation from an outdated copy of the cluster directory locked out the sites
+- [rotation-omits-moved-replicas](bugs/fixed/cluster/bug-rotation-omits-moved-replicas.md): `cluster rotate-authority` omitted replicas whose directories were moved
+- [rotations-exhaust-handshake](bugs/fixed/cluster/bug-rotations-exhaust-handshake.md): No handshake succeeds after 135 rotations
+- [row-in-state-summary](bugs/fixed/cluster/bug-row-in-state-summary.md): An upload held a log row (`upload-holds-exact-log-row`)
+- [run-hangs-after-override](bugs/fixed/cluster/bug-run-hangs-after-override.md): A run publishes nothing after `override-quorum`
+- [run-overruns-finish-by](bugs/fixed/cluster/bug-run-overruns-finish-by.md): A run published and released after its finish-by time
+- [runs-wait-fails-during-restore](bugs/fixed/cluster/bug-runs-wait-fails-during-restore.md): `runs wait` failed during a restore
+- [runtime-record-deleted-across-namespaces](bugs/fixed/cluster/bug-runtime-record-deleted-across-namespaces.md): A node deleted the runtime records of nodes in other mount namespaces
+- [runtime-record-test](bugs/fixed/cluster/bug-runtime-record-test.md): The runtime record's corruption test failed now and then
+- [second-restore-adopts-abandoned-branch](bugs/fixed/cluster/bug-second-restore-adopts-abandoned-branch.md): A second restore adopted versions that the first had abandoned
+- [second-restore-drops-late-sites-decisions](bugs/fixed/cluster/bug-second-restore-drops-late-sites-decisions.md): A second restore drops a late site's withdrawal and revocation
+- [second-restore-loses-withdrawal](bugs/fixed/cluster/bug-second-restore-loses-withdrawal.md): A second restore lost a withdrawal that was made during the first
+- [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
+- [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
+- [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
+- [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
+- [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
+- [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
+- [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links
+- [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
+- [slow-poll](bugs/fixed/cluster/bug-slow-poll.md): A slow connection lost recorded rows (slow-poll-loses-rows)
+- [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
+- [stale-best-score-after-drift](bugs/fixed/cluster/bug-stale-best-score-after-drift.md): After a drift, a stale score let a worse version replace the release
+- [stale-replica-addresses](bugs/fixed/cluster/bug-stale-replica-addresses.md): Stored replica addresses go stale when all replicas are replaced
+- [stale-summary-after-failure](bugs/fixed/cluster/bug-stale-summary-after-failure.md): A night that failed early left the previous night's summary
+- [stalled-json-body](bugs/fixed/cluster/bug-stalled-json-body.md): A JSON body that stalled got a final error
+- [stalled-poll-backdates-meter](bugs/fixed/cluster/bug-stalled-poll-backdates-meter.md): A poll that stalled after it had read the clock was recorded as its step's start (stalled-poll-backdates-meter)
+- [status-during-restore](bugs/fixed/cluster/bug-status-during-restore.md): During a restore, `status` and the dashboard misreported the release and the wait
+- [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
+- [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
+- [task-comparison-omits-live-replica](bugs/fixed/cluster/bug-task-comparison-omits-live-replica.md): One missed ping left a replica out of the comparison of tasks
+- [test-expects-every-upload](bugs/fixed/cluster/bug-test-expects-every-upload.md): Two tests of `local` expected a slow site in every round
+- [test-port-assigned-twice](bugs/fixed/cluster/bug-test-port-assigned-twice.md): The test harness assigned a port twice
+- [test-restarts-node-on-open-port](bugs/fixed/cluster/bug-test-restarts-node-on-open-port.md): A cluster test restarted a node whose port was still open
+- [tests-under-overload](bugs/fixed/cluster/bug-tests-under-overload.md): Three tests failed on an overloaded machine
+- [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
+- [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
+- [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
+- [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
+- [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
+- [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
+- [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list
+- [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
+- [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round
+- [withdrawal-ignored-during-restore](bugs/fixed/cluster/bug-withdrawal-ignored-during-restore.md): A connected site ignored a withdrawal while a restore waited
+- [withdrawal-refused-during-restore](bugs/fixed/cluster/bug-withdrawal-refused-during-restore.md): `releases withdraw` was refused during a restore
+- [worker-copy-stalls-run](bugs/fixed/cluster/bug-worker-copy-stalls-run.md): An outage of one replica and one worker stalled the run
+- [worker-evicted-without-copies](bugs/fixed/cluster/bug-worker-evicted-without-copies.md): An admission evicted a worker without copying its uploads
+- [worker-hides-too-few-disks](bugs/fixed/cluster/bug-worker-hides-too-few-disks.md): A worker hid `too_few_disks`
+- [world-readable-files](bugs/fixed/cluster/bug-world-readable-files.md): Log-derived files were readable by every local user (`log-derived-files-world-readable`, `plant-page-world-readable`)
+- [write-protected-backup-replaced](bugs/fixed/cluster/bug-write-protected-backup-replaced.md): `backup` replaced a fuller backup whose ledger was write-protected
+- [wrong-answers-around-restores](bugs/fixed/cluster/bug-wrong-answers-around-restores.md): Wrong answers during and after a restore
+
+## Fixed bugs: site
+
+- [agent-ignores-new-enrolment](bugs/fixed/site/bug-agent-ignores-new-enrolment.md): A running agent ignores a new enrolment
+- [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
+- [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
+- [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
+- [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
+- [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
+- [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
+- [failed-slot-write-keeps-temporary-file](bugs/fixed/site/bug-failed-slot-write-keeps-temporary-file.md): A failed download kept a full disk's last bytes
+- [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
+- [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
+- [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
+- [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
+- [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
+- [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
+- [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
+- [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies
+- [local-keeps-rolled-back-policy](bugs/fixed/site/bug-local-keeps-rolled-back-policy.md): `local` left a rolled-back policy in its output
+- [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
+- [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
+- [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
+- [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
+- [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
+- [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
+- [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
+- [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
+- [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
+- [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
+- [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
+- [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
+- [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
+- [removed-site-keeps-page](bugs/fixed/site/bug-removed-site-keeps-page.md): A site without a log kept the page about its removed policy
+- [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
+- [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed
+- [request-delay-never-resets](bugs/fixed/site/bug-request-delay-never-resets.md): An automatic Modbus delay stopped control for good
+- [restart-exits-on-invalid-config](bugs/fixed/site/bug-restart-exits-on-invalid-config.md): The agent's own restart exits on a half-edited site.toml
+- [restore-loses-withdrawal](bugs/fixed/site/bug-restore-loses-withdrawal.md): A restore lost a withdrawal, and a plant installed the withdrawn release
+- [resume-after-crash-lifts-veto](bugs/fixed/site/bug-resume-after-crash-lifts-veto.md): After a crash between `released/` and `latest/`, a hold and `resume` lifted a veto
+- [resume-during-restore](bugs/fixed/site/bug-resume-during-restore.md): `releases resume` succeeded during a restore, without effect
+- [resume-without-effect](bugs/fixed/site/bug-resume-without-effect.md): `policy resume` succeeded without ending the hold
+- [retrained-upload-removes-policy](bugs/fixed/site/bug-retrained-upload-removes-policy.md): An agent takes its own earlier upload for another agent's
+- [returned-withdrawal-waits-for-silent-site](bugs/fixed/site/bug-returned-withdrawal-waits-for-silent-site.md): A returned withdrawal reached no plant while a restore waited
+- [revoked-site-ends-every-night](bugs/fixed/site/bug-revoked-site-ends-every-night.md): A revoked site ends every night of `local`
+- [rollback-after-changed-task-lifts-veto](bugs/fixed/site/bug-rollback-after-changed-task-lifts-veto.md): A rollback installed a vetoed release without its veto
+- [rollback-to-task-lost-in-restore](bugs/fixed/site/bug-rollback-to-task-lost-in-restore.md): A rollback to a task whose run a restore lost left the plants without a policy
+- [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
+- [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
+- [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
+- [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
+- [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
+- [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
+- [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
+- [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
+- [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
+- [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
+- [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
+- [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
+- [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
+- [veto-on-nearly-full-disk](bugs/fixed/site/bug-veto-on-nearly-full-disk.md): A veto did not apply on a nearly full disk
+- [veto-waits-for-derivation](bugs/fixed/site/bug-veto-waits-for-derivation.md): A veto waited for a failing download or a hung log
+- [withdrawal-misses-dereferenced-copy](bugs/fixed/site/bug-withdrawal-misses-dereferenced-copy.md): `policy withdraw` leaves the policy in a copy of `local`'s output that followed links
+- [write-error-removes-trial-policy](bugs/fixed/site/bug-write-error-removes-trial-policy.md): A write error removes a trial's policy
+- [zeroed-history-block](bugs/fixed/site/bug-zeroed-history-block.md): Zeros in the history erased all later records (zeroed-history-block-erases-receipts)
+
+## Fixed bugs: import
+
+- [absent-sensor-blocks-advice](bugs/fixed/import/bug-absent-sensor-blocks-advice.md): Advice enforced the constraint of a sensor that import calls absent
+- [analysis-of-other-columns](bugs/fixed/import/bug-analysis-of-other-columns.md): A site judged a release on another task's columns
+- [check-log-aborts-after-import](bugs/fixed/import/bug-check-log-aborts-after-import.md): `check-log` aborted after the import under a limit on the address space
+- [clock-setback-drops-recorded-steps](bugs/fixed/import/bug-clock-setback-drops-recorded-steps.md): After a clock correction, `control` acted but recorded nothing
+- [columns-change-keeps-old-task](bugs/fixed/import/bug-columns-change-keeps-old-task.md): Plants keep the old `[columns]` until a new release
+- [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
+- [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
+- [fault-hidden-by-gap](bugs/fixed/import/bug-fault-hidden-by-gap.md): Gaps and daily restarts hid a sensor's fault
+- [forbidden-release-stays](bugs/fixed/import/bug-forbidden-release-stays.md): A policy outside the task's new limits kept the release
+- [header-utc-not-at-end](bugs/fixed/import/bug-header-utc-not-at-end.md): UTC in the time column's name was ignored unless it ended the name
+- [held-rows-misaligned](bugs/fixed/import/bug-held-rows-misaligned.md): Held values moved, dropped or outlived rows
+- [import-fix-regressions](bugs/fixed/import/bug-import-fix-regressions.md): The first fixes of import broke ordinary files
+- [incomplete-reward-sum](bugs/fixed/import/bug-incomplete-reward-sum.md): A step's reward covered only a part of the step
+- [init-header-offset](bugs/fixed/import/bug-init-header-offset.md): `init` refused a time column whose name has an offset
+- [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
+- [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
+- [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
+- [local-aborts-on-one-site-config](bugs/fixed/import/bug-local-aborts-on-one-site-config.md): One site's missing constant stopped a local night
+- [local-ignores-logs-setting](bugs/fixed/import/bug-local-ignores-logs-setting.md): `local` ignored a site's `logs`
+- [local-night-after-new-column](bugs/fixed/import/bug-local-night-after-new-column.md): `local` refused a task with a new column
+- [misread-number](bugs/fixed/import/bug-misread-number.md): A number was read in the wrong unit or as the wrong number
+- [new-column-mapping](bugs/fixed/import/bug-new-column-mapping.md): A mapping for a new task's column breaks the installed policy
+- [new-files-end-check-watch](bugs/fixed/import/bug-new-files-end-check-watch.md): A check's output files ended the watch of its inputs
+- [new-task-entries-stop-control](bugs/fixed/import/bug-new-task-entries-stop-control.md): Preparing a new task stopped a running `control` until its restart
+- [nonlinear-constraint](bugs/fixed/import/bug-nonlinear-constraint.md): A policy file ignored a nonlinear constraint
+- [on-change-log-memory](bugs/fixed/import/bug-on-change-log-memory.md): A long log of values stored on change aborted the import
+- [optional-tag-drops-history](bugs/fixed/import/bug-optional-tag-drops-history.md): Recording an optional tag dropped the history
+- [preamble-metadata-read-as-unit-row](bugs/fixed/import/bug-preamble-metadata-read-as-unit-row.md): Metadata above the header became the second column's unit
+- [recorded-rows-lose-timestamp-tag](bugs/fixed/import/bug-recorded-rows-lose-timestamp-tag.md): Recorded rows were unreadable after the timestamp's tag had changed (recorded-rows-lose-timestamp-tag)
+- [recorded-rows-stop-import](bugs/fixed/import/bug-recorded-rows-stop-import.md): Recorded rows made an off-grid log unusable
+- [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
+- [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
+- [restart-widens-shared-columns](bugs/fixed/import/bug-restart-widens-shared-columns.md): The agent's own restart on a partly written site.toml widened `shared_columns`
+- [rollback-across-tasks-vetoes-every-plant](bugs/fixed/import/bug-rollback-across-tasks-vetoes-every-plant.md): A rollback to a release with another reward made every plant refuse it
+- [rollback-keeps-later-reward-column](bugs/fixed/import/bug-rollback-keeps-later-reward-column.md): A rollback keeps the reward column of the undone task
+- [safe-side-reading-reported-as-violation](bugs/fixed/import/bug-safe-side-reading-reported-as-violation.md): A reading on a constraint's safe side counted as a violation
+- [savings-omits-out-of-range-violations](bugs/fixed/import/bug-savings-omits-out-of-range-violations.md): Reports omitted violations beyond a sensor's range
+- [shared-column-matches-other-tag](bugs/fixed/import/bug-shared-column-matches-other-tag.md): `shared_columns` also shared another column with a similar name (shared-column-matches-other-tag)
+- [shared-setpoint-tag](bugs/fixed/import/bug-shared-setpoint-tag.md): A setpoint that was also a sensor was recorded one step late (shared-setpoint-tag-records-previous-action)
+- [shared-tag](bugs/fixed/import/bug-shared-tag.md): A sensor that also gives the reward was recorded one step early (shared-tag-records-next-reading)
+- [site-backup-cannot-be-restored](bugs/fixed/import/bug-site-backup-cannot-be-restored.md): `restore` refused a site's archive that `backup` had written
+- [slow-import-delays-its-retry](bugs/fixed/import/bug-slow-import-delays-its-retry.md): One slow import delayed the next beyond a test's timeout
+- [sparse-optional-input](bugs/fixed/import/bug-sparse-optional-input.md): A sparse optional input was read as 0
+- [spreadsheet-swapped-dates](bugs/fixed/import/bug-spreadsheet-swapped-dates.md): Dates whose day and month a spreadsheet had swapped were imported
+- [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)
+- [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent
+- [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
+- [zone-label-read-as-fixed-offset](bugs/fixed/import/bug-zone-label-read-as-fixed-offset.md): A zone's label in the time column's name was read as a fixed offset
+
+## Fixed bugs: supervisor
+
+- [advice-test-timing](bugs/fixed/supervisor/bug-advice-test-timing.md): The advice test depended on timing
+- [advised-periods](bugs/fixed/supervisor/bug-advised-periods.md): A restart erased the advised periods (restart-erases-advised-periods)
+- [clock-ahead-suspends-supervisor](bugs/fixed/supervisor/bug-clock-ahead-suspends-supervisor.md): A timestamp in the future suspended the supervisor
+- [clock-step-ends-fallback](bugs/fixed/supervisor/bug-clock-step-ends-fallback.md): A step of the clock ended the fallback after a violation
+- [coarser-live-sensor-declined](bugs/fixed/supervisor/bug-coarser-live-sensor-declined.md): A live sensor that is coarser than its log counts as frozen
+- [constraint-bound-disables-policy](bugs/fixed/supervisor/bug-constraint-bound-disables-policy.md): A usual reading on a constraint's bound disables the policy
+- [control-blocked-by-untrained-optional-action](bugs/fixed/supervisor/bug-control-blocked-by-untrained-optional-action.md): `control` never acted if it read an optional setpoint that the policy lacked (control-blocked-by-untrained-optional-action)
+- [control-ignores-unit-in-tag-name](bugs/fixed/supervisor/bug-control-ignores-unit-in-tag-name.md): `control` ignored the unit in a tag's name (control-ignores-unit-in-tag-name)
+- [control-ignores-violation-after-outage](bugs/fixed/supervisor/bug-control-ignores-violation-after-outage.md): A violation started no fallback if `control` had missed the first half of its step (control-ignores-violation-after-outage)
+- [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
+- [dry-run-with-constant-setpoint](bugs/fixed/supervisor/bug-dry-run-with-constant-setpoint.md): A constant setpoint made a dry run look followed
+- [edited-limits-ignored](bugs/fixed/supervisor/bug-edited-limits-ignored.md): Running advice ignored edited limits (E37)
+- [feed-start-minute-breaks-barrier](bugs/fixed/supervisor/bug-feed-start-minute-breaks-barrier.md): A one-minute feed learned a wrong barrier unless it started at a multiple of the step
+- [file-name-resets-supervisor](bugs/fixed/supervisor/bug-file-name-resets-supervisor.md): A renamed export reset the supervisor
+- [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
+- [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer
+- [held-long-feed-sums-uneven-steps](bugs/fixed/supervisor/bug-held-long-feed-sums-uneven-steps.md): A held long feed summed rewards over uneven steps
+- [late-mount-erases-trial-state](bugs/fixed/supervisor/bug-late-mount-erases-trial-state.md): `control` that started before its disk was mounted overwrote the trial's state
+- [late-mount-gap-ends-fallback](bugs/fixed/supervisor/bug-late-mount-gap-ends-fallback.md): A late data disk and a gap in the rows ended a fallback
+- [late-poll](bugs/fixed/supervisor/bug-late-poll.md): A late poll was recorded as the start of its step (late-poll-backdates-meter)
+- [late-setpoint-opens-row](bugs/fixed/supervisor/bug-late-setpoint-opens-row.md): A late setpoint line became a row without sensors
+- [late-summand-hides-loss](bugs/fixed/supervisor/bug-late-summand-hides-loss.md): A summed reward that followed every fifth row's sensors was never read
+- [live-differs-from-shadow](bugs/fixed/supervisor/bug-live-differs-from-shadow.md): Live advice differed from `control` in shadow mode after a wrong setpoint
+- [live-dry-run-vetoes-policy](bugs/fixed/supervisor/bug-live-dry-run-vetoes-policy.md): Piping the log through `advise --live` vetoed the policy
+- [live-hourly-repeated-hour](bugs/fixed/supervisor/bug-live-hourly-repeated-hour.md): Hourly live rows confused the repeated autumn hour
+- [live-long-ramp-from-previous-step](bugs/fixed/supervisor/bug-live-long-ramp-from-previous-step.md): A long-layout live feed broke the ramp
+- [live-on-change-violation-ignored](bugs/fixed/supervisor/bug-live-on-change-violation-ignored.md): A held live feed hid violations between steps
+- [live-ramp-origin](bugs/fixed/supervisor/bug-live-ramp-origin.md): A live ramp started from the wrong setpoint
+- [live-spreadsheet-days](bugs/fixed/supervisor/bug-live-spreadsheet-days.md): Live spreadsheet days were read as Unix seconds
+- [live-state-lost-on-restart](bugs/fixed/supervisor/bug-live-state-lost-on-restart.md): A restart of live advice lost part of its state
+- [live-wide-rows-not-held](bugs/fixed/supervisor/bug-live-wide-rows-not-held.md): `hold_seconds` did not hold wide live rows
+- [many-series-save-per-row](bugs/fixed/supervisor/bug-many-series-save-per-row.md): Every series' step stored the state of all series
+- [minute-feed-invalidates-meter](bugs/fixed/supervisor/bug-minute-feed-invalidates-meter.md): A one-minute feed with a meter that is read once a step had no reward
+- [missed-withdrawal-keeps-trust-region](bugs/fixed/supervisor/bug-missed-withdrawal-keeps-trust-region.md): A missed withdrawal kept the trust region
+- [missing-reading-spends-violation-budget](bugs/fixed/supervisor/bug-missing-reading-spends-violation-budget.md): Blank readings spent the violation budget
+- [new-block-length-misreports-saving](bugs/fixed/supervisor/bug-new-block-length-misreports-saving.md): After a change of `block_hours`, `savings` reported half of the saving
+- [next-tasks-amplitude-stops-advice](bugs/fixed/supervisor/bug-next-tasks-amplitude-stops-advice.md): The next task's trial amplitude stops live advice
+- [offset-ramp-ignores-base-off-grid](bugs/fixed/supervisor/bug-offset-ramp-ignores-base-off-grid.md): An offset's absolute ramp ignored its base between grid times
+- [old-policy-unsupervised](bugs/fixed/supervisor/bug-old-policy-unsupervised.md): A policy of 0.2.0 acted unsupervised, or was misreported
+- [on-change-setpoint-breaks-ramp](bugs/fixed/supervisor/bug-on-change-setpoint-breaks-ramp.md): A setpoint that is sent on change broke the ramp
+- [on-change-tag-autumn-hour](bugs/fixed/supervisor/bug-on-change-tag-autumn-hour.md): A tag that is sent on change skipped the first autumn hour
+- [opc-ua-empty-certificate](bugs/fixed/supervisor/bug-opc-ua-empty-certificate.md): A failed write of the trusted certificate blocks OPC UA for good
+- [operator-overridden](bugs/fixed/supervisor/bug-operator-overridden.md): Without a trial, advice overrode an operator
+- [overlapping-feed-hides-frozen-meter](bugs/fixed/supervisor/bug-overlapping-feed-hides-frozen-meter.md): A feed that repeats the last hour hid a frozen meter
+- [pinned-action-overrides-operator](bugs/fixed/supervisor/bug-pinned-action-overrides-operator.md): A pinned action overrode the operator
+- [policy-of-a-site-without-a-log](bugs/fixed/supervisor/bug-policy-of-a-site-without-a-log.md): `local` kept the policy of a site whose log was removed
+- [prorated-sub-step-rows-hide-loss](bugs/fixed/supervisor/bug-prorated-sub-step-rows-hide-loss.md): Prorating rows within a step lost rewards, and hid a loss
+- [punctual-row](bugs/fixed/supervisor/bug-punctual-row.md): One punctual row erased a trial's record (punctual-row-erases-trial-record)
+- [recorded-setpoint](bugs/fixed/supervisor/bug-recorded-setpoint.md): A recorded row held another step's setpoint (shadow-records-next-setpoint, K26)
+- [repeated-live-rows-drop-history](bugs/fixed/supervisor/bug-repeated-live-rows-drop-history.md): Repeated live rows discard the history of the lags
+- [resent-rows-move-setpoint](bugs/fixed/supervisor/bug-resent-rows-move-setpoint.md): Rows that a feed repeats to a running process count as new steps
+- [restart-history-moves-setpoint](bugs/fixed/supervisor/bug-restart-history-moves-setpoint.md): History after a restart moved the setpoint beyond the trust region
+- [savings-omits-violation-before-trip](bugs/fixed/supervisor/bug-savings-omits-violation-before-trip.md): `savings` reported 0% violations if each violation tripped the plant (savings-omits-violation-before-trip)
+- [savings-pools-revoked-site](bugs/fixed/supervisor/bug-savings-pools-revoked-site.md): `savings` pooled a revoked site's last figure
+- [savings-understates-missing-days](bugs/fixed/supervisor/bug-savings-understates-missing-days.md): `missing_days` omitted gaps that covered no whole block (savings-understates-missing-days)
+- [savings-wrong-after-step-change](bugs/fixed/supervisor/bug-savings-wrong-after-step-change.md): A trial's saving is wrong after the task's step changes
+- [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
+- [sensor-fault-before-a-start](bugs/fixed/supervisor/bug-sensor-fault-before-a-start.md): A sensor that failed before a start passed for a constant or absent one
+- [series-of-recorded-rows](bugs/fixed/supervisor/bug-series-of-recorded-rows.md): Recorded rows got another series than the log
+- [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step
+- [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
+- [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
+- [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
+- [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
+- [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)
+- [stepwise-meter-hides-loss](bugs/fixed/supervisor/bug-stepwise-meter-hides-loss.md): A meter that is read every 15 minutes made the loss budgets 16 times as large
+- [supervisor-blind-while-disabled](bugs/fixed/supervisor/bug-supervisor-blind-while-disabled.md): The supervisor saw nothing while `enable` was off
+- [trial-bypassed-safeguards](bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md): A trial bypassed the safeguards
+- [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series
+- [trial-stuck-after-future-timestamp](bugs/fixed/supervisor/bug-trial-stuck-after-future-timestamp.md): One future timestamp stopped a trial for good
+- [trip-cancels-violation](bugs/fixed/supervisor/bug-trip-cancels-violation.md): A trip cancelled a violation
+- [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
+- [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region
+- [unshared-sensor-violation-ignored](bugs/fixed/supervisor/bug-unshared-sensor-violation-ignored.md): Advice ignored a violated constraint whose sensor is not shared
+- [untrained-sensor-freezes](bugs/fixed/supervisor/bug-untrained-sensor-freezes.md): A frozen sensor that the policy's log lacked blocked advice
+- [unused-switch](bugs/fixed/supervisor/bug-unused-switch.md): A policy could turn on a switch that was never on
+- [unverified-control](bugs/fixed/supervisor/bug-unverified-control.md): `control` stayed active without control of the plant
+- [violation-without-fallback](bugs/fixed/supervisor/bug-violation-without-fallback.md): A violation started no fallback
+
+## Fixed bugs: learner
+
+- [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
+- [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
+- [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
+- [discount-change-lifts-reversed-meter-flag](bugs/fixed/learner/bug-discount-change-lifts-reversed-meter-flag.md): After a change of `discount`, a merge of two sites made a reversed meter adopt
+- [evaluate-ignores-edited-task](bugs/fixed/learner/bug-evaluate-ignores-edited-task.md): `evaluate` ignored the order of an edited task's observations
+- [false-coverage-fails-every-merge](bugs/fixed/learner/bug-false-coverage-fails-every-merge.md): One upload's coverage made every later merge fail
+- [first-fit-refused-forever](bugs/fixed/learner/bug-first-fit-refused-forever.md): A fleet whose operators score below the untrained policy never got a policy
+- [flag-lapses-in-small-round](bugs/fixed/learner/bug-flag-lapses-in-small-round.md): A flagged site was merged in a round that missed another site
+- [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
+- [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
+- [merged-count-underflows](bugs/fixed/learner/bug-merged-count-underflows.md): A flagged site's count of merged uploads underflowed
+- [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
+- [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
+- [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
+- [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
+- [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
+- [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
+- [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
+- [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
+- [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
+- [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights
+- [undone-policy-keeps-running](bugs/fixed/learner/bug-undone-policy-keeps-running.md): A withdrawn or rolled-back policy kept running

@@ -1,32 +1,0 @@
-# A run's policy declines after its peak (open)
-
-Covers J7. **Found by** reading the journal of release 0.2.0, where 21 of 107 runs ended over 5 points below their peak.
-
-**Symptom.** `compare --form hard --sites 12 --scale 0.1 --no-check --seed 0` scores 49 after ten rounds and -174 after 30, with 45 times the best
-operator's unmet demand. Seed 3 falls from 38 to 32. Seeds 0 to 3 end at -174, 22, 44 and 32; with 0.2.0 they end at -51, -13, -9 and -8.
-A reference check releases the best version that it has scored, so this decides the result only where the check cannot see the decline.
-
-**Cause.** The closed loop runs away in a few episodes. In a trace of seed 0 the median episode lacked almost no heat. In the worst ones the supply came
-near the required temperature, the flow rose beyond the logs, and the policy lowered the supply further, to its limit of 60 C, where it stayed. The critics do not see
-that: rollouts keep the actions near the logged ones, and end outside the fleet's range. At the evaluation states, under 4% of the gradients hid a large opposite mean.
-
-`standard` shows it too. With 12 sites and poor ones that have the largest logs, seed 8113 peaks at 11 and ends at 1, with nine times the best operator's unmet demand.
-Without that quarter's logs it falls from 14 to -10, and with average operators there it ends at 30.
-In its worst episodes, the pressure drifts below the required one at high load.
-
-A tester's fleet of 24 sites with such poor ones (seed 91000, at 1c7819f and 3a71383) scores 15 in round 5 and -3 at the end, without a flag or a dispute. It was not traced.
-The other 53 fleets of that measurement, on seeds from 91000 with poor sites or wrong meters, scored 28 to 66.
-
-**Attempts.** A clipped mean instead of the median made both seeds worse: -253 and 2. A [veto without the most relevant quarter](bug-quarter-errs-near-the-policy.md)
-took seed 0 to 19, still 26 below its peak, and seed 1 from 22 to 11. It also cost other clean fleets up to 27 points.
-
-Two attempts at a stronger return ran on these two fleets only, so neither was adopted:
-
-| Change | `hard`, seed 0 (-174) | `standard`, seed 8113 (1) |
-|---|---|---|
-| `MAX_PERTURBATION` 10 | 38, after a peak of 49 | -17 |
-| `MAX_STATE_DISTANCE` 2.5 and `SUPPORT_TOLERANCE` 0 | 35, after a peak of 48 | 15, after a peak of 16 |
-
-The second is the better lead, but [`battery` needed that tolerance](learner-bias.md).
-
-**Test.** `policy_keeps_its_peak_score_without_a_check` is an expected failure.

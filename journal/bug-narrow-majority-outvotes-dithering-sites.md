@@ -1,36 +1,0 @@
-# A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
-
-**Found by** a tester of the [limit on the typical variation](bug-offline-quarter-beside-poor-explorers.md), which made an older bug more common.
-
-**Symptom.** Some honest plants dither. The others vary the action a third or a quarter as much, partly in reaction to a disturbance that is not logged. `local` under the fleet check
-releases a shared policy that is worse than the operators, and flags the dithering plants. The site policies that were scored stay at about their operators' cost.
-
-The table has the shared policy's cost in a synthetic task with one action, after 10 rounds on one seed. The operators cost 0.0425, and the optimum 0.0200.
-
-| Dithering sites | Ratio of the variations | Before the limit | With the limit | Now |
-|---|---|---|---|---|
-| 5 of 12 | 4 | 0.0203 | 0.0768, flagged | 0.0204 |
-| 4 of 12 | 4 | 0.0205 | 0.0545 | 0.0206 |
-| 3 of 9 | 4 | 0.0207 | Not run | 0.0211 |
-| 5 of 12, and no reaction to the disturbance | 4 | 0.0203 | 0.0288 | 0.0204 |
-| 5 of 12 | 3 | 0.0911, flagged | 0.0911, flagged | 0.0903, flagged |
-| 3 of 12 | 4 | 0.0774, flagged | Not run | 0.0774, flagged |
-| 1 of 12 | 4 | 0.0778, flagged | Not run | 0.0778, flagged |
-| 2 of 6 | 4 | 0.0746, flagged | Not run | Not run |
-
-On two `alliance` heating fleets with five dithering plants of 12, the limit lowered the score from 63 to 36 and from 59 to 37.
-
-**Cause.** The disturbance biases the gradients of all sites with little variation alike. A site votes unless its variation is under about 30% of the typical one, so they are the
-majority in the trust and in the median. The limit lowered the typical variation, which raised their identifiability from 0.33 to 0.92 at a ratio of 4.
-
-**Fix.** The limit was undone, so the typical variation is the 70% quantile again. **Cost.** The bug that it had fixed is open again.
-
-**Failed attempt.** Applying the limit only if at most a quarter of the round's sites, rounded up, exceed it repaired the first two rows. With 3 of 9, it flagged the dithering
-sites, four rounds were refused, and the release cost 0.0296. By their variations, such sites cannot be told from three poor explorers of nine.
-
-**Still open.** The last four rows: the ratio is under about 3.3, or too few sites dither to set the quantile. No fix was attempted. Preferring the sites that vary most would give
-a faulty quarter the same preference.
-
-**Tests.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation` and `three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_their_variation`.
-
-**Expected failure.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation`.

@@ -1,44 +1,0 @@
-# Without three honest sites, a poor quarter takes the release far below the best operator (open)
-
-**Found by** a tester of the merge. Release 0.2.0 has it too, with a smaller loss.
-
-**Symptom.** In `poor-exploring` with 12 sites, three honest sites have too few rows to upload. One of six fleets (seed 73060) ends far below the best operator,
-and the others score 8 to 53. These scores are from `local` after 20 rounds under the fleet check; 0 is the best operator.
-
-| Seed 73060 | Score |
-|---|---|
-| Three honest sites absent | -102 |
-| The same with 0.2.0 | -52 |
-| Every site present | 8 |
-| Without the absent and the poor sites | -11 |
-
-`compare --no-check --rounds 8` scores -101 on the nine logs, and 7 on all 12.
-
-**Cause.** A site's vote falls if it varies an action by under about 30% of the typical variation, which is the 70% quantile over a round's sites. Three wide sites are over
-30% of nine, so they set it. The honest sites' votes fell from over 0.9 to between 0.43 and 0.9, and the poor sites kept theirs. The cap on the weights needs three whole votes,
-so the first policy followed the worse operators, and the poor sites had more weight in every step.
-
-**Failed attempt.** The quantile was limited to 1.8 times the median, above which a site is wide. The median omitted sites with under a sixth of the quantile, so a majority
-of stale scripts still did not count as typical. Seed 73060 scored -17. It was undone, because it let a [majority with little variation outvote honest dithering sites](bug-narrow-majority-outvotes-dithering-sites.md)
-without any fault.
-
-These fleets have 12 sites and `--scale 0.1`, and seeds from 94000 that were not used for tuning. The last column includes the [new shared range](bug-noisy-site-disables-shared-range.md),
-which stays. For the first row, the most widely exploring skilled site and two average ones were removed, and the seeds were the first six whose
-other honest operators explore little, by the simulator's parameters.
-
-| Fleets | Before | With the attempt |
-|---|---|---|
-| `poor-exploring`, three honest sites removed, no check, 8 rounds | -55, -82, -35, -17, -107, -93 | 36, 17, 7, 10, -20, -44 |
-| `unmetered-shortfall --dominant-faults`, three honest sites absent, fleet check, 10 rounds | 15, 29, 31, 51 | 23, 27, 31, 47 |
-
-A first version took the largest variation that is not wide. It gave seed 73060 -35, and eight fleets like those of the first row the same mean as the limit (6, against -29 before).
-
-Wide sites with the best operators lost that extra weight too. The three tuning fleets of the second row's kind that lost most fell from 21, 45 and 36 to 14, 38 and 14.
-Two fleets with four noisy honest logs went from -43 and 44 to -16 and 33.
-
-No weighting replaces the absent logs. With three random honest sites absent, the first version left five of six fleets at -15 to -68, against -11 to -68 before.
-All five lacked a skilled site. Two of them were run without the poor sites too, and scored lower still (-73 against -68, and -53 against -36).
-
-**Not tried.** Applying the limit only while the wide sites are at most a quarter of the roster. That would cover absent sites, but not a fleet of nine such logs, as in the test.
-
-**Expected failure.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.

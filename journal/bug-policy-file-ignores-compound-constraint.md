@@ -1,19 +1,0 @@
-# A policy file ignored a constraint on several observations (E36, partly open)
-
-Found by [a reader of the documents](bug-documents-contradict-each-other.md) of release 0.2.0.
-
-**Symptom.** `is_valid` was 1 in states that violate a bound on the sum of two observations. `advise` and `control` check that constraint themselves.
-
-**Cause.** The file held one safe range for each observation, and no expression.
-
-**Fix.** Import evaluates the constraint's expression symbolically, with the site's constants, and with inputs inlined or recovered from an observation that
-only rescales them. The file holds the resulting formula and tests it in its graph. Files without such a constraint have the same graph as before.
-
-**Rejected.** A linear fit to the logged values would miss products, `abs`, `min` and `max`.
-
-**Tests.** `a_violated_constraint_on_several_observations_is_invalid`, and `test_site_policy_agrees_for_any_input` for onnxruntime and tract.
-
-**Limits.** The file's only input is one row of observations, so it cannot test a constraint on the time, on earlier rows or on another sensor. Functions other than
-`min`, `max`, `abs`, `sqrt`, `exp` and `log` are not translated. Control returns at the bound, without the buffer of a constraint on one observation.
-
-**Expected failure.** `a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid`.

@@ -1,13 +1,0 @@
-# The template's reward pays for undersupply (open)
-
-Found by the developer of [the template's reward](template-reward.md).
-
-**Symptom.** A supply that is 8.3 K lower delivers 23% less heat, and lowers the avoidable cost by 7%. A plant that measures no constraint cannot tell
-that from a saving.
-
-**Cause.** Colder pipes lose less, and no column shows the demand.
-
-**State.** That journal rejects two charges for a shortfall. Without a constraint's sensor, the supervisor keeps a trial within the operators' usual
-offsets.
-
-**Expected failure.** `undersupply_does_not_raise_the_reward`.

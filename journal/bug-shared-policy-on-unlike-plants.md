@@ -1,75 +1,0 @@
-# The shared policy loses on unlike plants (partly open)
-
-Covers K21, J4 and J43. Found by testers of release 0.2.0, and by reading its journal.
-
-**Symptom.** Against the plants' own operators, the shared file cost 827% more on `alliance` with irrelevant constants, and 65% more on
-pandapipes. Both were seed 501, which is now a tuning seed.
-
-**Causes.**
-
-1. On pandapipes, plants with peak loads up to 56 MW were merged as equal ones. Sizes needed a large *median* deviation, and half of the plants were similar.
-2. Without a design constant, the file recognizes a plant by its supply temperature, so its loop gain is near 1. The hottest design has only
-   cooler neighbors. A small bias accumulates there, until the plant is in a state that no log has, and stays there.
-
-**Fixes.** Sizes use the 70% quantile of the deviations. Without a design constant, the file's imitation errs toward the operators' margin,
-imitates an unsupported action at the edge of the nearest logs, and starts from the policy in every round (`merge/imitation.rs`).
-
-| Mean cost change, % | Before | After | Worst plant after |
-|---|---|---|---|
-| `alliance`, 13 constants, seed 501 | +827 | +0.4 | +16 |
-| pandapipes, seed 501 | +65 | -0.9 | +25 |
-| `alliance`, 13 constants, held-out seeds 7100 to 7102 | | -1.9, +4.9, +0.1 | +80 |
-| pandapipes, independent and field without constants, held-out seed 7100 | | +0.3, -0.9, -4.6 | +25 |
-
-**Attempts.** These refit only the imitation of `alliance` seeds 500 to 502, and score 8-day episodes. Cells are the worst fleet's cost change.
-
-| Attempt | % |
-|---|---|
-| None: the network of 30 rounds | +176 |
-| A new fit from the last policy | +5 |
-| That, with noise on the sensors, or with wider perturbations | +24, +38 |
-| That, with the action of a perturbed state's origin | +81 |
-| That, with errors toward the margin weighted 0.1 | +2.7 |
-| That, with the edge of the logs on the unsafe side; on both sides | -1.6 to +4; +5 to +7 |
-| Both, with weight decay | +5 to +25 |
-| Both, in one fit of 8,000 steps (**chosen**) | -1.5 to +0.1 |
-
-The bias cost a `field` fleet of 24 sites 10 to 15 points, so it is off where a constant describes the designs. Using the 70% quantile in all
-of the size tests took two supply margins for sizes in one `standard` fleet, so declared controlled observations keep the median.
-
-**Tests.** `sizes_are_found_although_half_of_the_plants_have_similar_ones` and
-`a_shared_file_that_cannot_see_the_load_errs_toward_the_margin_of_the_operators`.
-
-**Cost.** Such a merge fits 6,000 more steps. In the refits, fleets that had not collapsed lost under 1 point of their saving.
-
-**Open.** The file no longer collapsed, but without design constants it is about as good as the plants' own operators, and worse in three of six held-out fleets.
-In small `field` fleets it can lose to the best operator: -19 on seed 7100 with 6 sites. That is the expected failure
-`shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants`. `building`, Hopper and PID logs were not attempted.
-J7 has [its own file](bug-decline-after-peak.md).
-`field` and `hard` were not run again at 120 sites. The tuning of 0.2.0 had seen its evaluation seeds (J43); the figures of 0.3.0 use others.
-
-## A minority of large plants
-
-**Found by** a developer, on `compare --form field --sites 6 --scale 0.3 --no-check --seed 0`: the shared policy cost one plant 108% more than its operator.
-
-**Cause.** Two of the six plants were about 13 times as large as the rest. The 70% quantile of six deviations is the fourth, so no sizes were found, and the
-large plants lay far outside the fleet's states.
-
-**Fix.** The spread is the deviation that more than a quarter of the sites reach, and at least two of three or more. The test of proportionality uses it too,
-since a median deviation ignores that minority. The fleet's score rose from -454 to -44.
-
-**Tests.** `sizes_are_found_if_two_of_six_plants_are_large`. `sizes_are_found_in_a_fleet_of_two` and `a_wrong_unit_at_a_quarter_of_the_plants_is_no_size` keep what held before.
-
-**Still open.** On the new seeds 7300 to 7305 the fix changes nothing, and six sites score -68, -69, -102, -133, -5 and -4. Attempts, on tuning seeds:
-
-| Attempt | Seed 1 | Seed 3 | Seed 7100 |
-|---|---|---|---|
-| None | -46 | -51 | -19 |
-| No cap on a site's weight | -49 | -19 | -27 |
-| A clipped mean, with less shrinking of distant votes | -40 | -37 | -18 |
-| No cap in the first policy | -50 | -50 | -24 |
-| Full trust in every site | -46 | -50 | -19 |
-| No bias toward the margin | 2 | -37 | 7 |
-
-Six sites can never show that a constant describes the designs, since chance explains any rank correlation. So they always get the bias, which
-costs them 14 to 48 points. It stays, because a fleet without it can collapse, and removing it does not pass every seed either.

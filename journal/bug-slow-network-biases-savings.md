@@ -1,13 +1,0 @@
-# A network that settles slowly biases the measured saving (J21, partly open)
-
-Found by a reader of the journal of release 0.2.0.
-
-**Symptom.** `savings` gave 2 false savings in 60, and midpoints of 3.7% for a true 2.5%.
-
-**Fix.** The intervals were widened, and docs/savings.md reports that four pooled intervals contain the truth.
-`every_period_is_unbiased_and_its_interval_contains_the_truth` covers a plant that settles.
-
-**Still open.** The policy's effect lasts into the own controller's blocks. With an unlogged lag of 6.5 hours and blocks of 10, the midpoint is 0.52
-of the true saving in the mean of eight trials, against 0.94 without the lag. [measured-savings.md](measured-savings.md) lists the failed attempts.
-
-**Expected failure.** `saving_is_unbiased_on_a_network_that_settles_slowly`.

@@ -1,0 +1,1 @@
+"""Generates the index of the journal and the known issues, and checks the links of all documents."""
