@@ -9,14 +9,14 @@ use std::path::PathBuf;
 use anyhow::Context;
 use pessimist_nn::{Matrix, TensorMap};
 use pessimist_safety::{SiteModel, VerdictKind};
-use pessimist_task::CompoundConstraint;
+use pessimist_task::ConstraintFormulas;
 use pessimist_task::formula::{Formula, Instruction, Operation};
 
 const ROW_COUNT: usize = 600;
 const BAD_VALUES: [f32; 6] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 300.0, 0.0];
 
 /// Uses every operation, and is not a number where `outdoor` is below -10.
-fn create_constraint() -> CompoundConstraint {
+fn create_constraint() -> ConstraintFormulas {
     use Instruction::{Apply, Constant, Observation};
     use Operation::*;
     let terms = [
@@ -25,7 +25,7 @@ fn create_constraint() -> CompoundConstraint {
         vec![Constant(80.0), Observation(1), Apply(Sub), Apply(Abs), Constant(2.0), Apply(Max), Apply(Log), Apply(Add)],
         vec![Observation(0), Observation(2), Apply(Less), Constant(0.5), Apply(Min), Apply(Mul)],
     ];
-    CompoundConstraint { formula: Formula(terms.concat()), min: 0.1, max: 3.0 }
+    ConstraintFormulas { value: Some(Formula(terms.concat())), min: 0.1, max: 3.0, ..Default::default() }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -40,7 +40,7 @@ fn main() -> anyhow::Result<()> {
     for (name, step, is_adopted) in
         [("adopted", None, true), ("vetoed", None, false), ("stepped", Some(2.0), true), ("constrained", None, true)]
     {
-        log.compound_constraints.extend((name == "constrained").then(create_constraint));
+        log.constraint_formulas.extend((name == "constrained").then(create_constraint));
         log.action_limits[0].step = step;
         let mut policy = fixture::derive_policy(&SiteModel::from_log(&fixture::TASK, &log)?, -4.0);
         policy.verdict.kind = if is_adopted { VerdictKind::Adopted } else { VerdictKind::Vetoed };

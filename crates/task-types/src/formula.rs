@@ -44,6 +44,20 @@ pub struct CompoundConstraint {
     pub max: f32,
 }
 
+/// One constraint at one site, in terms of a row's observations.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ConstraintFormulas {
+    /// The site's bounds, which are finite.
+    pub min: f32,
+    pub max: f32,
+    /// `None` if the site lacks a sensor, or the constraint reads anything else than these observations.
+    pub value: Option<Formula>,
+    /// The source and the loss of its soft sensor, on the same conditions.
+    pub soft_sensor: Option<[Formula; 2]>,
+    /// The constant that the site's config states.
+    pub soft_sensor_constant: Option<f32>,
+}
+
 impl Operation {
     fn count_operands(self) -> usize {
         if matches!(self, Self::Abs | Self::Sqrt | Self::Exp | Self::Log) { 1 } else { 2 }
@@ -98,22 +112,34 @@ impl Formula {
         let mut stack = Vec::new();
         for &instruction in &self.0 {
             let count = if let Instruction::Apply(operation) = instruction { operation.count_operands() } else { 0 };
-            let operands = stack.split_off(stack.len().checked_sub(count)?);
-            stack.push(execute(instruction, &operands));
+            let start = stack.len().checked_sub(count)?;
+            let value = execute(instruction, &stack[start..]);
+            stack.truncate(start);
+            stack.push(value);
         }
         stack.pop().filter(|_| stack.is_empty())
+    }
+
+    /// Returns whether the formula is well formed, and reads only the first `observation_count` observations.
+    pub fn is_valid(&self, observation_count: usize) -> bool {
+        self.fold_instructions(|_, _| ()).is_some() && self.list_observations().last() < Some(&observation_count)
+    }
+
+    /// Returns NaN for a malformed formula.
+    pub fn compute_value(&self, observation: &[f32]) -> f32 {
+        let value = self.fold_instructions(|instruction, operands| match instruction {
+            Instruction::Constant(value) => value,
+            Instruction::Observation(index) => observation[index],
+            Instruction::Apply(operation) => operation.compute_value(operands),
+        });
+        value.unwrap_or(f32::NAN)
     }
 }
 
 impl CompoundConstraint {
     /// A value that is not a number is a violation.
     pub fn is_satisfied(&self, observation: &[f32]) -> bool {
-        let value = self.formula.fold_instructions(|instruction, operands| match instruction {
-            Instruction::Constant(value) => value,
-            Instruction::Observation(index) => observation[index],
-            Instruction::Apply(operation) => operation.compute_value(operands),
-        });
-        value.is_some_and(|value| (self.min..=self.max).contains(&value))
+        (self.min..=self.max).contains(&self.formula.compute_value(observation))
     }
 }
 

@@ -14,7 +14,7 @@ mod task;
 
 pub use action_limits::{ActionLimits, Bounds};
 pub use coverage::Coverage;
-pub use formula::CompoundConstraint;
+pub use formula::{CompoundConstraint, ConstraintFormulas};
 pub use log::{Log, LogBuilder, LoggedConstraint, LoggedMeter, OmittedStep, SafeRange, Segment, has_stepwise_rewards};
 pub use memory::check_available_memory;
 pub use task::{

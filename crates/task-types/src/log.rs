@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use pessimist_stats::compute_mean;
 
-use crate::{ActionLimits, CompoundConstraint, Task};
+use crate::{ActionLimits, ConstraintFormulas, Task};
 
 /// A coarse meter's rounding error is the same for an interval of any length, so intervals between its updates are
 /// merged until they reach either limit.
@@ -110,7 +110,8 @@ pub struct Log {
     /// The constraints that the site measures.
     pub constraints: Vec<LoggedConstraint>,
     pub safe_ranges: Vec<SafeRange>,
-    pub compound_constraints: Vec<CompoundConstraint>,
+    /// One for each of the task's constraints, or none in a log that was not imported.
+    pub constraint_formulas: Vec<ConstraintFormulas>,
     /// The constraints that a soft sensor gives instead. A value outside the bounds is no evidence of a violation.
     pub estimated_constraints: Vec<LoggedConstraint>,
     /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
@@ -269,7 +270,7 @@ impl Log {
             action_bases: self.action_bases.iter().map(|bases| copy_rows(bases, bases.len().min(1))).collect(),
             constraints: self.constraints.iter().map(copy_constraint).collect(),
             safe_ranges: self.safe_ranges.clone(),
-            compound_constraints: self.compound_constraints.clone(),
+            constraint_formulas: self.constraint_formulas.clone(),
             estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
             is_policy_action: copy_flags(&self.is_policy_action),
             is_meter_updated: copy_flags(&self.is_meter_updated),

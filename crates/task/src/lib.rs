@@ -7,8 +7,8 @@
 
 mod align;
 mod chain_phase;
-mod compound_constraints;
 mod constants;
+mod constraint_formulas;
 mod derive;
 mod diagnosis;
 mod draft;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::align::AlignedRows;
-use crate::compound_constraints::find_compound_constraints;
+use crate::constraint_formulas::find_constraint_formulas;
 use crate::meter_updates::{find_main_meter, find_meter_updates};
 use crate::report::convert_timestamp;
 use crate::safe_ranges::find_safe_ranges;
@@ -97,7 +97,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
 
     let is_meter_updated = find_meter_updates(&table, &segments, settings);
     let main_meter = find_main_meter(&table, &segments, settings);
-    let compound_constraints = find_compound_constraints(&table, &is_absent, settings);
+    let constraint_formulas = find_constraint_formulas(&table, &is_absent, settings);
     let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
     let columns =
         schema.fields.iter().zip(&is_absent).filter(|(field, _)| field.expression.is_none() || field.is_withheld);
@@ -146,7 +146,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         action_bases,
         constraints,
         safe_ranges,
-        compound_constraints,
+        constraint_formulas,
         estimated_constraints,
         is_policy_action,
         is_meter_updated,

@@ -1,6 +1,7 @@
 //! The plant's limits, in the form that a site policy applies.
 
 use pessimist_nn::{ActionSpace, Matrix};
+use pessimist_task::{CompoundConstraint, ConstraintFormulas, Log};
 
 use super::sample::Sample;
 use crate::affine::AffineMap;
@@ -22,6 +23,14 @@ pub fn find_action_space(sample: &Sample) -> ActionSpace {
     });
     let (min, max) = ranges.map(|(min, max)| (min.min(max) as f32, max as f32)).unzip();
     ActionSpace { min, max, steps: limits.iter().map(|limits| limits.step.unwrap_or(0.0) as f32).collect() }
+}
+
+pub fn list_compound_constraints(log: &Log) -> Vec<CompoundConstraint> {
+    let convert_constraint = |ConstraintFormulas { min, max, value, .. }: &ConstraintFormulas| {
+        let formula = value.clone().filter(|formula| formula.list_observations().len() > 1)?;
+        Some(CompoundConstraint { formula, min: *min, max: *max })
+    };
+    log.constraint_formulas.iter().filter_map(convert_constraint).collect()
 }
 
 pub fn fit_limit_tests(sample: &Sample) -> LimitTests {

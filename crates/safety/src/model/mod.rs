@@ -113,7 +113,7 @@ impl SiteModel {
                 realized_fraction: 0.0,
                 action_space,
                 limit_tests: limits::fit_limit_tests(&sample),
-                compound_constraints: log.compound_constraints.clone(),
+                compound_constraints: limits::list_compound_constraints(log),
                 is_disturbance: (0..sample.means.len()).map(|index| !sample.controlled.contains(&index)).collect(),
             },
             has_integrator: effects.filters.iter().map(|filter| filter.has_integrator).collect(),

@@ -1,8 +1,8 @@
 //! ONNX export and import of a [`SitePolicy`]. The graph mirrors [`SitePolicy::compute_actions`].
 
+use pessimist_constraint::apply_formula;
 use pessimist_nn::{Architecture, OnnxFile, OnnxGraph, Policy};
 use pessimist_task::CompoundConstraint;
-use pessimist_task::formula::{Instruction, Operation};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -34,24 +34,7 @@ fn flag_violations(
     input: &str,
     count: usize,
 ) -> String {
-    let mut position = 0;
-    let value = constraint.formula.fold_instructions(|instruction, operands: &[String]| {
-        position += 1;
-        let (name, operands) = (format!("{name}.{position}"), operands.iter().map(String::as_str).collect::<Vec<_>>());
-        match instruction {
-            Instruction::Constant(value) => graph.add_constant(&name, &[1], &[value]),
-            Instruction::Observation(index) => {
-                let weights: Vec<f32> = (0..count).map(|other| f32::from(other == index)).collect();
-                graph.apply_affine_map(input, &name, &weights, &[0.0])
-            }
-            Instruction::Apply(Operation::Less) => {
-                let is_less = graph.apply_operator("Less", &operands);
-                graph.apply_operator("Where", &[&is_less, "one", "zero"])
-            }
-            Instruction::Apply(operation) => graph.apply_operator(&format!("{operation:?}"), &operands),
-        }
-    });
-    let value = value.expect("the formula is well formed");
+    let value = apply_formula(graph, name, &constraint.formula, input, count);
     let magnitude = graph.apply_operator("Abs", &[&value]);
     let is_finite = graph.apply_vector("Less", &magnitude, &format!("{name}.max_magnitude"), &[f32::MAX]);
     let mut flags = graph.apply_operator("Where", &[&is_finite, "zero", "one"]);
@@ -141,9 +124,7 @@ impl SitePolicy {
             && have_length(action_count, &[&space.min, &space.max, &space.steps])
             && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
             && !clusters.bias.is_empty()
-            && self.parameters.compound_constraints.iter().all(|CompoundConstraint { formula, .. }| {
-                formula.fold_instructions(|_, _| ()).is_some() && formula.list_observations().last() < Some(&count)
-            })
+            && self.parameters.compound_constraints.iter().all(|constraint| constraint.formula.is_valid(count))
             && (is_disturbance.len(), self.baselines.len()) == (count, action_count)
             && self
                 .baselines

@@ -1,6 +1,6 @@
-//! Converts each constraint that several observations of one row determine into a formula of those observations.
+//! Converts the constraints and soft sensors that the observations of one row determine into formulas of them.
 
-use crate::CompoundConstraint;
+use crate::ConstraintFormulas;
 use crate::expression::Term;
 use crate::formula::{Formula, Instruction, Operation};
 use crate::schema::{Field, Slot};
@@ -11,36 +11,44 @@ use crate::table::Table;
 const AFFINE_TOLERANCE: f64 = 1e-5;
 
 /// `table` holds the log's rows, with all expressions evaluated.
-pub(crate) fn find_compound_constraints(
+pub(crate) fn find_constraint_formulas(
     table: &Table,
     is_absent: &[bool],
     settings: &Settings,
-) -> Vec<CompoundConstraint> {
+) -> Vec<ConstraintFormulas> {
     let schema = &settings.schema;
-    let is_needed = schema.mark_dependencies(|slot| schema.constraint_slots.contains(&slot));
-    let mut formulas: Vec<Option<Formula>> = vec![None; schema.fields.len()];
-    for (index, field) in schema.fields.iter().enumerate().filter(|&(index, _)| is_needed[index] && !is_absent[index]) {
+    let is_needed =
+        schema.mark_dependencies(|slot| schema.constraint_slots.contains(&slot) || schema.is_soft_sensor_input(slot));
+    let inline_terms = |field: &Field, formulas: &[Option<Formula>]| {
         let find_formula = |term: &Term| match *term {
             Term::Lag { slot, step_count: 0 } => formulas[schema.find_field_index(slot)].clone(),
             _ => None,
         };
-        let inline_terms = || {
-            let terms: Option<Vec<_>> = field.get_terms().iter().map(find_formula).collect();
-            field.expression.as_ref()?.build_formula(&terms?)
-        };
+        let terms: Option<Vec<_>> = field.get_terms().iter().map(find_formula).collect();
+        field.expression.as_ref()?.build_formula(&terms?)
+    };
+    let mut formulas: Vec<Option<Formula>> = vec![None; schema.fields.len()];
+    for (index, field) in schema.fields.iter().enumerate().filter(|&(index, _)| is_needed[index] && !is_absent[index]) {
         formulas[index] = match field.slot {
             Slot::Observation(index) => Some(Formula(vec![Instruction::Observation(index)])),
-            _ => inline_terms().or_else(|| {
+            _ => inline_terms(field, &formulas).or_else(|| {
                 schema.fields.iter().find_map(|observation| invert_observation(table, observation, field.slot))
             }),
         };
     }
-    let convert_constraint = |(&slot, &(min, max)): (&Slot, &(f32, f32))| {
-        let formula = formulas[schema.find_field_index(slot)].take()?;
-        let (min, max) = (min.max(f32::MIN), max.min(f32::MAX));
-        (formula.list_observations().len() > 1).then_some(CompoundConstraint { formula, min, max })
+    let convert_constraint = |(index, &slot): (usize, &Slot)| {
+        let sensor = schema.soft_sensors.iter().find(|sensor| sensor.constraint_index == index);
+        let operands = sensor.map(|sensor| sensor.operands.each_ref().map(|field| inline_terms(field, &formulas)));
+        let (min, max) = settings.constraint_bounds[index];
+        ConstraintFormulas {
+            min: min.max(f32::MIN),
+            max: max.min(f32::MAX),
+            value: formulas[schema.find_field_index(slot)].clone(),
+            soft_sensor: operands.and_then(|[source, loss]| Some([source?, loss?])),
+            soft_sensor_constant: sensor.and_then(|sensor| Some(sensor.constant? as f32)),
+        }
     };
-    schema.constraint_slots.iter().zip(&settings.constraint_bounds).filter_map(convert_constraint).collect()
+    schema.constraint_slots.iter().enumerate().map(convert_constraint).collect()
 }
 
 /// Returns the value in `slot` as a formula of `observation`, if that reads it and only rescales it.

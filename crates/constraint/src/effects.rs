@@ -1,0 +1,338 @@
+//! Measures how a site's constraints, sensors and reward respond to its actions.
+//!
+//! An *event* is a change of an action that neither the observations nor a daily schedule explain. Events are the
+//! instrument, so a controller or an operator that reacts to the constraint does not bias its gain.
+
+use std::collections::BTreeMap;
+use std::f64::consts::TAU;
+
+use nalgebra::{DMatrix, DVector};
+use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_task::{Log, Role, Task};
+use serde::{Deserialize, Serialize};
+
+use crate::curve::list_terms;
+use crate::lag::Lag;
+use crate::margin::{SoftSensor, find_measurement, list_measured_margins};
+use crate::regression::{Design, select_rows};
+use crate::sample::Sample;
+
+/// An event is larger than this fraction of the action's range.
+const MIN_EVENT_FRACTION: f32 = 0.004;
+/// A change is scheduled if the previous or the next day has the same one, within this fraction.
+const SCHEDULE_TOLERANCE: f32 = 0.3;
+const MIN_EVENT_COUNT: usize = 12;
+const MAX_EVENT_COUNT: usize = 4000;
+const REGRESSION_ROW_COUNT: usize = 12_000;
+const RIDGE: f64 = 1e-4;
+/// Responses are followed for the task's horizon, within these numbers of steps.
+const HORIZON_RANGE: [f64; 2] = [16.0, 256.0];
+const RAMP_STEP_COUNT: usize = 4;
+const MAX_DELAY: u16 = 32;
+/// Errors are summed over this many periods, since the responses to nearby events overlap.
+const PERIOD_COUNT: usize = 32;
+const DAY_MICROSECONDS: i64 = 86_400_000_000;
+
+/// A quantity that may respond to the actions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Outcome {
+    /// In multiples of the site's mean absolute reward, and averaged over the horizon.
+    Reward,
+    /// The constraint's value, or its logarithm for a capacity.
+    Constraint(usize),
+    /// The observation, or its logarithm if the task's range has no negative values.
+    Observation(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Effect {
+    pub action_index: usize,
+    pub outcome: Outcome,
+    /// The lasting change of the outcome per unit of the action.
+    pub gain: f32,
+    pub standard_error: f32,
+    /// The larger magnitude of the gains at the lower and the higher half of the action's values, with its sign.
+    pub max_gain: f32,
+    pub lag: Lag,
+}
+
+impl Effect {
+    pub fn compute_statistic(&self) -> f32 {
+        self.gain.abs() / self.standard_error.max(f32::MIN_POSITIVE)
+    }
+}
+
+/// What a site uploads for the fleet's constraint critics. It holds no logged value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SiteEffects {
+    pub(crate) effects: Vec<Effect>,
+    /// By the index of each measured constraint with a soft sensor.
+    pub(crate) envelope_factors: BTreeMap<usize, f32>,
+}
+
+impl SiteEffects {
+    pub fn from_log(task: &Task, log: &Log) -> Self {
+        if task.constraints.is_empty() || log.count_rows() < MIN_EVENT_COUNT {
+            return Self::default();
+        }
+        let sample = &Sample::from_log(task, log);
+        let measure_factor = |index: usize| {
+            let factor =
+                SoftSensor::from_sample(sample, index)?.measure_envelope_factor(find_measurement(sample, index)?)?;
+            factor.is_finite().then_some((index, factor))
+        };
+        let envelope_factors = (0..task.constraints.len()).filter_map(measure_factor).collect();
+        let (outcomes, series): (Vec<_>, Vec<_>) = list_outcomes(sample).into_iter().unzip();
+        let actions = (0..log.action_count).map(|index| sample.copy_action(index));
+        let mut actions = remove_disturbances(sample, actions.chain(series).collect());
+        let series = actions.split_off(log.action_count);
+        let innovations = compute_innovations(sample);
+        let mut effects = Vec::new();
+        for (action_index, sizes) in innovations.iter().enumerate() {
+            let Some(events) = Events::new(sample, sizes, action_index, &actions) else { continue };
+            for (&outcome, series) in outcomes.iter().zip(&series) {
+                let effect = events.fit_response(series, outcome);
+                effects.extend((effect.gain + effect.standard_error + effect.max_gain).is_finite().then_some(effect));
+            }
+        }
+        Self { effects, envelope_factors }
+    }
+}
+
+pub fn is_logarithmic(task: &Task, observation_index: usize) -> bool {
+    task.observations[observation_index].min >= 0.0
+}
+
+fn list_outcomes(sample: &Sample) -> Vec<(Outcome, Vec<f32>)> {
+    let Sample { task, log } = sample;
+    let reward_scale = compute_mean(log.rewards.iter().map(|reward| reward.abs())).max(f32::MIN_POSITIVE);
+    let mut outcomes = vec![(Outcome::Reward, log.rewards.iter().map(|reward| reward / reward_scale).collect())];
+    for index in 0..task.constraints.len() {
+        let Some(margin) = list_measured_margins(sample, index).into_iter().flatten().next() else { continue };
+        outcomes.push((
+            Outcome::Constraint(index),
+            margin.values.iter().map(|value| margin.bound.get_sign() * value).collect(),
+        ));
+    }
+    for index in sample.list_varying_observations() {
+        if task.observations[index].role != Some(Role::Disturbance) {
+            let mut values = sample.copy_observation(index);
+            if is_logarithmic(task, index) {
+                let floor = 0.05 * compute_mean(values.iter().copied());
+                values.iter_mut().for_each(|value| *value = value.max(floor).ln());
+            }
+            outcomes.push((Outcome::Observation(index), values));
+        }
+    }
+    outcomes
+}
+
+/// Subtracts what the declared disturbances, their history and the time of day explain, which only reduces noise.
+/// An unknown value repeats the previous one.
+fn remove_disturbances(sample: &Sample, mut series: Vec<Vec<f32>>) -> Vec<Vec<f32>> {
+    for values in &mut series {
+        let mut last_value = values.iter().copied().find(|value| value.is_finite()).unwrap_or(0.0);
+        for value in values {
+            last_value = if value.is_finite() { *value } else { last_value };
+            *value = last_value;
+        }
+    }
+    let mut disturbances = sample.list_varying_observations();
+    disturbances.retain(|&index| sample.task.observations[index].role == Some(Role::Disturbance));
+    let terms = list_terms(sample, &disturbances);
+    let list_features = || {
+        let curves = terms.iter().map(|term| term.compute_series(sample));
+        let averages = disturbances.iter().flat_map(|&index| {
+            let values = sample.copy_observation(index);
+            [4, 16, 64, 256]
+                .map(|time_constant| Lag { delay: 0, time_constant }.simulate_response(sample, &values, 0.0))
+        });
+        let harmonics = (0..8).map(|index| {
+            let compute_value = |time: &i64| {
+                let phase = time.rem_euclid(DAY_MICROSECONDS) as f64 / DAY_MICROSECONDS as f64;
+                ((TAU * (f64::from(1 + index / 2) * phase + 0.25 * f64::from(index % 2))) as f32).sin()
+            };
+            sample.log.timestamps.iter().map(compute_value).collect()
+        });
+        curves.chain(averages).chain(harmonics)
+    };
+    let rows = sample.spread_rows(REGRESSION_ROW_COUNT, 0);
+    subtract_fits(&rows, list_features, &mut series);
+    series
+}
+
+/// Fits each of `series` to the features at `rows`, and subtracts the fit at all rows.
+fn subtract_fits<I: Iterator<Item = Vec<f32>>>(rows: &[usize], list_features: impl Fn() -> I, series: &mut [Vec<f32>]) {
+    let design = Design::from_columns(rows.len(), list_features().map(|feature| select_rows(&feature, rows)));
+    let targets = DMatrix::from_fn(rows.len(), series.len(), |row, column| series[column][rows[row]].into());
+    let coefficients = design.fit_targets(&targets, RIDGE);
+    let fits: Vec<_> =
+        coefficients.column_iter().map(|column| design.convert_coefficients(column.as_slice())).collect();
+    for (values, (_, intercept)) in series.iter_mut().zip(&fits) {
+        values.iter_mut().for_each(|value| *value -= *intercept as f32);
+    }
+    // The features are computed again, so that only one is in memory.
+    for (index, feature) in list_features().enumerate() {
+        for (values, (weights, _)) in series.iter_mut().zip(&fits) {
+            let weight = weights[index] as f32;
+            values.iter_mut().zip(&feature).for_each(|(value, feature)| *value -= weight * feature);
+        }
+    }
+}
+
+fn compute_differences(sample: &Sample, values: &[f32]) -> Vec<f32> {
+    let mut differences = vec![0.0; values.len()];
+    sample.list_runs().flat_map(|run| run.skip(1)).for_each(|row| differences[row] = values[row] - values[row - 1]);
+    differences
+}
+
+/// Returns each action's changes, less what the observations' changes explain. It is 0 where the action is constant.
+fn compute_innovations(sample: &Sample) -> Vec<Vec<f32>> {
+    let changes: Vec<_> =
+        (0..sample.log.action_count).map(|index| compute_differences(sample, &sample.copy_action(index))).collect();
+    let (observations, mut innovations) = (sample.list_varying_observations(), changes.clone());
+    let list_features =
+        || observations.iter().map(|&index| compute_differences(sample, &sample.copy_observation(index)));
+    subtract_fits(&sample.spread_rows(2 * REGRESSION_ROW_COUNT, 1), list_features, &mut innovations);
+    for (innovation, change) in innovations.iter_mut().flatten().zip(changes.iter().flatten()) {
+        *innovation = innovation.clamp(change.min(0.0), change.max(0.0));
+    }
+    innovations
+}
+
+/// One action's events, and its own course after them.
+struct Events<'a> {
+    action_index: usize,
+    rows: Vec<usize>,
+    /// 1 for the events at the higher half of the action's values, and otherwise 0.
+    is_high: DVector<f64>,
+    sizes: DMatrix<f64>,
+    /// What the instrument must not correlate with, apart from the outcome's own level.
+    controls: Vec<Vec<f32>>,
+    /// Responses are measured between these numbers of steps after an event.
+    offsets: Vec<usize>,
+    action: &'a [f32],
+    /// For each time constant, the action's response without a delay.
+    responses: Vec<(u16, Vec<f32>)>,
+}
+
+impl<'a> Events<'a> {
+    fn new(sample: &Sample, sizes: &[f32], action_index: usize, actions: &'a [Vec<f32>]) -> Option<Self> {
+        let (action, timestamps) = (&actions[action_index], &sample.log.timestamps);
+        let horizon = (1.0 - sample.task.discount).recip().clamp(HORIZON_RANGE[0], HORIZON_RANGE[1]) as usize;
+        let day_step_count = (DAY_MICROSECONDS as f64 * 1e-6 / sample.task.step_seconds).round() as usize;
+        let is_scheduled = |row: usize| {
+            [row.wrapping_sub(day_step_count), row + day_step_count].into_iter().any(|other| {
+                timestamps.get(other).is_some_and(|time| time.abs_diff(timestamps[row]) < 2 * DAY_MICROSECONDS as u64)
+                    && other != row
+                    && (sizes[other] - sizes[row]).abs() < SCHEDULE_TOLERANCE * sizes[row].abs()
+            })
+        };
+        let min_size = MIN_EVENT_FRACTION * sample.get_action_range(action_index);
+        let max_delay = MAX_DELAY.min(horizon as u16 / 4);
+        let rows =
+            sample.list_runs().flat_map(|run| run.start + 1 + usize::from(max_delay)..run.end.saturating_sub(horizon));
+        let mut rows: Vec<usize> = rows.filter(|&row| sizes[row].abs() > min_size && !is_scheduled(row)).collect();
+        rows.sort_by(|&left, &right| sizes[right].abs().total_cmp(&sizes[left].abs()));
+        rows.truncate(MAX_EVENT_COUNT);
+        rows.sort_unstable();
+        if rows.len() < MIN_EVENT_COUNT {
+            return None;
+        }
+        // An operator may change several setpoints at once, and a ramp spreads a change over several steps.
+        let others = actions.iter().enumerate().filter(|&(index, _)| index != action_index);
+        let list_changes =
+            |values: &[f32]| rows.iter().map(|&row| values[row + RAMP_STEP_COUNT] - values[row - 1]).collect();
+        let mut controls: Vec<Vec<f32>> = others.map(|(_, values)| list_changes(values)).collect();
+        let levels = select_rows(&sample.copy_action(action_index), &rows);
+        let median_level = compute_quantile(levels.iter().copied(), 0.5);
+        controls.push(rows.iter().map(|&row| action[row - 1]).collect());
+        let simulate_response =
+            |time_constant| (time_constant, Lag { delay: 0, time_constant }.simulate_response(sample, action, 0.0));
+        Some(Self {
+            sizes: DMatrix::from_iterator(rows.len(), 1, rows.iter().map(|&row| sizes[row].into())),
+            action_index,
+            is_high: DVector::from_iterator(rows.len(), levels.iter().map(|&level| f64::from(level > median_level))),
+            controls,
+            offsets: list_powers_of_two(horizon as u16 - 1).map(usize::from).chain([horizon]).collect(),
+            responses: list_powers_of_two(2 * horizon as u16).map(simulate_response).collect(),
+            rows,
+            action,
+        })
+    }
+
+    fn fit_response(&self, values: &[f32], outcome: Outcome) -> Effect {
+        let is_averaged = outcome == Outcome::Reward;
+        // A reward already includes the effect of its row's action.
+        let levels = self.rows.iter().map(|&row| values[row - usize::from(is_averaged)]).collect();
+        let design = Design::from_columns(self.rows.len(), self.controls.iter().cloned().chain([levels]));
+        let instrument = design.compute_residuals(self.sizes.clone(), RIDGE).column(0).into_owned();
+        let horizon = self.offsets[self.offsets.len() - 1];
+        let create_effect = |inputs: &DMatrix<f64>, outputs: &DMatrix<f64>, weights: &DVector<f64>, lag: Lag| {
+            let (gain, standard_error) = estimate_gain(&instrument, inputs, outputs, weights);
+            let high_instrument = instrument.component_mul(&self.is_high);
+            let halves = [&instrument - &high_instrument, high_instrument]
+                .map(|half| estimate_gain(&half, inputs, outputs, weights));
+            // A half counts only as far as it exceeds the whole by more than half of its error.
+            let factor = halves.iter().map(|(half, error)| half / gain - 0.5 * error / gain.abs()).fold(1.0, f64::max);
+            let [gain, standard_error, max_gain] = [gain, standard_error, factor * gain].map(|value| value as f32);
+            Effect { action_index: self.action_index, outcome, gain, standard_error, max_gain, lag }
+        };
+        if is_averaged {
+            let [inputs, outputs] = [self.action, values].map(|values| {
+                let compute_change =
+                    |&row: &usize| compute_mean(values[row..row + horizon].iter().copied()) - values[row - 1];
+                DMatrix::from_iterator(self.rows.len(), 1, self.rows.iter().map(|row| compute_change(row).into()))
+            });
+            let [inputs, outputs] = [inputs, outputs].map(|changes| design.compute_residuals(changes, RIDGE));
+            return create_effect(&inputs, &outputs, &DVector::repeat(1, 1.0), Lag::default());
+        }
+        // Unlike the levels, the increments between the offsets have almost independent errors.
+        let list_increments = |values: &[f32], delay: u16| {
+            DMatrix::from_fn(self.rows.len(), self.offsets.len() - 1, |event, index| {
+                let row = self.rows[event] - usize::from(delay);
+                f64::from(values[row + self.offsets[index + 1]] - values[row + self.offsets[index]])
+            })
+        };
+        let outputs = design.compute_residuals(list_increments(values, 0), RIDGE);
+        let weights = outputs.row_variance_tr().map(|variance| (variance + f64::MIN_POSITIVE.sqrt()).recip());
+        let output_responses = outputs.tr_mul(&instrument).component_mul(&weights);
+        let mut best = (f64::MIN, Lag::default(), &self.responses[0].1);
+        for (time_constant, response) in &self.responses {
+            for delay in list_powers_of_two(MAX_DELAY.min(horizon as u16 / 4)) {
+                let responses = list_increments(response, delay).tr_mul(&instrument);
+                let explained =
+                    responses.dot(&output_responses).powi(2) / responses.map(|value| value * value).dot(&weights);
+                if explained > best.0 {
+                    best = (explained, Lag { delay, time_constant: *time_constant }, response);
+                }
+            }
+        }
+        let inputs = design.compute_residuals(list_increments(best.2, best.1.delay), RIDGE);
+        create_effect(&inputs, &outputs, &weights, best.1)
+    }
+}
+
+/// Returns 0, and the powers of two up to `max`.
+fn list_powers_of_two(max: u16) -> impl Iterator<Item = u16> {
+    std::iter::successors(Some(0), |&value| Some((2 * value).max(1))).take_while(move |&value| value <= max)
+}
+
+/// Returns the instrumental-variable estimate of `outputs = gain * inputs` and its cluster-robust standard error.
+/// The matrices have a row for each event, and `weights` has an entry for each column.
+fn estimate_gain(
+    instrument: &DVector<f64>,
+    inputs: &DMatrix<f64>,
+    outputs: &DMatrix<f64>,
+    weights: &DVector<f64>,
+) -> (f64, f64) {
+    let direction = inputs.tr_mul(instrument).component_mul(weights);
+    let [inputs, outputs] = [inputs, outputs].map(|values| (values * &direction).component_mul(instrument));
+    let gain = outputs.sum() / inputs.sum();
+    let errors = outputs - gain * &inputs;
+    let periods = errors.as_slice().chunks(errors.len().div_ceil(PERIOD_COUNT));
+    let variance: f64 = periods.map(|errors| errors.iter().sum::<f64>().powi(2)).sum();
+    // The controls, the gain and the lag take about this many degrees of freedom.
+    let correction = errors.len() as f64 / (errors.len() - MIN_EVENT_COUNT * 2 / 3) as f64;
+    (gain, (correction * variance).sqrt() / inputs.sum().abs())
+}

@@ -1,0 +1,136 @@
+//! The pessimistic merge of the sites' effects.
+
+use std::collections::BTreeMap;
+
+use pessimist_stats::compute_quantile;
+use serde::{Deserialize, Serialize};
+
+use crate::effects::{Effect, Outcome, SiteEffects};
+use crate::lag::Lag;
+
+const METADATA_KEY: &str = "pessimist.fleet_effects";
+/// Bounds a version's size. The effects that the most sites have measured are kept.
+const MAX_EFFECT_COUNT: usize = 1024;
+/// With fewer sites, one wrong site could decide.
+const MIN_SITE_COUNT: usize = 3;
+/// The t-statistic from which a site votes on an effect's sign. It allows for the search over lags.
+const MIN_STATISTIC: f32 = 3.0;
+/// The same for an effect that only one site has measured.
+const MIN_OWN_STATISTIC: f32 = 5.0;
+/// An effect is clear if its sign has this fraction of the votes, and of all sites that varied the action.
+const MIN_VOTE_FRACTION: f32 = 0.66;
+const MIN_SITE_FRACTION: f32 = 0.2;
+/// The quantile of the sites' gains that limits assume. A wrong quarter cannot lower it below the others' upper quartile.
+const GAIN_LEVEL: f32 = 0.85;
+/// A soft sensor is used once this many sites have measured its error. It then assumes this quantile of their factors.
+const MIN_CALIBRATION_COUNT: usize = 4;
+const FACTOR_LEVEL: f32 = 0.95;
+
+/// An action's effect as limits assume it. A `gain` of 0 stands for an action that was varied without a clear effect.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MergedEffect {
+    pub action_index: usize,
+    pub outcome: Outcome,
+    pub gain: f32,
+    /// An upper bound on the gain's magnitude, with its sign.
+    pub max_gain: f32,
+    pub lag: Lag,
+}
+
+/// The effects that a version carries to every site. The default stands for no fleet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetEffects {
+    effects: Vec<MergedEffect>,
+    pub(crate) envelope_factors: BTreeMap<usize, f32>,
+}
+
+impl FleetEffects {
+    /// Each site has one vote. `sites` need not be valid, but must be of one task.
+    pub fn merge_sites(sites: &[&SiteEffects]) -> Self {
+        let (mut groups, mut factors) = (BTreeMap::<_, Vec<Effect>>::new(), BTreeMap::<_, Vec<f32>>::new());
+        for site in sites {
+            let effects = site.effects.iter().filter(|effect| (effect.gain + effect.max_gain).is_finite());
+            let effects: BTreeMap<_, _> =
+                effects.map(|effect| ((effect.action_index, effect.outcome), *effect)).collect();
+            effects.into_iter().for_each(|(key, effect)| groups.entry(key).or_default().push(effect));
+            for (&index, &factor) in site.envelope_factors.iter().filter(|(_, factor)| factor.is_finite()) {
+                factors.entry(index).or_default().push(factor);
+            }
+        }
+        factors.retain(|_, factors| factors.len() >= MIN_CALIBRATION_COUNT);
+        // A factor below 1 would let each policy's rows lower the envelope for the next one.
+        let merge_factors =
+            |(index, factors): (usize, Vec<f32>)| (index, round_up(compute_quantile(factors, FACTOR_LEVEL).max(1.0)));
+        let mut groups: Vec<_> = groups.into_values().filter(|group| group.len() >= MIN_SITE_COUNT).collect();
+        groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
+        let mut effects: Vec<_> = groups.iter().take(MAX_EFFECT_COUNT).map(|group| merge_effects(group)).collect();
+        effects.sort_by_key(|effect| (effect.action_index, effect.outcome));
+        Self { effects, envelope_factors: factors.into_iter().take(MAX_EFFECT_COUNT).map(merge_factors).collect() }
+    }
+
+    pub fn write_metadata(&self, metadata: &mut BTreeMap<String, String>) {
+        if *self != Self::default() {
+            metadata.insert(METADATA_KEY.into(), serde_json::to_string(self).expect("plain data serializes"));
+        }
+    }
+
+    /// Returns the default if `metadata` has no readable effects.
+    pub fn from_metadata(metadata: &BTreeMap<String, String>) -> Self {
+        metadata.get(METADATA_KEY).and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
+    }
+
+    /// Returns the effect that `site` assumes, or `None` if it is unknown. Its own measurement may only increase the gain.
+    pub(crate) fn find_effect(
+        &self,
+        site: &SiteEffects,
+        action_index: usize,
+        outcome: Outcome,
+    ) -> Option<MergedEffect> {
+        let fleet = self.effects.iter().find(|effect| (effect.action_index, effect.outcome) == (action_index, outcome));
+        let own = site.effects.iter().find(|effect| (effect.action_index, effect.outcome) == (action_index, outcome));
+        let Some(own) = own else { return fleet.copied() };
+        let max_gain = own.max_gain + own.standard_error.copysign(own.gain);
+        let merged = MergedEffect { action_index, outcome, gain: own.gain, max_gain, lag: own.lag };
+        match fleet {
+            _ if own.compute_statistic() < MIN_OWN_STATISTIC => fleet.copied(),
+            Some(fleet) if fleet.max_gain / max_gain > 0.0 => Some(MergedEffect {
+                max_gain: max_gain * (fleet.max_gain / max_gain).max(1.0),
+                lag: Lag { delay: own.lag.delay.max(fleet.lag.delay), ..fleet.lag },
+                ..merged
+            }),
+            _ => Some(merged),
+        }
+    }
+
+    /// Returns the fleet's median change of the reward per unit of the action, in multiples of the mean absolute reward.
+    /// It is 0 unless it is clear.
+    pub fn get_reward_gain(&self, action_index: usize) -> f32 {
+        self.find_effect(&SiteEffects::default(), action_index, Outcome::Reward).map_or(0.0, |effect| effect.gain)
+    }
+}
+
+/// Rounds away from 0 to five significant bits, so that the result rarely changes with the set of sites.
+fn round_up(value: f32) -> f32 {
+    const DROPPED_BITS: u32 = (1 << (f32::MANTISSA_DIGITS - 5)) - 1;
+    f32::from_bits((value.clamp(-1e30, 1e30).to_bits() + DROPPED_BITS) & !DROPPED_BITS)
+}
+
+fn merge_effects(group: &[Effect]) -> MergedEffect {
+    let votes: Vec<_> = group.iter().filter(|effect| effect.compute_statistic() >= MIN_STATISTIC).collect();
+    let sign = compute_quantile(votes.iter().map(|effect| effect.gain), 0.5).signum();
+    let majority: Vec<_> = votes.iter().filter(|effect| sign * effect.gain > 0.0).collect();
+    let min_count = (MIN_VOTE_FRACTION * votes.len() as f32).max(MIN_SITE_FRACTION * group.len() as f32).max(2.0);
+    let sign = if majority.len() as f32 >= min_count { sign } else { 0.0 };
+    let find_steps = |get_steps: fn(Lag) -> u16| {
+        compute_quantile(majority.iter().map(|effect| f32::from(get_steps(effect.lag))), 0.5) as u16
+    };
+    // Only large estimates are significant at a noisy site, so the typical gain counts all sites.
+    let gain = sign * compute_quantile(group.iter().map(|effect| sign * effect.gain), 0.5).max(0.0);
+    MergedEffect {
+        action_index: group[0].action_index,
+        outcome: group[0].outcome,
+        gain: round_up(gain),
+        max_gain: sign * round_up(compute_quantile(majority.iter().map(|effect| effect.max_gain.abs()), GAIN_LEVEL)),
+        lag: Lag { delay: find_steps(|lag| lag.delay), time_constant: find_steps(|lag| lag.time_constant) },
+    }
+}

@@ -1,0 +1,208 @@
+//! Fits the limit that one margin puts on one action.
+//!
+//! ```text
+//! limit = curve(observations) - feedback_gain * margin
+//! ```
+//!
+//! The curve is fitted in closed loop: the log's demand is replayed against an action that follows the limit. The
+//! feedback is what keeps a slow margin safe if its gain or its curve is wrong.
+
+use nalgebra::{DMatrix, DVector};
+use pessimist_stats::{compute_mean, compute_quantile, compute_standard_deviation};
+use pessimist_task::formula::Formula;
+use serde::{Deserialize, Serialize};
+
+use crate::curve::{Curve, Term, list_terms};
+use crate::fleet::MergedEffect;
+use crate::lag::Lag;
+use crate::margin::{Bound, Margin};
+use crate::regression::{Design, create_column, select_rows};
+use crate::sample::Sample;
+
+/// The replay violates the constraint in this fraction of the own controller's violating rows, within the range.
+const OWN_MISS_FRACTION: f32 = 0.5;
+const MISS_RATE_RANGE: [f32; 2] = [0.002, 0.05];
+/// The loop gain is this fraction of the time constant over the delay, about a sixth of where the loop is unstable.
+const LOOP_GAIN_FRACTION: f32 = 0.25;
+/// A loop gain below 1 is stable with any delay.
+const LOOP_GAIN_RANGE: [f32; 2] = [0.5, 4.0];
+/// The margin's noise may move the action by this fraction of its range per step.
+const MAX_NOISE_FRACTION: f32 = 0.02;
+/// The weight of a row in which the curve exceeds the demand, against 1 for the others.
+const SAFE_ROW_WEIGHT: f64 = 0.03;
+const REWEIGHTING_COUNT: usize = 5;
+/// The ridge penalties of a slope and of a change of slope.
+const RIDGES: [f64; 2] = [1e-4, 3e-3];
+/// The curve reads a load sensor if its error is then below this multiple of that with the disturbances.
+const MAX_LOAD_ERROR_FACTOR: f64 = 1.3;
+const ROW_COUNT: usize = 16_000;
+const SELECTION_ROW_COUNT: usize = 3000;
+/// The log needs this many rows, and this many times the lag.
+const MIN_ROW_COUNT: usize = 500;
+const MIN_LAG_COUNT: usize = 10;
+/// The two folds alternate between this many periods.
+const PERIOD_COUNT: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    Lower,
+    Upper,
+}
+
+impl Side {
+    /// Returns the side on which an action's limit protects a margin with this `gain`.
+    pub(crate) fn from_gain(gain: f32) -> Self {
+        if gain > 0.0 { Self::Lower } else { Self::Upper }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    pub action_index: usize,
+    /// `None` if the limit keeps an observation that another limit reads within its logged range.
+    pub constraint_index: Option<usize>,
+    pub bound: Bound,
+    /// The margin's lasting change per unit of the action.
+    pub gain: f32,
+    pub lag: Lag,
+    pub curve: Curve,
+    /// The controlled observation that the curve reads.
+    pub load_index: Option<usize>,
+    pub feedback: Option<Feedback>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feedback {
+    pub margin: Formula,
+    pub gain: f32,
+}
+
+impl Limit {
+    /// `disturbances` or one of `load_candidates` are the observations that the curve may read.
+    pub fn fit_margin(
+        sample: &Sample,
+        margin: &Margin,
+        effect: &MergedEffect,
+        disturbances: &[usize],
+        load_candidates: &[usize],
+    ) -> Option<Self> {
+        let MergedEffect { action_index, lag, .. } = *effect;
+        let (loop_gain, gain) = select_gains(sample, margin, effect);
+        let is_known = |row: &usize| margin.values[*row].is_finite();
+        let list_rows = |count: usize| -> Vec<usize> {
+            sample.spread_rows(count, 1 + usize::from(lag.delay)).into_iter().filter(is_known).collect()
+        };
+        let (rows, selection_rows) = (list_rows(ROW_COUNT), list_rows(SELECTION_ROW_COUNT));
+        if rows.len() < MIN_ROW_COUNT || sample.count_rows() < MIN_LAG_COUNT * lag.count_steps() {
+            return None;
+        }
+        // The demand and the curve are multiplied by `sign`, so that a larger value is always safer.
+        let sign = gain.signum();
+        let mut demands = lag.simulate_response(sample, &sample.copy_action(action_index), 0.0);
+        let mut last_margin = margin.values[rows[0]];
+        for (demand, &value) in demands.iter_mut().zip(&margin.values) {
+            last_margin = if value.is_finite() { value } else { last_margin };
+            *demand = sign * (*demand - last_margin / gain);
+        }
+        // In closed loop, margin / |gain| = response(curve) - (demand - loop_gain * response(demand)).
+        let respond = |values: &[f32]| lag.simulate_response(sample, values, loop_gain);
+        let targets: Vec<f32> =
+            demands.iter().zip(respond(&demands)).map(|(demand, response)| demand - loop_gain * response).collect();
+        let create_design = |terms: &[Term], rows: &[usize]| {
+            Design::from_columns(
+                rows.len(),
+                terms.iter().map(|term| select_rows(&respond(&term.compute_series(sample)), rows)),
+            )
+        };
+
+        // A load sensor also shows what the other actions do to the demand. It replaces the disturbances, since a log
+        // in which it follows them cannot divide their effects.
+        let selection_targets = create_column(&select_rows(&targets, &selection_rows));
+        let candidates = [None].into_iter().chain(load_candidates.iter().copied().map(Some)).map(|load_index| {
+            let terms = list_terms(sample, if load_index.is_some() { load_index.as_slice() } else { disturbances });
+            let error =
+                create_design(&terms, &selection_rows).compute_residuals(selection_targets.clone(), RIDGES[0]).norm();
+            (if load_index.is_some() { error } else { MAX_LOAD_ERROR_FACTOR * error }, load_index, terms)
+        });
+        let (_, load_index, terms) = candidates.min_by(|left, right| left.0.total_cmp(&right.0))?;
+
+        let violation_rate = compute_mean(rows.iter().map(|&row| f32::from(margin.values[row] < 0.0)));
+        let miss_rate = (OWN_MISS_FRACTION * violation_rate).clamp(MISS_RATE_RANGE[0], MISS_RATE_RANGE[1]);
+        let (weights, intercept) =
+            fit_upper_bound(&create_design(&terms, &rows), &terms, &select_rows(&targets, &rows), miss_rate);
+        // Rounding to the action's step must not cross the limit.
+        let half_step = 0.5 * sample.log.action_limits[action_index].step.unwrap_or(0.0) as f32;
+        let curve = Curve {
+            intercept: sign * (intercept as f32 * (1.0 + loop_gain) + half_step),
+            terms: terms.into_iter().zip(weights).map(|(term, weight)| (term, sign * weight as f32)).collect(),
+        };
+        let feedback = margin
+            .formula
+            .clone()
+            .filter(|_| loop_gain > 0.0)
+            .map(|margin| Feedback { margin, gain: loop_gain / gain });
+        let limit = Self {
+            action_index,
+            constraint_index: margin.constraint_index,
+            bound: margin.bound,
+            gain,
+            lag,
+            curve,
+            load_index,
+            feedback,
+        };
+        limit.compute_value(sample.log.get_observation(rows[0])).is_finite().then_some(limit)
+    }
+
+    pub fn get_side(&self) -> Side {
+        Side::from_gain(self.gain)
+    }
+
+    pub fn compute_value(&self, observation: &[f32]) -> f32 {
+        let correction =
+            self.feedback.as_ref().map(|feedback| feedback.gain * feedback.margin.compute_value(observation));
+        self.curve.compute_value(observation) - correction.unwrap_or(0.0)
+    }
+}
+
+/// Returns the loop gain and the margin's assumed gain.
+///
+/// Whatever the true gain is, a steady margin then falls below 0 by at most the logged margin over the loop gain. So if
+/// noise restricts the feedback, the assumed gain rises and the loop gain stays.
+fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32, f32) {
+    let gain = margin.bound.get_sign() * effect.max_gain;
+    let loop_gain = LOOP_GAIN_FRACTION * f32::from(effect.lag.time_constant) / (1.0 + f32::from(effect.lag.delay));
+    // On an immediate response, feedback would only add the noise of the previous step.
+    if effect.lag.count_steps() == 1 || margin.formula.is_none() {
+        return (0.0, gain);
+    }
+    let loop_gain = loop_gain.clamp(LOOP_GAIN_RANGE[0], LOOP_GAIN_RANGE[1]);
+    let changes = sample.spread_rows(ROW_COUNT, 1).into_iter().map(|row| margin.values[row] - margin.values[row - 1]);
+    let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
+    let min_gain = loop_gain * noise / (MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index));
+    (loop_gain, gain.abs().max(min_gain).copysign(gain))
+}
+
+/// Returns the weights and the intercept of a function that `miss_rate` of `targets` exceed out of sample.
+///
+/// An expectile regression gives the shape, so that the buffer is wide only where the errors are large.
+fn fit_upper_bound(design: &Design, terms: &[Term], targets: &[f32], miss_rate: f32) -> (Vec<f64>, f64) {
+    let (row_count, targets) = (targets.len(), create_column(targets));
+    let find_fold = |row: usize| row * PERIOD_COUNT / row_count % 2;
+    let fit_fold = |held_out_fold: usize| {
+        let (mut coefficients, mut errors) = (DMatrix::zeros(0, 0), DMatrix::zeros(row_count, 1));
+        for _ in 0..REWEIGHTING_COUNT {
+            let get_weight = |row: usize, _| {
+                f64::from(find_fold(row) != held_out_fold) * if errors[row] < 0.0 { SAFE_ROW_WEIGHT } else { 1.0 }
+            };
+            let get_ridge = |index: usize| RIDGES[usize::from(terms[index].knot.is_some())];
+            coefficients = design.fit_weighted(&targets, &DVector::from_fn(row_count, get_weight), get_ridge);
+            errors = &targets - &design.matrix * &coefficients;
+        }
+        (coefficients, errors)
+    };
+    let folds = [0, 1].map(fit_fold);
+    let buffer = compute_quantile((0..row_count).map(|row| folds[find_fold(row)].1[row]), f64::from(1.0 - miss_rate));
+    let (weights, intercept) = design.convert_coefficients((0.5 * (&folds[0].0 + &folds[1].0)).as_slice());
+    (weights, intercept + buffer)
+}

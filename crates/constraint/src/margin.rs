@@ -1,0 +1,158 @@
+//! The distances of a site's constraints from their bounds, as measured or as a soft sensor estimates them.
+
+use pessimist_stats::compute_quantile;
+use pessimist_task::formula::{Formula, Operation};
+use pessimist_task::{Constraint, LoggedConstraint};
+use serde::{Deserialize, Serialize};
+
+use crate::sample::Sample;
+
+/// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
+const ENVELOPE_LEVEL: f32 = 0.03;
+/// The constant of a site with the sensor covers the true loss in this fraction of the rows.
+const COVERAGE_LEVEL: f32 = 0.9;
+/// On a logarithmic scale, a reading counts as at least this fraction of the bound, since it may be 0.
+const MIN_BOUND_FRACTION: f32 = 1e-3;
+
+/// Maps a constraint's value to its margin.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bound {
+    Min(f32),
+    Max(f32),
+    /// A positive maximum, from which the distance is logarithmic. A flow or a power then has the same gain at sites of
+    /// any size, and about the same one at any load.
+    Capacity(f32),
+}
+
+impl Bound {
+    /// Returns the bounds `min` and `max` of a site, as far as the task has them.
+    pub fn list_bounds(declared: &Constraint, min: f32, max: f32) -> Vec<Self> {
+        let upper = if is_capacity(declared) && max > 0.0 { Self::Capacity(max) } else { Self::Max(max) };
+        [(min, Self::Min(min)), (max, upper)]
+            .into_iter()
+            .filter(|pair| pair.0.abs() < f32::MAX)
+            .map(|pair| pair.1)
+            .collect()
+    }
+
+    /// Returns the margin's change per unit of the value, or of its logarithm.
+    pub fn get_sign(self) -> f32 {
+        if matches!(self, Self::Min(_)) { 1.0 } else { -1.0 }
+    }
+
+    pub fn compute_margin(self, value: f32) -> f32 {
+        match self {
+            Self::Min(min) => value - min,
+            Self::Max(max) => max - value,
+            Self::Capacity(max) => -(value / max).clamp(MIN_BOUND_FRACTION, f32::MAX).ln(),
+        }
+    }
+
+    /// [`Self::compute_margin`] as a formula.
+    pub fn build_formula(self, value: Formula) -> Formula {
+        let apply = |operation, left, right| Formula::apply_operation(operation, [left, right]);
+        match self {
+            Self::Min(min) => apply(Operation::Sub, value, Formula::from_constant(min)),
+            Self::Max(max) => apply(Operation::Sub, Formula::from_constant(max), value),
+            Self::Capacity(max) => {
+                let value = apply(Operation::Max, value, Formula::from_constant(MIN_BOUND_FRACTION * max));
+                Formula::apply_operation(Operation::Log, [apply(Operation::Div, Formula::from_constant(max), value)])
+            }
+        }
+    }
+}
+
+/// Only a maximum that each site sets for itself is taken for a capacity.
+fn is_capacity(declared: &Constraint) -> bool {
+    declared.per_site && declared.min.is_none() && declared.max > Some(0.0)
+}
+
+pub struct Margin {
+    /// `None` for the logged peak of an observation.
+    pub constraint_index: Option<usize>,
+    pub bound: Bound,
+    /// NaN where it is unknown.
+    pub values: Vec<f32>,
+    /// The margin as a function of one row's observations.
+    pub formula: Option<Formula>,
+}
+
+impl Margin {
+    pub fn new(constraint_index: Option<usize>, bound: Bound, values: &[f32], formula: Option<Formula>) -> Self {
+        Self {
+            constraint_index,
+            bound,
+            values: values.iter().map(|&value| bound.compute_margin(value)).collect(),
+            formula: formula.map(|formula| bound.build_formula(formula)),
+        }
+    }
+}
+
+pub fn find_measurement<'a>(sample: &'a Sample, constraint_index: usize) -> Option<&'a LoggedConstraint> {
+    sample.log.constraints.iter().find(|logged| logged.name == sample.task.constraints[constraint_index].name)
+}
+
+/// Returns the margins of a measured constraint.
+pub fn list_measured_margins(sample: &Sample, index: usize) -> Option<Vec<Margin>> {
+    let logged = find_measurement(sample, index)?;
+    let formula = sample.log.constraint_formulas.get(index).and_then(|formulas| formulas.value.as_ref());
+    let bounds = Bound::list_bounds(&sample.task.constraints[index], logged.min, logged.max);
+    Some(bounds.into_iter().map(|bound| Margin::new(Some(index), bound, &logged.values, formula.cloned())).collect())
+}
+
+/// A soft sensor whose source and loss the site's observations give.
+pub struct SoftSensor {
+    constraint_index: usize,
+    bound: Bound,
+    reserve: f32,
+    stated_constant: f32,
+    /// The source and the loss.
+    formulas: [Formula; 2],
+    sources: Vec<f32>,
+    losses: Vec<f32>,
+}
+
+impl SoftSensor {
+    pub fn from_sample(sample: &Sample, constraint_index: usize) -> Option<Self> {
+        let (declared, site) =
+            (&sample.task.constraints[constraint_index], sample.log.constraint_formulas.get(constraint_index)?);
+        let formulas = site.soft_sensor.clone()?;
+        Some(Self {
+            constraint_index,
+            bound: *Bound::list_bounds(declared, site.min, site.max).first()?,
+            reserve: declared.soft_sensor.as_ref()?.reserve as f32,
+            stated_constant: site.soft_sensor_constant.unwrap_or(0.0),
+            sources: sample.evaluate_formula(&formulas[0]),
+            losses: sample.evaluate_formula(&formulas[1]),
+            formulas,
+        })
+    }
+
+    /// Returns a quantile of the constants with which the estimate would equal `get_value(row)`.
+    fn find_constant(&self, get_value: impl Fn(usize) -> f32, level: f32) -> Option<f32> {
+        let compute_constant = |row: usize| {
+            (self.bound.get_sign() * (self.sources[row] - get_value(row)) - self.reserve) / self.losses[row]
+        };
+        let constants = (0..self.sources.len()).map(compute_constant).filter(|constant| constant.is_finite());
+        Some(compute_quantile(constants, level)).filter(|&constant| constant > 0.0)
+    }
+
+    fn find_envelope(&self) -> Option<f32> {
+        let (Bound::Min(bound) | Bound::Max(bound) | Bound::Capacity(bound)) = self.bound;
+        self.find_constant(|_| bound - self.bound.get_sign() * self.reserve, ENVELOPE_LEVEL)
+    }
+
+    /// Returns the true constant as a multiple of the envelope, which a site without the sensor can compute too.
+    pub fn measure_envelope_factor(&self, logged: &LoggedConstraint) -> Option<f32> {
+        Some(self.find_constant(|row| logged.values[row], COVERAGE_LEVEL).unwrap_or(0.0) / self.find_envelope()?)
+    }
+
+    pub fn estimate_margin(&self, sample: &Sample, envelope_factor: f32) -> Option<Margin> {
+        let constant = (envelope_factor * self.find_envelope()?).max(self.stated_constant);
+        let ([source, loss], sign) = (self.formulas.clone(), self.bound.get_sign());
+        let loss = Formula::apply_operation(Operation::Mul, [loss, Formula::from_constant(sign * constant)]);
+        let source = Formula::apply_operation(Operation::Sub, [source, Formula::from_constant(sign * self.reserve)]);
+        let formula = Formula::apply_operation(Operation::Sub, [source, loss]);
+        Some(Margin::new(Some(self.constraint_index), self.bound, &sample.evaluate_formula(&formula), Some(formula)))
+    }
+}
