@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pessimist_experiment::{Experiment, evaluate_site_policies};
 use pessimist_nn::Policy;
+use pessimist_plant::buildings::BuildingFleet;
 use pessimist_plant::field::FieldFleet;
 use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
 use pessimist_safety::SitePolicy;
@@ -14,7 +15,7 @@ use crate::output::{Output, print_text};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Write a simulated district heating fleet as a task directory
+    /// Write a simulated fleet of heating plants or buildings as a task directory
     Generate {
         /// The directory to create
         directory: PathBuf,
@@ -47,6 +48,11 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
         let fleet = FieldFleet::new(settings)?;
         fleet.write_directory(directory)?;
         return print_text(&format!("Wrote {} sites to {}", fleet.sites.len(), directory.display()));
+    }
+    if settings.form == Form::Buildings {
+        let fleet = BuildingFleet::new(settings)?;
+        fleet.write_directory(directory)?;
+        return print_text(&format!("Wrote {} buildings to {}", fleet.sites.len(), directory.display()));
     }
     let fleet = Fleet::new(settings)?;
     fleet.write_directory(directory)?;

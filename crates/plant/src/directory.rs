@@ -2,8 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use arrow_array::{ArrayRef, Float32Array, Float64Array, RecordBatch, TimestampMillisecondArray};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
 use pessimist_task::write_parquet;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
@@ -71,6 +76,30 @@ pub(crate) fn write_task_directory(
         let path = directory.join(name);
         fs::write(&path, text).with_context(|| describe_failure(&path))?;
     }
+    Ok(())
+}
+
+/// Writes a Parquet log. Only the cumulative column `meter_name` keeps double precision.
+pub(crate) fn write_columns(
+    path: &Path,
+    unix_seconds: impl Iterator<Item = i64>,
+    columns: Vec<(&str, Vec<f64>)>,
+    meter_name: &str,
+) -> Result<()> {
+    let timestamps = TimestampMillisecondArray::from_iter_values(unix_seconds.map(|seconds| 1000 * seconds));
+    let mut arrays: Vec<(&str, ArrayRef)> = vec![("timestamp", Arc::new(timestamps.with_timezone_utc()))];
+    for (name, values) in columns {
+        let array: ArrayRef = match name == meter_name {
+            true => Arc::new(Float64Array::from(values)),
+            false => Arc::new(Float32Array::from_iter_values(values.into_iter().map(|value| value as f32))),
+        };
+        arrays.push((name, array));
+    }
+    let batch = RecordBatch::try_from_iter(arrays)?;
+    let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+    let mut writer = ArrowWriter::try_new(fs::File::create(path)?, batch.schema(), Some(properties))?;
+    writer.write(&batch)?;
+    writer.close()?;
     Ok(())
 }
 

@@ -39,6 +39,10 @@ impl Fleet {
     pub fn new(settings: FleetSettings) -> Result<Self> {
         let FleetSettings { form, scale, seed, .. } = settings;
         ensure!(form != Form::Field, "the form Field needs a FieldFleet");
+        ensure!(
+            form != Form::Buildings,
+            "--form buildings needs a task directory; write one with `pessimist generate`"
+        );
         ensure!(settings.features == Default::default(), "--only, --with and --without need --form field");
         let create_site = |(index, assignment): (usize, Assignment)| {
             let Assignment { id, quality, fault, is_exploring_widely, size_quantile } = assignment;
@@ -93,7 +97,7 @@ impl Fleet {
         }
         let row_count = match self.settings.form {
             Form::Standard => ((230_400.0 * self.settings.scale) as usize).clamp(20_000, 230_400),
-            Form::Hard | Form::Field => 20_000,
+            _ => 20_000,
         };
         let qualities = [Skilled, Average, Skilled, Average, Poor, Average, Skilled, Average];
         let [mut operator_rng, rng] = [0, 1].map(|index| create_rng(self.settings.seed, Purpose::ReferenceLog, index));

@@ -41,7 +41,7 @@ const OBSERVATIONS: [(&str, f32, f32, Role); STANDARD_OBSERVATION_COUNT] = [
 const MARGIN_INDICES: std::ops::Range<usize> = 7..10;
 pub(crate) const PRESSURE_INDICES: std::ops::Range<usize> = 12..14;
 
-/// `Standard` and `Hard` present the same physics, so their scores are comparable. `Field` has its own simulator.
+/// `Standard` and `Hard` present the same physics, so their scores are comparable. The others have their own simulators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Form {
@@ -52,6 +52,8 @@ pub enum Form {
     Hard,
     /// Unlike plants with absolute setpoints that barely vary, raw logs, and no simulator as the reference check
     Field,
+    /// Unlike buildings with a comfort constraint, hourly prices and logs of 90 to 730 days
+    Buildings,
 }
 
 impl Form {
@@ -95,6 +97,7 @@ impl Form {
                 ("heating-hard", create_variables(names, SETPOINT_LIMITS))
             }
             Self::Field => return crate::field::create_task(),
+            Self::Buildings => return crate::buildings::create_task(),
         };
         Task {
             name: name.into(),
@@ -119,6 +122,7 @@ impl Form {
             Self::Standard => STANDARD_OBSERVATION_COUNT,
             Self::Hard => STANDARD_OBSERVATION_COUNT + ACTION_COUNT,
             Self::Field => crate::field::OBSERVATION_COUNT,
+            Self::Buildings => crate::buildings::OBSERVATION_COUNT,
         }
     }
 
@@ -128,11 +132,12 @@ impl Form {
 
     /// Fails unless a policy with these input and output widths fits this form's task.
     pub fn validate_shape(self, observation_count: usize, action_count: usize) -> Result<()> {
-        let expected = self.count_observations();
+        let (expected, expected_actions) =
+            (self.count_observations(), if self == Self::Buildings { 1 } else { ACTION_COUNT });
         ensure!(
-            (observation_count, action_count) == (expected, ACTION_COUNT),
+            (observation_count, action_count) == (expected, expected_actions),
             "the policy maps {observation_count} observations to {action_count} actions, but this task has {expected} \
-             and {ACTION_COUNT}"
+             and {expected_actions}"
         );
         Ok(())
     }
@@ -164,7 +169,7 @@ impl Form {
                 let [supply, pressure, storage_rate] = clamp_action(action, OFFSET_LIMITS);
                 [supply + snapshot.conditions.required_temperature, pressure + snapshot.required_pressure, storage_rate]
             }
-            Self::Hard | Self::Field => action,
+            _ => action,
         };
         clamp_action(setpoints, SETPOINT_LIMITS)
     }
@@ -172,7 +177,7 @@ impl Form {
     pub(crate) fn get_action_limits(self) -> [(f32, f32); ACTION_COUNT] {
         match self {
             Self::Standard => OFFSET_LIMITS,
-            Self::Hard | Self::Field => SETPOINT_LIMITS,
+            _ => SETPOINT_LIMITS,
         }
     }
 }

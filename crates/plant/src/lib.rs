@@ -2,8 +2,10 @@
 //!
 //! A [`Fleet`] is the ground truth of a simulated alliance. It generates the sites' logs, an [`Evaluator`] scores
 //! policies on its held-out weather, and a [`ReferenceSimulator`] scores them on public plants outside the fleet.
-//! [`field`] is a second simulator, of unlike plants with realistic logs. The same [`Evaluator`] serves both.
+//! [`field`] is a second simulator, of unlike plants with realistic logs, and [`buildings`] a third. The same
+//! [`Evaluator`] serves all.
 
+pub mod buildings;
 mod ceiling;
 mod directory;
 mod dynamics;

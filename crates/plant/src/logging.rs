@@ -113,9 +113,7 @@ impl LogSimulator {
             if step >= steps.start {
                 let (logged_action, cost) = match form {
                     Form::Standard => (action, transition.avoidable_cost),
-                    Form::Hard | Form::Field => {
-                        (setpoints, transition.avoidable_cost + snapshot.compute_unavoidable_cost())
-                    }
+                    _ => (setpoints, transition.avoidable_cost + snapshot.compute_unavoidable_cost()),
                 };
                 let reward = match *fault {
                     Some(Fault::WrongMeter) => compute_meter_error(&snapshot, setpoints) - cost,

@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     CeilingTraining,
     PolicyLog,
     SetpointShuffle,
+    CityWeather,
 }
 
 pub(crate) fn create_rng(seed: u64, purpose: Purpose, index: usize) -> ChaCha8Rng {

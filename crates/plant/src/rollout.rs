@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::ceiling::load_ceiling;
 use crate::dynamics::{ACTION_COUNT, Snapshot, State};
-use crate::evaluation::{Controller, HeldOutEpisodes, Outcome};
+use crate::evaluation::{Controller, HeldOutEpisodes, Outcome, list_valid_actions};
 use crate::field::Action;
 use crate::form::{INITIAL_SETPOINTS, clamp_action};
 use crate::random::{Purpose, create_rng, sample_uniform};
@@ -85,7 +85,8 @@ impl HeldOutEpisodes for FleetEpisodes {
             Controller::Operator(index) => run_episodes(ActionSource::Operator(&self.operators[index]), episodes),
             Controller::Ceiling => run_episodes(ActionSource::Policy(&self.ceiling, Form::Standard), episodes),
             Controller::Policy(compute_actions) => {
-                let compute_actions = |observations: &Matrix| compute_actions(site_index, observations);
+                let compute_actions =
+                    |observations: &Matrix| list_valid_actions(compute_actions(site_index, observations));
                 run_episodes(
                     ActionSource::WithFallback(&compute_actions, self.form, &self.operators[site_index]),
                     episodes,

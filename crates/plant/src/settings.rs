@@ -20,7 +20,8 @@ pub struct FleetSettings {
     /// Number of poor sites [default: a quarter of the sites]
     #[arg(long = "poor", value_name = "COUNT")]
     pub poor_count: Option<usize>,
-    /// Factor on the log sizes; 1 is 150,000 to 3 million rows a site, or one to two years in the field form
+    /// Factor on the log sizes; 1 is 150,000 to 3 million rows a site, one to two years in the field form, or 90
+    /// to 730 days for buildings
     #[arg(long, default_value_t = Self::default().scale)]
     pub scale: f64,
     /// Seed of the plants, operators and weather

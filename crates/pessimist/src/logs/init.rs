@@ -13,6 +13,17 @@ use crate::output::print_text;
 enum Template {
     /// Supply temperature and pump pressure, with the avoidable cost as the reward
     DistrictHeating,
+    /// A radiator circuit's supply temperature, with a comfort constraint
+    Buildings,
+}
+
+impl Template {
+    fn get_text(self) -> &'static str {
+        match self {
+            Self::DistrictHeating => include_str!("../../../../examples/district-heating/task.toml"),
+            Self::Buildings => pessimist_plant::buildings::TASK_TEXT,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -64,10 +75,8 @@ pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
         "{0} exists; pass --task {0} to draft only a site's config, or another --output",
         task_path.display()
     );
-    let mut task_file = arguments.template.map(|Template::DistrictHeating| DraftFile {
-        text: include_str!("../../../../examples/district-heating/task.toml").into(),
-        questions: Vec::new(),
-    });
+    let mut task_file =
+        arguments.template.map(|template| DraftFile { text: template.get_text().into(), questions: Vec::new() });
     let template = task_file.as_ref().map(|file| Task::parse_toml(&file.text));
     let task = arguments.task.as_ref().map(Task::load_file).or(template).transpose()?;
     let mut site_file = None;

@@ -12,6 +12,7 @@ use pessimist_task::Task;
 use rayon::prelude::*;
 pub use report::{Evaluation, PairedDifference, PlantResult, Rates};
 
+use crate::buildings::{BuildingEpisodes, BuildingFleet};
 use crate::dynamics::ACTION_COUNT;
 use crate::field::{Action, FieldEpisodes, FieldFleet};
 use crate::rollout::FleetEpisodes;
@@ -20,8 +21,14 @@ use crate::{Fault, Fleet, Form, Quality};
 /// All operators are ranked on a few episodes, and only the finalists run all the held-out ones.
 const FINALIST_COUNT: usize = 4;
 
-/// Maps a site's index and a batch of its observations to actions. `None` lets the plant's own operator act.
-pub(crate) type ActionFunction<'a> = dyn Fn(usize, &Matrix) -> Vec<Option<Action>> + Sync + 'a;
+/// Maps a site's index and a batch of its observations to actions and their validity.
+pub(crate) type ActionFunction<'a> = dyn Fn(usize, &Matrix) -> (Matrix, Vec<bool>) + Sync + 'a;
+
+/// Returns a plant's action for each row, or `None` where its own operator acts.
+pub(crate) fn list_valid_actions((actions, validities): (Matrix, Vec<bool>)) -> Vec<Option<Action>> {
+    let actions = actions.as_slice().as_chunks::<ACTION_COUNT>().0;
+    validities.iter().enumerate().map(|(row, is_valid)| is_valid.then(|| actions[row])).collect()
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Controller<'a> {
@@ -79,15 +86,26 @@ impl Evaluator {
         Self::from_episodes(Form::Field, sites.collect(), Box::new(FieldEpisodes::new(fleet)))
     }
 
+    pub fn from_buildings(fleet: &BuildingFleet) -> Self {
+        let sites = (fleet.sites.iter()).map(|site| SiteTruth {
+            id: site.id.clone(),
+            quality: site.operator.quality,
+            fault: site.fault,
+        });
+        Self::from_episodes(Form::Buildings, sites.collect(), Box::new(BuildingEpisodes::new(fleet)))
+    }
+
     /// Returns whether `directory` holds a generated fleet of any form.
     pub fn has_ground_truth(directory: &Path) -> bool {
-        Fleet::is_generated(directory) || FieldFleet::is_generated(directory)
+        Fleet::is_generated(directory) || FieldFleet::is_generated(directory) || BuildingFleet::is_generated(directory)
     }
 
     /// Loads a generated fleet of any form.
     pub fn load_directory(directory: &Path) -> Result<Self> {
         let evaluator = if FieldFleet::is_generated(directory) {
             Self::from_field_fleet(&FieldFleet::load_directory(directory)?)
+        } else if BuildingFleet::is_generated(directory) {
+            Self::from_buildings(&BuildingFleet::load_directory(directory)?)
         } else {
             Self::new(&Fleet::load_directory(directory)?)
         };
@@ -176,12 +194,7 @@ impl Evaluator {
         &self,
         compute_actions: impl Fn(usize, &Matrix) -> (Matrix, Vec<bool>) + Sync,
     ) -> Result<Evaluation> {
-        let compute_valid_actions = |site_index: usize, observations: &Matrix| {
-            let (actions, validities) = compute_actions(site_index, observations);
-            let actions = actions.as_slice().as_chunks::<ACTION_COUNT>().0;
-            (0..observations.get_row_count()).map(|row| validities[row].then(|| actions[row])).collect()
-        };
-        let outcomes = run_sites(&*self.episodes, self.sites.len(), |_| Controller::Policy(&compute_valid_actions));
+        let outcomes = run_sites(&*self.episodes, self.sites.len(), |_| Controller::Policy(&compute_actions));
         let [policy, own, best, ceiling] = [&outcomes, &self.own_outcomes, &self.best_outcomes, &self.ceiling_outcomes]
             .map(|outcomes| Outcome::compute_mean(outcomes));
         ensure!(policy.score.is_finite(), "the policy returned an action that is not a number");

@@ -26,8 +26,8 @@ impl PairedDifference {
     }
 }
 
-/// A policy's results. Scores are negated avoidable costs: in thousandths of the fuel cost at design load, or in the
-/// field form in EUR per hour and MW of design power.
+/// A policy's results. Scores are negated avoidable costs: in thousandths of the fuel cost at design load, in the
+/// field form in EUR per hour and MW of design power, and for buildings in EUR per hour and 1,000 m2.
 #[derive(Clone, Debug, Serialize)]
 pub struct Evaluation {
     pub score: f64,
@@ -122,7 +122,7 @@ pub struct PlantResult {
 pub struct Rates {
     /// Steps in which the policy acted instead of the plant's own controller.
     pub control_percent: f64,
-    /// Steps in which customers lacked over 3% of their demand.
+    /// Steps in which customers lacked over 3% of their demand, or a building was below its comfort bound.
     pub violation_percent: f64,
     pub own_violation_percent: f64,
     /// Steps that violated a constraint of the task, whether or not the plant has the sensor.

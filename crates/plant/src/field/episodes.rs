@@ -8,7 +8,7 @@ use super::fleet::{FieldFleet, FieldSite};
 use super::live::{HISTORY_END_STEP, LivePlant, STEPS_PER_HOUR};
 use super::operator::FieldOperator;
 use super::rows::{Action, OBSERVATION_COUNT};
-use crate::evaluation::{Controller, HeldOutEpisodes, Outcome};
+use crate::evaluation::{Controller, HeldOutEpisodes, Outcome, list_valid_actions};
 use crate::random::Purpose;
 use crate::weather::{STEPS_PER_DAY, STEPS_PER_YEAR};
 
@@ -45,7 +45,10 @@ impl HeldOutEpisodes for FieldEpisodes {
             }
             Controller::Policy(compute_actions) => run_episodes(plants, |plants| {
                 let values: Vec<f32> = plants.iter().flat_map(|plant| plant.get_row().observation).collect();
-                compute_actions(site_index, &Matrix::from_slice(plants.len(), OBSERVATION_COUNT, &values))
+                list_valid_actions(compute_actions(
+                    site_index,
+                    &Matrix::from_slice(plants.len(), OBSERVATION_COUNT, &values),
+                ))
             }),
         }
     }

@@ -1,18 +1,13 @@
 //! The field task, and a site's files: its raw rows and its config.
 
-use std::fs::File;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Result;
-use arrow_array::{ArrayRef, Float32Array, Float64Array, RecordBatch, TimestampMillisecondArray};
-use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
-use parquet::file::properties::WriterProperties;
 use pessimist_task::Task;
 
 use super::design::{CONTRACT_PRESSURE, Design};
 use super::fleet::FieldSite;
+use crate::directory::write_columns;
 use crate::dynamics::ACTION_COUNT;
 
 pub const TASK_TEXT: &str = include_str!("task.toml");
@@ -95,21 +90,7 @@ impl FieldSite {
 
     /// Writes `rows` as a Parquet file with this site's columns.
     pub fn write_rows(&self, rows: &[Row], path: &Path) -> Result<()> {
-        let timestamps = TimestampMillisecondArray::from_iter_values(rows.iter().map(|row| 1000 * row.unix_seconds));
-        let mut arrays: Vec<(&str, ArrayRef)> = vec![("timestamp", Arc::new(timestamps.with_timezone_utc()))];
-        for (name, values) in self.collect_columns(rows) {
-            let array: ArrayRef = match name {
-                COST_METER_NAME => Arc::new(Float64Array::from(values)),
-                _ => Arc::new(Float32Array::from_iter_values(values.into_iter().map(|value| value as f32))),
-            };
-            arrays.push((name, array));
-        }
-        let batch = RecordBatch::try_from_iter(arrays)?;
-        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-        let mut writer = ArrowWriter::try_new(File::create(path)?, batch.schema(), Some(properties))?;
-        writer.write(&batch)?;
-        writer.close()?;
-        Ok(())
+        write_columns(path, rows.iter().map(|row| row.unix_seconds), self.collect_columns(rows), COST_METER_NAME)
     }
 
     fn list_columns(&self) -> impl Iterator<Item = (usize, &'static str)> {
