@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use jiff::Timestamp;
-use pessimist_files::{PRIVATE_MODE, read_if_present, read_versioned, write_atomically, write_versioned};
+use pessimist_files::{
+    AppendFile, PRIVATE_MODE, read_if_present, read_versioned, reload_path, write_atomically, write_versioned,
+};
 use pessimist_task::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
@@ -85,10 +87,14 @@ fn append_lines(path: &Path, contents: Option<&[u8]>, header: &[u8], lines: &[u8
     let Some(contents) = contents else {
         return Ok(write_atomically(path, &[header, lines].concat(), PRIVATE_MODE)?);
     };
-    let mut file = File::options().append(true).open(path)?;
-    file.set_len(list_complete_lines(contents).map(|line| line.len() as u64).sum())?;
-    file.write_all(lines)?;
-    Ok(file.sync_data()?)
+    let length = list_complete_lines(contents).map(|line| line.len() as u64).sum();
+    Ok(AppendFile::new(File::options().read(true).write(true).open(path)?, length).append_durably(lines)?)
+}
+
+/// Returns the contents on the disk, to which [`append_lines`] may add.
+fn read_log_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    reload_path(path)?;
+    read_if_present(path)
 }
 
 fn encode_line<'a>(first: &'a String, rest: impl Iterator<Item = &'a String>) -> anyhow::Result<Vec<u8>> {
@@ -165,7 +171,7 @@ impl Recorder {
             if path.extension().is_none_or(|extension| extension != "csv") || !entry.file_type()?.is_file() {
                 continue;
             }
-            let (hidden_contents, contents) = (fs::read(entry.path())?, read_if_present(&path)?);
+            let (hidden_contents, contents) = (fs::read(entry.path())?, read_log_file(&path)?);
             let lines = list_complete_lines(contents.as_deref().unwrap_or_default());
             let known_timestamps: BTreeSet<_> = lines.filter_map(parse_timestamp).chain(stored_timestamp).collect();
             let is_missing = |timestamp| timestamp >= self.min_timestamp && !known_timestamps.contains(&timestamp);
@@ -220,7 +226,7 @@ impl Recorder {
         let path = self.log_directory.join(name);
         let timestamp = row.timestamp.to_string();
         let line = encode_line(&timestamp, row.cells.values())?;
-        let contents = read_if_present(&path)?;
+        let contents = read_log_file(&path)?;
         let line_count = match duplicate_check {
             DuplicateCheck::None => 0,
             DuplicateCheck::LastLine => 1,
@@ -238,6 +244,8 @@ impl Recorder {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     #[test]

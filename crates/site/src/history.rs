@@ -1,13 +1,13 @@
 //! history.jsonl: the site's own append-only record of manifests, receipts, outcomes and releases.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
-use pessimist_files::{PRIVATE_MODE, copy_atomically, sync_directory};
+use pessimist_files::{AppendFile, PRIVATE_MODE, copy_atomically, reload_file, sync_directory};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};
@@ -100,7 +100,7 @@ fn save_remainder(path: &Path, offset: u64) -> io::Result<()> {
 }
 
 pub(crate) struct HistoryWriter {
-    file: Arc<File>,
+    file: Arc<Mutex<AppendFile>>,
     length: Arc<AtomicU64>,
 }
 
@@ -112,22 +112,23 @@ impl HistoryWriter {
         visit: impl FnMut(Record) -> anyhow::Result<()>,
     ) -> anyhow::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
-        let file = OpenOptions::new().create(true).append(true).open(&path);
+        let file = OpenOptions::new().create(true).read(true).append(true).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         if let Err(error) = file.try_lock() {
             bail!("cannot lock {} ({error}); another agent uses this data_directory", path.display());
         }
+        reload_file(&file)?;
         let length = read_history(data_directory, credentials, visit)?;
         if file.metadata()?.len() > length {
             save_remainder(&path, length)?;
             file.set_len(length)?;
         }
-        let mut writer = Self { file: Arc::new(file), length: Arc::new(length.into()) };
+        let mut file = AppendFile::new(file, length);
         if length == 0 {
-            writer.append_lines(&[Header::new(credentials)])?;
+            file.append_bytes(&encode_lines(&[Header::new(credentials)])?).context("cannot append to the history")?;
             sync_directory(data_directory)?;
         }
-        Ok(writer)
+        Ok(Self { length: Arc::new(file.get_length().into()), file: Arc::new(file.into()) })
     }
 
     /// The file is shorter than this only if another program has overwritten it.
@@ -137,42 +138,27 @@ impl HistoryWriter {
 
     /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
     pub(crate) async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
-        self.append_and_sync(records, File::sync_data).await
+        let (file, length, lines) = (self.file.clone(), self.length.clone(), encode_lines(records)?);
+        let has_manifest = records.iter().any(|record| matches!(record, Record::Manifest(_)));
+        let append_lines = move || {
+            let mut file = file.lock().expect("no holder panics");
+            length.store(file.get_durable_length(), Ordering::SeqCst);
+            if has_manifest { file.append_durably(&lines) } else { file.append_bytes(&lines) }?;
+            length.store(file.get_length(), Ordering::SeqCst);
+            io::Result::Ok(())
+        };
+        let result = if has_manifest { tokio::task::spawn_blocking(append_lines).await? } else { append_lines() };
+        result.context("cannot append to the history")
     }
+}
 
-    async fn append_and_sync(
-        &mut self,
-        records: &[Record],
-        sync_file: fn(&File) -> io::Result<()>,
-    ) -> anyhow::Result<()> {
-        let previous_length = self.length.load(Ordering::SeqCst);
-        self.append_lines(records)?;
-        if records.iter().any(|record| matches!(record, Record::Manifest(_))) {
-            let file = self.file.clone();
-            if let Err(error) = tokio::task::spawn_blocking(move || sync_file(&file)).await? {
-                // The retry appends the records again. A second fsync alone would succeed without writing them.
-                self.length.store(previous_length, Ordering::SeqCst);
-                self.file.set_len(previous_length)?;
-                return Err(error).context("cannot fsync the history");
-            }
-        }
-        Ok(())
+fn encode_lines(values: &[impl Serialize]) -> serde_json::Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    for value in values {
+        serde_json::to_writer(&mut lines, value)?;
+        lines.push(b'\n');
     }
-
-    fn append_lines(&mut self, values: &[impl Serialize]) -> anyhow::Result<()> {
-        let mut lines = Vec::new();
-        for value in values {
-            serde_json::to_writer(&mut lines, value)?;
-            lines.push(b'\n');
-        }
-        if let Err(error) = (&*self.file).write_all(&lines) {
-            // A full disk can leave part of a line, which would corrupt the next append.
-            self.file.set_len(self.length.load(Ordering::SeqCst))?;
-            return Err(error).context("cannot append to the history");
-        }
-        self.length.fetch_add(lines.len() as u64, Ordering::SeqCst);
-        Ok(())
-    }
+    Ok(lines)
 }
 
 #[cfg(test)]
@@ -202,7 +188,8 @@ mod tests {
             assert_eq!(records, expected);
             expected.push(Record::UploadLost { round: round as u64 });
             writer.append_records(&expected[round..]).await.unwrap();
-            (&*writer.file).write_all(remainder).unwrap();
+            let mut file = OpenOptions::new().append(true).open(directory.path().join(HISTORY_FILE)).unwrap();
+            io::Write::write_all(&mut file, remainder).unwrap();
         }
     }
 
@@ -235,18 +222,6 @@ mod tests {
         let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
         let remainder_path = paths.find(|path| path.to_str().unwrap().contains("history.incomplete-")).unwrap();
         assert_eq!(std::fs::read(remainder_path).unwrap(), contents[offset..]);
-    }
-
-    #[tokio::test]
-    async fn retry_after_a_failed_fsync_appends_each_record_once() {
-        let directory = tempfile::tempdir().unwrap();
-        let credentials = create_credentials(directory.path());
-        let mut writer = HistoryWriter::open_file(directory.path(), &credentials, |_| Ok(())).unwrap();
-        let records = [Record::Manifest("text".into())];
-        writer.append_and_sync(&records, |_| Err(io::Error::other("planted"))).await.unwrap_err();
-        writer.append_records(&records).await.unwrap();
-        let text = std::fs::read_to_string(directory.path().join(HISTORY_FILE)).unwrap();
-        assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), [r#"{"manifest":"text"}"#]);
     }
 
     #[test]

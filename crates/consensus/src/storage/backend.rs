@@ -8,10 +8,9 @@ use std::io;
 use std::ops::Bound;
 use std::sync::{Mutex, MutexGuard};
 
+use pessimist_files::sync_file;
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
-
-use super::synced_file::sync_file;
 
 const PAGE_BYTES: usize = 4096;
 

@@ -10,7 +10,6 @@ mod log;
 mod reserve;
 mod runtime_record;
 mod state_machine;
-mod synced_file;
 mod table;
 mod view;
 

@@ -9,13 +9,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use pessimist_files::reload_file;
 use redb::{Durability, ReadableDatabase, ReadableTable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::backend::VerifyingBackend;
 use super::fault::{Fault, StorageResult};
-use super::synced_file::reload_file;
 
 /// The name carries the format version, so a build that does not know the format fails to open the table.
 const ROWS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("rows-v1");
