@@ -11,6 +11,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica
 - [cluster-clock](decisions/cluster/cluster-clock.md): The cluster's clock, and what a node reports
 - [command-scaling](decisions/cluster/command-scaling.md): The time of a node's removal
+- [failed-fsync](decisions/cluster/failed-fsync.md): After a failed fsync, trust only the disk
 - [fault-test](decisions/cluster/fault-test.md): The black-box fault test
 - [fleet-check-protocol](decisions/cluster/fleet-check-protocol.md): How the fleet check reaches the ledger
 - [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
