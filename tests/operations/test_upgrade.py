@@ -80,7 +80,7 @@ def compute_actions(path):
     return onnxruntime.InferenceSession(path).run(["action"], {"observation": observations})[0]
 
 
-def check_state_of_release_2(fleet):
+def check_exported_state(fleet):
     expected = json.loads((fleet.root / "ledger.json").read_text())
     actual = json.loads(fleet.call_node("a", "/v1/ledger", "cluster/operator")[1])
     for name in ("versions", "rounds", "uploads", "releases"):
@@ -89,7 +89,10 @@ def check_state_of_release_2(fleet):
     status = fleet.run_command("policy", "show", machine="west")
     assert (status["is_held"], status["installed"]["version"]) == (True, 9)
     fleet.run_command("policy", "resume", machine="west")
-    # Its models describe single plants, which only the sites that trained from them have seen.
+    if "changes" in expected:
+        assert actual["changes"][: len(expected["changes"])] == expected["changes"]
+        return
+    # The models of release 0.2.0 describe single plants, which only the sites that trained from them have seen.
     fleet.prepare_site("east")
     fleet.enrol_site("east").check_returncode()
     fleet.run_command("sites", "suspend", "east")
@@ -98,20 +101,21 @@ def check_state_of_release_2(fleet):
     assert statuses == [403, 200]
 
 
-@pytest.mark.parametrize("released_fleet", ["0.1.0", "0.2.0"], indirect=True)
+@pytest.mark.parametrize("released_fleet", ["0.1.0", "0.2.0", "0.3.0"], indirect=True)
 @pytest.mark.parametrize("source", ["data directory", "backup"])
 def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, source):
     fleet = released_fleet
     if source == "backup":
         shutil.rmtree(fleet.root / "a/data")
         fleet.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")
-    fleet.start_node("a")
+    # Release 0.3.0 kept a runtime record, so a start without one counts as a reboot.
+    fleet.start_node("a", *["--sole-replica"] * (fleet.root / "a/data/service-intervals").exists())
     for name in SITES:
         fleet.start_agent(name)
 
     def is_upgraded():
         state = fleet.run_command("status")["state"]
-        return state["version"]["ledger"] > 2 and state["restore"] is None
+        return state["version"]["ledger"] == 5 and state["restore"] is None
 
     wait_until(is_upgraded, "the upgrade")
     if source == "backup":
@@ -122,7 +126,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
         assert [upload["reason"] for upload in fleet.run_command("uploads", "--round", 10)] == ["run_finished"]
 
     if (fleet.root / "ledger.json").exists():
-        check_state_of_release_2(fleet)
+        check_exported_state(fleet)
 
     fleet.settings = json.loads(fleet.run_command("schedule", "show")["schedule"]["spec"]["learner_settings"])
     assert fleet.settings["policy_widths"] == [16] and fleet.settings.items() <= RELEASED_SETTINGS.items()

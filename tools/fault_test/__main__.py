@@ -33,7 +33,6 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--only", nargs="+", choices=FAULT_NAMES, default=FAULT_NAMES, metavar="FAULT")
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
     run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
-    run.add_argument("--upgrade-from", type=parse_path, metavar="BINARY", help="upgrade from it between the faults")
     run.add_argument("--power-loss", type=float, default=0.5, metavar="PROBABILITY", help="for each kill of a replica")
     run.add_argument("--default-delay", action="store_true", help="do not shorten exclusion_delay_seconds")
     run.add_argument("--grow", action="store_true", help="grow from 1 replica to 3, and restore its first directory")
@@ -80,7 +79,6 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
             critic_width=arguments.critic_width,
             certificate_lifetime_seconds=arguments.certificate_lifetime,
             has_fleet_check=arguments.fleet_check,
-            old_binary=arguments.upgrade_from,
             power_loss_probability=arguments.power_loss,
             exclusion_delay_seconds=None if arguments.default_delay else EXCLUSION_DELAY_SECONDS,
         )

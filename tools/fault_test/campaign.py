@@ -26,7 +26,6 @@ from .processes import run_command
 from .runtime_record import RECORD_SCENARIOS
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
-from .upgrade import upgrade_cluster
 from .workload import Workload, list_site_names
 
 AGENT_NAMES = ["agent-0", "agent-1"]
@@ -65,8 +64,6 @@ class Campaign:
     critic_width: int = 8
     certificate_lifetime_seconds: int | None = None
     has_fleet_check: bool = False
-    # The cluster starts with this build, and is upgraded to `binary` between the faults.
-    old_binary: Path | None = None
     # The other kills are crashes of a process, which keep its runtime record.
     power_loss_probability: float = 1.0
     # `None` keeps the replicas' default, which outlasts the silence in `EXCLUSION_SCENARIOS`.
@@ -96,19 +93,17 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
     counts: Counter[str] = Counter()
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(campaign.directory / HISTORY_NAME)))
-        binary = campaign.old_binary or campaign.binary
-        deployment = Deployment(binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
+        deployment = Deployment(campaign.binary, campaign.directory, recorder, campaign.certificate_lifetime_seconds)
         stack.callback(deployment.stop_processes)
         deployment.power_loss_probability = campaign.power_loss_probability
         deployment.power_loss_seed = campaign.seed
-        # An earlier build has this delay, but refuses the setting.
-        deployment.exclusion_delay_seconds = None if campaign.old_binary else campaign.exclusion_delay_seconds
+        deployment.exclusion_delay_seconds = campaign.exclusion_delay_seconds
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign, campaign.has_fleet_check)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)
         await asyncio.wait_for(workload.wait_until_ready(), 60)
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
-        await enrol_sites(binary, campaign.directory, site_names + AGENT_NAMES)
+        await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
         workload.start_sites(campaign.seed, campaign.score_sign, list(deployment.replicas))
         if lifetime_seconds := campaign.certificate_lifetime_seconds:
             stack.callback(asyncio.create_task(workload.renew_certificates(lifetime_seconds)).cancel)
@@ -138,10 +133,6 @@ async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[
         injector.fault_name, injector.random = name, random.Random(f"{campaign.seed}/{index}")
         await SCENARIOS[name](injector)
         await injector.confirm_recovery()
-        if campaign.old_binary:
-            # Equal numbers of faults meet each mix of builds.
-            upgraded_count = (index + 1) * (campaign.replica_count + 1) // len(campaign.fault_names)
-            await upgrade_cluster(injector, campaign.binary, upgraded_count)
     await injector.wait_for_repair()
 
 

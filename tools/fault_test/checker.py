@@ -72,11 +72,6 @@ class Checker:
         self._unshared_runs: set[int] = set()
         # By version. It is empty unless the check is the fleet's.
         self._actions: dict[int, float] = {}
-        self._last_old_agent_round = 0
-        # Another build describes a finished run with its own layout.
-        self._layout_change_times: dict[int, float] = {}
-        self._last_active_times: dict[int, float] = {}
-        self._runs_before_upgrade: set[object] = set()
         self._ledgers: dict[str, Json] = {}
         self._audited_paths: set[tuple[str, str]] = set()
         # Heals without a later publication. `baseline` is the latest version in the first read after the heal.
@@ -140,11 +135,6 @@ class Checker:
                 self.verdict.counts[f"advice {event['answer']['status']}"] += 1
                 self._advice_events.append(event)
                 self._report_errors("plant", find_advice_errors(event))
-            case "upgrade":
-                self._operator_checker.upgrade_count += 1
-                self._runs_before_upgrade = set(self._facts["upload layout"])
-            case "agents_upgraded":
-                self._last_old_agent_round = event["round"]
 
     def _report_errors(self, promise: str, messages: Iterable[str]) -> None:
         for message in messages:
@@ -197,9 +187,6 @@ class Checker:
                 self._observe_view(body.get("latest_version"), body.get("latest_hash"), body)
             if record := body.get("round"):
                 self._require_constant("restore", "opening time of round", record["round"], record["opened_at_ms"])
-            self._last_active_times[body["active_run"]] = call["started"]
-            is_changed = self._layout_change_times.get(body["active_run"], math.inf) < call["started"]
-            self._require(not is_changed, "api", f"the upload layout of active run {body['active_run']} changed")
             if body.get("last_upload"):
                 self._observe_upload(body["last_upload"])
         elif path == "/v1/status":
@@ -215,8 +202,7 @@ class Checker:
         elif path == "/v1/ledger":
             self._process_ledger(call)
         elif path.endswith("/description"):
-            if self._facts["upload layout"].setdefault(body["run"], body["upload_layout"]) != body["upload_layout"]:
-                self._layout_change_times.setdefault(body["run"], call["time"])
+            self._require_constant("api", "upload layout", body["run"], body["upload_layout"])
             if UNSHARED_OBSERVATION in body["spec"]["task_text"]:
                 self._unshared_runs.add(body["run"])
         elif path == "/v1/renew":
@@ -281,9 +267,7 @@ class Checker:
             is_expected = is_lost or version > self._get_announced_version()
             self._require(is_expected, "P1", f"an announced version got {call['status']}")
             return
-        # Each build exports its own file from the model. The upgrade compares their actions.
-        key = (version, self._operator_checker.upgrade_count) if name == "policy.onnx" else version
-        self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", key, call["body_hash"])
+        self._require_constant("P2" if name == "uploads" else "P1", f"{name} hash", version, call["body_hash"])
         if name == "uploads":
             self._facts["upload list"][version] = call["body"]
         if self._audit:
@@ -358,8 +342,6 @@ class Checker:
     def check_final_state(self) -> None:
         self._event = {}
         self._operator_checker.check_reads()
-        is_expected = self._layout_change_times.keys() <= self._runs_before_upgrade
-        self._require(is_expected, "api", f"the upload layout of runs {list(self._layout_change_times)} changed")
         for heal in self._open_heals:
             self._require(False, "liveness", f"nothing was published after {heal['name']}")
         if not self._audit or set(self._ledgers) != set(self._audit["nodes"]):
@@ -464,9 +446,6 @@ class Checker:
             is_resolved = upload["status"] == "merged" or (upload["status"] == "rejected" and reason)
             self._require(is_resolved, "P3", f"upload {key} ended {upload['status']} with the reason {reason}")
             defect = self._files.get(upload["hash"], {}).get("defect")
-            has_changed_layout = run in self._layout_change_times and self._resolution_times.get(
-                key, 0
-            ) > self._last_active_times.get(run, 0)
             if reason in ("site_suspended", "site_revoked"):
                 # The files of the real agents are not recorded.
                 lifetime = self._files.get(upload["hash"], self._setup)["time"], self._resolution_times[key]
@@ -474,10 +453,6 @@ class Checker:
                 self._require(is_justified, "P3", f"upload {key} of an active site got {reason}")
             elif reason == "bytes_lost" and self._restores.may_have_merged(upload["base_version"]):
                 self._require("a restore lost" in (upload["detail"] or ""), "P3", f"upload {key} lost its bytes")
-            elif reason == "wrong_learner_version" and upload["site"] in self._setup["agents"]:
-                self._require(upload["round"] <= self._last_old_agent_round, "P3", f"upload {key} got {reason}")
-            elif reason == "malformed" and has_changed_layout:
-                self.verdict.counts["uploads with the layout of another build"] += 1
             elif reason == "wrong_task" and self._operator_checker.was_task_replaced(run):
                 self.verdict.counts["uploads that arrived after a change of the task"] += 1
             elif defect in DEFECTS:

@@ -19,8 +19,6 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 | `policy` | `version`, `digest`, `action`: what the reference command, or the fleet check, sees of its ONNX file |
 | `health` | `name`, `expected`, `reports`: the injected problems of each node, and what each source reported |
 | `advice` | `site`, `row`, `answer`, `installed_hash`, `policy`: one row of `advise --live` |
-| `upgrade` | none: the last replica is about to get the new build |
-| `agents_upgraded` | `round`: the last one that an agent of the old build can have trained on |
 """
 
 import gzip

@@ -112,7 +112,7 @@ async def break_reference_command(injector: Injector) -> None:
 
 
 async def upgrade_replicas(injector: Injector) -> None:
-    """Restarts one replica at a time with SIGTERM, as docs/operate.md describes for an upgrade."""
+    """Restarts one replica at a time with SIGTERM, as for maintenance of their machines."""
     await injector.begin_fault(list_names(injector.replicas))
     for replica in injector.random.sample(injector.replicas, len(injector.replicas)):
         await restart_cleanly(injector, replica)

@@ -38,7 +38,6 @@ class OperatorChecker:
         self._completed_runs: set[tuple[int, int]] = set()
         # The earliest time at which each request's run may reach its finish-by time.
         self._deadlines: dict[str, float] = {}
-        self.upgrade_count = 0
 
     def set_first_replicas(self, names: list[str]) -> None:
         self._first_members = {f"/v1/nodes/{name}": "voter" for name in names}
@@ -175,10 +174,9 @@ class OperatorChecker:
         triggers = [str(run["trigger"]) for run in self._runs.values()]
         self._require(len(set(triggers)) == len(triggers), "operator", "one request or night started two runs")
         cancelled = set(self._cancelled_runs)
-        for cause, count in [("restored", self._restore_count), ("upgraded", self.upgrade_count)]:
-            numbers = [number for number, run in self._runs.items() if run.get("detail") == f"the cluster was {cause}"]
-            self._require(len(numbers) <= count, "operator", f"the cluster was not {cause} in all of runs {numbers}")
-            cancelled.update(numbers)
+        numbers = [number for number, run in self._runs.items() if run.get("detail") == "the cluster was restored"]
+        self._require(len(numbers) <= self._restore_count, "operator", f"no restore explains all of runs {numbers}")
+        cancelled.update(numbers)
         for request_id, number in (start.value for start in self._started_runs):
             is_kept = self._runs.get(number, {}).get("trigger") == {"manual": {"request_id": request_id}}
             self._require(is_kept, "operator", f"acknowledged run {number} is missing or has another trigger")

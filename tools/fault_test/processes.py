@@ -54,9 +54,6 @@ class Process:
     async def resume_after_data_loss(self) -> None:
         """Acts as the engineer of an agent that rejoined with an empty disk, and that must therefore hold releases."""
         status = json.loads(await run_command(self.binary, self.directory, "policy", "show", "--json"))
-        # Release 0.2.0, with which an upgrade campaign starts, has no such hold.
-        if "is_held_after_data_loss" not in status:
-            return
         if not status["is_held_after_data_loss"] or status["has_policy"]:
             raise RuntimeError(f"{self.name} lost its disk, but does not hold releases: {status}")
         await run_command(self.binary, self.directory, "policy", "resume")

@@ -39,7 +39,6 @@ impl Coordinator {
             None => {}
         }
         let round_record = round_record.ok_or(CommandError::UnknownRound(round))?;
-        self.require_own_version()?;
         let context = self.get_run_context(round_record.run).await?;
         let UploadQuery { hash, size_bytes, offset } = query;
         let max_bytes = context.get_max_upload_bytes();

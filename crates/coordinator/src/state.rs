@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU32;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView};
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Subject, Version};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use tokio::sync::watch;
@@ -122,9 +122,10 @@ impl Coordinator {
         Ok(self.consensus.read_ledger(query)??)
     }
 
-    /// Returns once the local ledger holds every entry that was committed before the call.
+    /// Returns once the local ledger holds every entry that was committed before the call, and has this build's version.
     pub async fn wait_for_read_barrier(&self) -> Result<()> {
-        Ok(self.consensus.wait_for_read_barrier().await?)
+        self.consensus.wait_for_read_barrier().await?;
+        self.require_own_version()
     }
 
     /// Waits until `condition` holds for the local ledger.
@@ -138,14 +139,7 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
-        self.check_command_version(&command)?;
         Ok(self.consensus.propose_command(command).await?.into_result()?)
-    }
-
-    /// Returns a wrapper for a command, which makes the ledger refuse it if `subject` is updated after this call.
-    pub fn guard_subject(&self, subject: Subject) -> Result<impl FnOnce(Command) -> Command + use<>> {
-        let revision = self.read_ledger(|ledger| ledger.get_revision(&subject))?;
-        Ok(move |command| Command::IfUnchanged { subject, revision, command: Box::new(command) })
     }
 
     pub fn get_version(&self, version: u64) -> Result<Version> {

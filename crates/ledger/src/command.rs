@@ -7,7 +7,8 @@ use crate::codec::{since_format_2, since_format_3};
 use crate::{
     Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RefusalReason,
     Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion,
-    SigningKey, Site, SiteCertificate, SiteHistory, SiteId, SiteStatus, Upload, UploadHeader, Version,
+    SigningKey, Site, SiteCertificate, SiteHistory, SiteId, SiteLeaseCommand, SiteStatus, TaskCommand, Upload,
+    UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -159,8 +160,7 @@ pub enum Command {
         round: u64,
         rejection: Rejection,
     },
-    /// Applies `command` only if `subject` still has `revision`, and then increments that. A proposal that was delayed
-    /// in the network thus cannot undo a later one. Returns what `command` returns.
+    /// Only in logs before version 5. Applies `command` if `subject` still has `revision`, and then increments that.
     IfUnchanged {
         subject: Subject,
         revision: u64,
@@ -171,11 +171,10 @@ pub enum Command {
         hash: Hash,
     },
 
-    /// Moves the cluster from the version `previous` to `version`, which every node must implement, and cancels the
-    /// active run. `schedule_spec` replaces the schedule's.
+    /// Moves the cluster from the version `previous` to `version`, and cancels the active run.
+    /// `schedule_spec` replaces the schedule's.
     Upgrade {
         previous: ClusterVersion,
-        // The attribute makes a build of format 1 report a newer format instead of corrupt data.
         #[serde(with = "since_format_2")]
         version: ClusterVersion,
         schedule_spec: Option<RunSpec>,
@@ -260,36 +259,12 @@ pub enum Command {
         task_hash: Hash,
         task_text: String,
     },
+
+    Task(TaskCommand),
+    SiteLease(SiteLeaseCommand),
 }
 
 impl Command {
-    /// Returns the lowest `ClusterVersion::ledger` under which the command may be proposed. A replica stops at a
-    /// command that it cannot decode.
-    pub fn get_required_version(&self) -> u8 {
-        match self {
-            Self::IfUnchanged { command, .. } => command.get_required_version(),
-            Self::SetSigningKey { .. }
-            | Self::SubmitCandidate(_)
-            | Self::RollBackRelease { .. }
-            | Self::WithdrawRelease { .. }
-            | Self::RecordMissedStart { .. }
-            | Self::RevokeIdentity { .. }
-            | Self::AdoptRevocations { .. } => 2,
-            // One node applies `StartEpoch`. The others get a snapshot, and earlier builds ignore its new tables.
-            Self::ByOperator { command, .. } if matches!(**command, Self::StartEpoch { .. }) => 1,
-            Self::RecordBaselines { baselines, .. }
-                if baselines.forbidden_version.is_some() || baselines.run_best.is_some() =>
-            {
-                3
-            }
-            Self::OperatorRequest(_) | Self::AwaitSite { .. } | Self::RotateSigningKey { .. } => 3,
-            Self::AdoptLateDecisions { .. } => 3,
-            Self::ByOperator { .. } | Self::RecordNodeRequest { .. } | Self::AdoptOutcome(_) => 3,
-            Self::AttestSigner { .. } | Self::AdoptTask { .. } => 4,
-            _ => 1,
-        }
-    }
-
     pub fn with_operator(self, operator: String, now_ms: u64) -> Self {
         Self::ByOperator { operator, command: Box::new(self), now_ms }
     }
@@ -303,6 +278,7 @@ impl Command {
             Self::StartRun { .. } | Self::FinishRun { .. } => Some(Subject::ActiveRun),
             Self::RecordNodeRequest { node, .. } => Some(Subject::Node(node.clone())),
             Self::RevokeIdentity { identity } => identity.strip_prefix("node ").map(|name| Subject::Node(name.into())),
+            Self::Task(command) => command.get_subject(),
             _ => self.get_release_number().map(|_| Subject::ReleaseHold),
         }
     }
@@ -341,6 +317,8 @@ pub enum Subject {
     ActiveRun,
     /// A node's membership.
     Node(String),
+    /// The proposed and the active task.
+    Task,
 }
 
 impl std::fmt::Display for Subject {
@@ -351,6 +329,7 @@ impl std::fmt::Display for Subject {
             Self::Site(site) => write!(formatter, "site {site}"),
             Self::ActiveRun => write!(formatter, "the active run"),
             Self::Node(name) => write!(formatter, "node {name}"),
+            Self::Task => write!(formatter, "the task"),
         }
     }
 }

@@ -11,7 +11,7 @@
 //! ```
 
 mod apply;
-mod codec;
+pub mod codec;
 mod command;
 mod export;
 mod ids;

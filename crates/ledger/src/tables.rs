@@ -1,4 +1,11 @@
 //! The key layout: one prefix byte per table, then a key whose bytes sort in the table's order.
+//!
+//! | Prefixes | Tables |
+//! |---|---|
+//! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads. |
+//! | 60 to 69 | `records/task.rs` |
+//! | 70 to 79 | `records/site_lease.rs` |
+//! | 128 | Reserved for further tasks: the length of the task's name, the name, and then a key of this layout. The first task's keys have no such prefix, so its history never moves. |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
@@ -114,6 +121,12 @@ impl Key for SiteId {
     }
 }
 
+impl Key for String {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.as_bytes());
+    }
+}
+
 impl Key for RunTrigger {
     fn append_to(&self, bytes: &mut Vec<u8>) {
         let (tag, text) = match self {
@@ -127,7 +140,8 @@ impl Key for RunTrigger {
 
 impl Key for Subject {
     fn append_to(&self, bytes: &mut Vec<u8>) {
-        bytes.extend(encode_value(self));
+        // The first byte is the format in which the key was introduced.
+        bytes.extend(postcard::to_extend(self, vec![1]).expect("a subject has no sequence"));
     }
 }
 
@@ -145,7 +159,7 @@ pub struct Table<K, V> {
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
-    const fn new(prefix: u8) -> Self {
+    pub const fn new(prefix: u8) -> Self {
         Self { prefix, types: PhantomData }
     }
 

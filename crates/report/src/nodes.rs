@@ -51,7 +51,7 @@ impl NodeReport {
         let state = (!health.is_ready).then(|| describe_node_state(health));
         let messages = health.problems.iter().map(|problem| problem.message.clone());
         let warnings = messages.filter(|message| state.as_ref().is_none_or(|state| !state.contains(message)));
-        let upgrade = is_outdated.then(|| "must be upgraded; the cluster switches when all nodes are".into());
+        let upgrade = is_outdated.then(|| "must be upgraded, since another node has a later build".into());
         state.clone().into_iter().chain(warnings).chain(upgrade).collect()
     }
 }

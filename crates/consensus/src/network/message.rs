@@ -1,10 +1,10 @@
-//! The messages between nodes. Postcard is positional, so enums may only gain variants at their end.
+//! The messages between nodes. Postcard is positional, so a change needs a new `PROTOCOL_VERSION`.
 
 use std::collections::BTreeMap;
 
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use pessimist_ledger::NodeId;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::exclusion::Exclusion;
@@ -20,10 +20,8 @@ pub struct Envelope<R> {
     pub sender_address: Option<String>,
     pub request: R,
     /// The sender's ID and generation.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub sender: Option<(NodeId, u64)>,
     /// These tell a receiver that a copy has superseded it, before it answers.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub known_generations: BTreeMap<NodeId, u64>,
 }
 
@@ -65,7 +63,7 @@ pub enum Call {
     /// `bool`: false if the membership changed after `origin_index`, so that a delayed call cannot undo a later one.
     ChangeMembership { change: MembershipChange, origin_index: u64 },
 
-    // The calls of `commit_watchdog`. Earlier builds close the connection.
+    // The calls of `commit_watchdog`.
     /// `()`. The sender has waited for the reply to a `Propose`.
     ReportDelayedProposal,
     /// `ProbeResults`.
@@ -127,41 +125,22 @@ pub struct NodeReport {
     pub is_leader: bool,
     /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.
     pub is_leaderless: bool,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub has_caught_up: bool,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub exclusion: Exclusion,
     /// The node has heard no leader, or as the leader no majority, for a few seconds.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_isolated: bool,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub known_generations: BTreeMap<NodeId, u64>,
     /// The replicas that are not voters in this log, but may be in another one.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub possible_voters: Vec<Member>,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub workers: Vec<Member>,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub origin: Option<Origin>,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub system_time_ms: u64,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub service_intervals: Vec<ServiceInterval>,
     /// The last entry that the node wrote, if its runtime record shows that its disk was rolled back since.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub forgotten_log_id: Option<LogId>,
     /// The time since the last operator's change, or the start of the last run that has published.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub change_age_ms: Option<u64>,
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub generation: Option<u64>,
-}
-
-/// An older build ignores a message's trailing bytes, and its own messages end before this field.
-fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 impl NodeReport {

@@ -8,7 +8,6 @@ use axum::serve::Listener;
 use futures::future::try_join_all;
 use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, StreamAppendError};
-use pessimist_ledger::Command;
 use pessimist_protocol::pki;
 use pessimist_protocol::tls::TlsListener;
 use serde::Serialize;
@@ -208,10 +207,6 @@ fn check_committed_entries(
 
 /// The outer error makes the caller repeat the whole batch, and the inner one is final.
 async fn append_proposal(raft: &Raft, proposal: Proposal) -> Result<ProposalResult, Error> {
-    // During a rolling upgrade, a newer node's command would otherwise stop this node when it is applied.
-    if let Err(error) = pessimist_ledger::decode_value::<Command>(&proposal.command) {
-        return Ok(Err(Error::InvalidRequest(format!("the leader cannot decode the command: {error}"))));
-    }
     let reply = raft.client_write(proposal).await.map_err(Error::from_unavailable)?;
     let result = reply.data.map(|response| ProposalReply { index: reply.log_id.index, response });
     Ok(result.ok_or_else(|| Error::from_unavailable("the proposing node lags too far behind")))

@@ -42,10 +42,6 @@ impl Coordinator {
         change: impl Future<Output = Result<(), pessimist_consensus::Error>>,
     ) -> Result<()> {
         let command = Command::RecordNodeRequest { request, node: node.to_owned() };
-        // Removing a dead node is how an operator completes a rolling upgrade.
-        if !self.supports_command(&command)? {
-            return Ok(change.await?);
-        }
         let sequence = propose_for!(Accepted, self.with_operator(caller), command);
         let subject = Subject::Node(node.to_owned());
         tokio::select! {
@@ -77,14 +73,7 @@ impl Coordinator {
     async fn record_past_change(&self, operator: &str, command: Command) -> Result<()> {
         self.wait_for_read_barrier().await?;
         let command = command.with_operator(operator.to_owned(), get_now_ms());
-        if self.supports_command(&command)? {
-            self.propose_and_log_changes(operator, command).await?;
-        }
-        Ok(())
-    }
-
-    fn supports_command(&self, command: &Command) -> Result<bool> {
-        Ok(command.get_required_version() <= self.read_ledger(|ledger| ledger.get_state())?.version.ledger)
+        self.propose_and_log_changes(operator, command).await.map(drop)
     }
 
     async fn propose_and_log_changes(&self, operator: &str, command: Command) -> Result<Response> {
@@ -106,20 +95,10 @@ impl OperatorProposer<'_> {
             operator: caller.name.clone(),
             id: caller.request_id,
             revision: caller.revision,
-            command: Box::new(command.clone()),
+            command: Box::new(command),
             now_ms: get_now_ms(),
         });
-        if coordinator.supports_command(&request)? {
-            return coordinator.propose_and_log_changes(&caller.name, request).await;
-        }
-        // A withdrawal must also work during a rolling upgrade. Only the request's log line names the operator then.
-        let command = match command.get_subject() {
-            Some(subject @ (Subject::ReleaseHold | Subject::Schedule | Subject::Site(_))) => {
-                coordinator.guard_subject(subject)?(command)
-            }
-            _ => command,
-        };
-        coordinator.propose_command(command).await
+        coordinator.propose_and_log_changes(&caller.name, request).await
     }
 }
 

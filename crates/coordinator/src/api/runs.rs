@@ -36,7 +36,6 @@ async fn start_run(
     Json(request): Json<StartRunRequest>,
 ) -> Result<Json<Run>> {
     let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms } = request;
-    coordinator.require_own_version()?;
     let finish_by_ms = match finish_within_ms {
         Some(duration_ms) => Some(coordinator.get_confirmed_time_ms()?.saturating_add(duration_ms)),
         None => finish_by_ms,
@@ -79,10 +78,6 @@ async fn get_run_description(
     _: ReadCaller,
     Path(run): Path<u64>,
 ) -> Result<Json<RunDescription>> {
-    // During a rolling upgrade the old build validates the uploads, against its own layout.
-    if coordinator.read_ledger(|ledger| ledger.get_state())?.active_run == Some(run) {
-        coordinator.require_own_version()?;
-    }
     let context = coordinator.get_run_context(run).await?;
     Ok(Json(RunDescription {
         run,
@@ -140,7 +135,6 @@ async fn set_schedule(
     Json(request): Json<ScheduleRequest>,
 ) -> Result<Json<Schedule>> {
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
-    coordinator.require_own_version()?;
     let spec = create_run_spec(parameters, &coordinator).await?;
     let effective_from_ms = coordinator.get_confirmed_time_ms()?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };

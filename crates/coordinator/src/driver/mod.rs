@@ -73,7 +73,7 @@ impl Driver {
 
     async fn execute_actions(&self) {
         // Until the barrier passes, the local ledger may lack entries of the previous leader.
-        while self.coordinator.wait_for_read_barrier().await.is_err() {
+        while self.coordinator.consensus.wait_for_read_barrier().await.is_err() {
             tokio::time::sleep(MIN_RETRY_DELAY).await;
         }
         let (mut planner, mut retry_delay) = (Planner::default(), MIN_RETRY_DELAY);

@@ -1,7 +1,7 @@
-//! Rolling upgrades. The cluster keeps its old version, under a leader of the old build, until every node is upgraded.
+//! Upgrades. All nodes run one build, whose first leader raises the cluster's version before any request is served.
 
 use pessimist_learn::{LEARNER_VERSION, Settings};
-use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Hash, Queries, RunSpec, SigningKey, Subject};
+use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Hash, Queries, RunSpec, SigningKey};
 use pessimist_protocol::pki::{Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::ErrorCode;
@@ -15,22 +15,13 @@ impl Coordinator {
     pub const SUPPORTED_VERSION: ClusterVersion =
         ClusterVersion { ledger: FORMAT_VERSION, learner: Some(LEARNER_VERSION) };
 
-    /// Refuses work that depends on this build's learner while the cluster uses another. The client tries the next node.
+    /// Fails until the cluster has this build's version.
     pub fn require_own_version(&self) -> Result<()> {
         let version = self.read_ledger(|ledger| ledger.get_state())?.version;
         if version.ledger == FORMAT_VERSION && version.learner.is_none_or(|learner| learner == LEARNER_VERSION) {
             return Ok(());
         }
-        let message = "the nodes run different builds; upgrade or remove those that `pessimist status` names";
-        Err(Error::new(ErrorCode::Unavailable, message))
-    }
-
-    /// Refuses a command at which a node of the previous build would stop.
-    pub fn check_command_version(&self, command: &Command) -> Result<()> {
-        if command.get_required_version() > self.read_ledger(|ledger| ledger.get_state())?.version.ledger {
-            self.require_own_version()?;
-        }
-        Ok(())
+        Err(Error::new(ErrorCode::Unavailable, "the leader has not upgraded the ledger yet"))
     }
 }
 
@@ -42,10 +33,6 @@ impl Driver {
             coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, ledger.has_signing_key()?)))?;
         let previous = state.version;
         if previous != Coordinator::SUPPORTED_VERSION {
-            if previous.learner.is_some() {
-                self.require_upgraded_members(previous).await?;
-            }
-            let guard = coordinator.guard_subject(Subject::Schedule)?;
             let schedule = coordinator.read_ledger(|ledger| ledger.get_schedule())?;
             // A schedule that this build refuses stays as it is, and each of its runs fails with the cause.
             let schedule_spec = schedule.and_then(|schedule| {
@@ -54,8 +41,7 @@ impl Driver {
                     .ok()
             });
             let version = Coordinator::SUPPORTED_VERSION;
-            self.commit_command(guard(Command::Upgrade { previous, version, schedule_spec, now_ms: get_now_ms() }))
-                .await?;
+            self.commit_command(Command::Upgrade { previous, version, schedule_spec, now_ms: get_now_ms() }).await?;
             tracing::info!(ledger = version.ledger, learner = version.learner, "the cluster's version is set");
         }
         if !has_key && state.restore.is_none() {
@@ -81,32 +67,6 @@ impl Driver {
             self.commit_command(Command::RotateSigningKey { key: SigningKey(rand::random()), access_hash }).await?;
         }
         Ok(())
-    }
-
-    /// Unless all members run this build, fails and passes the leadership to a voter that implements `version`.
-    async fn require_upgraded_members(&self, version: ClusterVersion) -> Result<()> {
-        let reports = self.coordinator.list_node_reports();
-        let mut names = Vec::new();
-        let mut successor = None;
-        for member in self.coordinator.consensus.get_status().members {
-            let report = reports.iter().find(|report| report.name == member.peer.name && report.is_reachable);
-            match report.and_then(|report| report.health.as_ref()) {
-                Some(health) if health.supported_version == Coordinator::SUPPORTED_VERSION => continue,
-                Some(health) if health.supported_version == version && health.is_ready && member.is_voter => {
-                    successor = Some(member.id);
-                }
-                None if !member.is_holder => continue,
-                _ => {}
-            }
-            names.push(member.peer.name);
-        }
-        if let Some(successor) = successor {
-            self.coordinator.consensus.transfer_leadership(successor).await?;
-        }
-        if names.is_empty() {
-            return Ok(());
-        }
-        Err(Error::new(ErrorCode::Unavailable, format!("the upgrade waits for the nodes {}", names.join(", "))))
     }
 }
 

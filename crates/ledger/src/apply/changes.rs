@@ -19,7 +19,7 @@ impl Ledger<'_> {
 
         let Some((kind, description)) = describe_request(&request, &response) else { return Ok(response) };
         let last_change = self.store.list_changes(None, 1)?.pop();
-        let is_new = if matches!(request, Command::RecordNodeRequest { .. }) {
+        let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_)) {
             last_change.as_ref().is_none_or(|last| (&last.operator, &last.description) != (&operator, &description))
         } else {
             read_affected_records(self)? != previous_records
@@ -86,6 +86,7 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
             ChangeKind::FinishRestore,
             if *force { "forced the restore to finish" } else { "finished the restore" }.into(),
         ),
+        (Command::Task(command), _) => command.describe_change()?,
         _ => return None,
     })
 }

@@ -15,7 +15,9 @@ mod returned_releases;
 mod revocations;
 mod rounds;
 mod runs;
+mod site_lease;
 mod sites;
+mod tasks;
 mod upgrade;
 mod uploads;
 mod versions;
@@ -91,13 +93,11 @@ impl Ledger<'_> {
         self.state.version.ledger >= 4
     }
 
+    fn has_version_5_rules(&self) -> bool {
+        self.state.version.ledger >= 5
+    }
+
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
-        let required_version = command.get_required_version();
-        require!(
-            required_version <= self.state.version.ledger,
-            Outdated,
-            "the command needs ledger version {required_version}"
-        );
         match command {
             Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
             Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
@@ -181,6 +181,8 @@ impl Ledger<'_> {
             Command::RecordNodeRequest { .. } => {}
             Command::AwaitSite { site, now_ms } => self.await_site(site, now_ms)?,
             Command::AdoptOutcome(upload) => self.adopt_outcome(upload)?,
+            Command::Task(command) => return self.apply_task_command(command),
+            Command::SiteLease(command) => return self.apply_site_lease_command(command),
             Command::IfUnchanged { subject, revision, command } => {
                 if self.store.get_revision(&subject)? != revision {
                     return Err(CommandError::ConcurrentUpdate.into());

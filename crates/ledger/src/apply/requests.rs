@@ -76,9 +76,11 @@ impl Ledger<'_> {
     fn record_subject_change(&mut self, subject: &Subject) -> StoreResult<u64> {
         let sequence = self.advance_sequence()?;
         SUBJECT_SEQUENCES.put_record(self.store, subject, &sequence)?;
-        // A proposal from before the upgrade, and the upgrade itself, are guarded by `IfUnchanged`.
-        let revision = self.store.get_revision(subject)?;
-        REVISIONS.put_record(self.store, subject, &(revision + 1))?;
+        // A log of an earlier version can hold commands that `IfUnchanged` guards.
+        if !self.has_version_5_rules() {
+            let revision = self.store.get_revision(subject)?;
+            REVISIONS.put_record(self.store, subject, &(revision + 1))?;
+        }
         Ok(sequence)
     }
 

@@ -32,6 +32,8 @@ pub enum ChangeKind {
     ResumeWithoutNode,
     Restore,
     FinishRestore,
+    ProposeTask,
+    ActivateTask,
 }
 
 /// One change by an operator. A request that changed nothing, such as a retry, has no record.

@@ -37,7 +37,7 @@ pub struct LedgerState {
     pub release_held: bool,
     /// When a round number or a version number was last allocated.
     pub last_allocated_at_ms: u64,
-    /// Raised by `Upgrade`, once every node implements it.
+    /// Raised by `Upgrade`.
     #[serde(default, with = "since_format_2")]
     pub version: ClusterVersion,
     /// Why `release_held` is true.
@@ -48,7 +48,7 @@ pub struct LedgerState {
     pub revocation_count: u64,
 }
 
-/// The formats and rules that a build implements, or that all nodes of a cluster have agreed to use.
+/// The formats and rules that a build implements, or that a cluster uses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterVersion {
     /// The version of the ledger's records, commands and rules.

@@ -6,6 +6,8 @@ mod release;
 mod round;
 mod run;
 mod site;
+mod site_lease;
+mod task;
 mod upload;
 mod version;
 
@@ -15,5 +17,7 @@ pub use release::*;
 pub use round::*;
 pub use run::*;
 pub use site::*;
+pub use site_lease::*;
+pub use task::*;
 pub use upload::*;
 pub use version::*;

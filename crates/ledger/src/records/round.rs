@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::since_format_3;
+use crate::codec::{is_omitted, since_format_3};
 use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,7 +58,7 @@ pub struct Round {
     pub detail: Option<String>,
     /// The sites that were active when the round opened and had no usable upload when it closed, sorted. Absent until
     /// then, and for rounds before ledger version 3.
-    #[serde(default, with = "since_format_3", skip_serializing_if = "Option::is_none")]
+    #[serde(default, with = "since_format_3", skip_serializing_if = "is_omitted")]
     pub missing_sites: Option<Vec<SiteId>>,
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::since_format_2;
+use crate::codec::{is_omitted, since_format_2};
 use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -44,7 +44,7 @@ pub struct Manifest {
     pub published_at_ms: u64,
     /// True if the version is not the initial one, but still has its policy. It is omitted when false, so that
     /// the builds of ledger version 1 compute the same hashes.
-    #[serde(default, with = "since_format_2", skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, with = "since_format_2", skip_serializing_if = "is_omitted")]
     pub is_untrained: bool,
 }
 

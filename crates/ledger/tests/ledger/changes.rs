@@ -60,11 +60,3 @@ fn only_the_operator_whose_request_had_an_effect_is_named() {
     ];
     assert_eq!(list_sentences(&ledger), expected);
 }
-
-#[test]
-fn only_a_restore_is_attributed_before_the_upgrade() {
-    let mut ledger = Harness::with_version_1(1);
-    ledger.assert_outdated(Command::SetReleaseHold { held: true }.with_operator("first".into(), 0));
-    ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: 0 }.with_operator("root on node a".into(), 0));
-    assert_eq!(list_sentences(&ledger), ["root on node a restored the cluster as epoch 7"]);
-}

@@ -167,10 +167,6 @@ proptest! {
             prop_assert!(ledger.store == after, "the repeated {command:?} changed the store");
             ledger.prepare_run();
             check_invariants(&ledger.store);
-            if has_version_1 {
-                let entries = ledger.store.scan_range(&[], &[u8::MAX], Order::Ascending, usize::MAX).unwrap();
-                prop_assert!(entries.iter().all(|(_, value)| value[0] == 1), "{command:?} wrote a newer format");
-            }
         }
     }
 }

@@ -174,7 +174,8 @@ fn restore_and_its_end_outdate_requests() {
 
 #[test]
 fn proposal_from_before_the_upgrade_cannot_undo_a_request() {
-    let mut ledger = create_released_ledger();
+    let mut ledger = Harness::with_version_1(1);
+    ledger.apply_valid(crate::upgrade::create_upgrade(4));
     apply_new_request(&mut ledger, create_hold(true)).unwrap();
     let proposal =
         Command::IfUnchanged { subject: Subject::ReleaseHold, revision: 0, command: create_hold(false).into() };

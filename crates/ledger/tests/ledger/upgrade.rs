@@ -1,4 +1,4 @@
-//! Clusters whose replicas run different builds.
+//! Changes of the cluster's version.
 
 use pessimist_ledger::*;
 
@@ -10,18 +10,16 @@ pub fn create_upgrade(ledger: u8) -> Command {
 }
 
 #[test]
-fn new_commands_wait_for_the_upgrade_which_cancels_the_active_run_once() {
+fn upgrade_cancels_the_active_run_once() {
     let mut ledger = Harness::with_version_1(1);
     ledger.run_night(&[101.0]);
     ledger.start_run("task", 1);
     ledger.open_round();
     ledger.record_uploads([0]);
-    let withdrawal = Command::WithdrawRelease { release: 2, now_ms: 0 };
-    ledger.assert_outdated(withdrawal.clone());
 
     ledger.apply_valid(create_upgrade(FORMAT_VERSION));
     assert_eq!(ledger.get_outcome(0, 2), Some(Err(RejectionReason::RunFinished)));
-    ledger.apply_valid(withdrawal);
+    ledger.apply_valid(Command::WithdrawRelease { release: 2, now_ms: 0 });
     ledger.start_run("task", 1);
     ledger.assert_outdated(create_upgrade(FORMAT_VERSION));
 }
@@ -30,24 +28,6 @@ fn new_commands_wait_for_the_upgrade_which_cancels_the_active_run_once() {
 fn replica_stops_at_an_upgrade_beyond_its_rules() {
     let result = apply_command(&mut Harness::with_version_1(1).store, create_upgrade(FORMAT_VERSION + 1));
     assert_eq!(result, Err(StoreError::NewerFormat { found: FORMAT_VERSION + 1, supported: FORMAT_VERSION }));
-}
-
-#[test]
-fn commands_of_version_4_wait_for_its_upgrade() {
-    let mut ledger = Harness::with_version_1(1);
-    ledger.apply_valid(create_upgrade(3));
-    let commands = [
-        Command::AttestSigner { site: get_site_id(0), document: "{}".into() },
-        Command::AdoptTask { task_hash: Hash::digest_bytes(b"task"), task_text: String::new() },
-    ];
-    commands.iter().for_each(|command| ledger.assert_outdated(command.clone()));
-
-    let previous = ledger.get_state().version;
-    let version = ClusterVersion { ledger: FORMAT_VERSION, ..previous };
-    ledger.apply_valid(Command::Upgrade { previous, version, schedule_spec: None, now_ms: 0 });
-    for command in commands {
-        ledger.apply_valid(command);
-    }
 }
 
 #[test]

@@ -1,9 +1,8 @@
 //! `pessimist releases`.
 
-use anyhow::bail;
-use pessimist_ledger::{HoldReason, Release, trace_rollback_targets};
+use pessimist_ledger::{HoldReason, Release};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, MAX_PAGE_SIZE, PageQuery};
+use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use serde_json::json;
 
 use super::changes::fetch_changes_since;
@@ -62,30 +61,12 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         Command::Hold => client.set_release_hold(true).await?,
         Command::Resume => client.set_release_hold(false).await?,
         Command::Create { version } => _ = client.release_version(version).await?,
-        Command::Rollback => roll_back_release(client).await?,
+        Command::Rollback => _ = client.roll_back_release().await?,
         Command::Withdraw => _ = client.withdraw_release().await?,
     }
     let status = client.get_status().await?;
     let result = json!({"release": status.release, "held": status.state.release_held});
     output.print_result(&result, || describe_release(&status))
-}
-
-/// Until its last node is upgraded, a cluster of ledger version 1 has no rollback command. A hold and a release have
-/// the same effect there.
-async fn roll_back_release(client: &Client) -> anyhow::Result<()> {
-    if client.get_status().await?.state.version.ledger > 1 {
-        client.roll_back_release().await?;
-        return Ok(());
-    }
-    let releases = client.list_releases(PageQuery { from: None, limit: Some(MAX_PAGE_SIZE) }).await?;
-    for target in trace_rollback_targets(&releases, releases.len()) {
-        if client.get_version(target.version).await?.manifest.is_releasable() {
-            client.set_release_hold(true).await?;
-            client.release_version(target.version).await?;
-            return Ok(());
-        }
-    }
-    bail!("no trained version was released before")
 }
 
 fn describe_origin(release: &Release) -> String {

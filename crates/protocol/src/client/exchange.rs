@@ -243,7 +243,7 @@ async fn read_error(response: Response) -> Failure {
         ErrorCode::Busy => Failure::Busy(error.message),
         code if code.is_retryable() => Failure::Transient(error.message),
         ErrorCode::NotFound if error.message.starts_with("the route ") => {
-            let remedy = "the node runs an earlier build; upgrade or remove those that `pessimist status` names";
+            let remedy = "the node runs another build; install the same version of pessimist everywhere";
             Failure::Refused(ApiError::new(error.code, format!("{}: {remedy}", error.message)))
         }
         _ => Failure::Refused(error),
