@@ -307,6 +307,10 @@ pub fn create_clock_client_builder(credentials: &Credentials) -> reqwest::Client
     reqwest::Client::builder().tls_backend_preconfigured(config).no_proxy()
 }
 
+/// With its headers, a segment fits the least MTU of IPv6, 1,280 bytes. So no connection depends on path MTU discovery,
+/// whose failure lets heartbeats pass while every entry and model is lost.
+const MAX_SEGMENT_BYTES: u32 = 1200;
+
 /// Binds with a backlog that holds the connections of a whole fleet that starts at once.
 ///
 /// `[::]` stands for all addresses of both IP versions, also on a machine without IPv6.
@@ -319,6 +323,8 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     if is_dual_stack {
         socket2::SockRef::from(&socket).set_only_v6(false)?;
     }
+    // The handshake tells the client, so the limit applies in both directions.
+    socket2::SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(4096)

@@ -49,6 +49,10 @@ pub struct DataDirectory {
 impl DataDirectory {
     pub fn from_config(config: &Config) -> Result<Self, Error> {
         let mut directory = Self::acquire_lock(&config.data_directory)?;
+        #[cfg(target_os = "linux")]
+        if let Err(error) = directory.rewrite_copy_on_write_files() {
+            tracing::warn!(%error, "cannot turn off copy-on-write for the Raft files; a full disk can stop commits");
+        }
         let path = get_runtime_record_path(&config.runtime_directory, &config.node.consensus_address);
         match RuntimeRecord::open_file(&path, &config.data_directory) {
             Ok(record) => directory.runtime_record = record.into(),

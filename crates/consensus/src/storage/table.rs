@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::backend::VerifyingBackend;
 use super::fault::{Fault, StorageResult};
+use super::reserve::disable_copy_on_write;
 
 /// The name carries the format version, so a build that does not know the format fails to open the table.
 const ROWS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("rows-v1");
@@ -46,8 +47,9 @@ pub struct Database {
 impl Database {
     /// Creates the table in the new or empty file at `path`.
     pub fn create_file(path: &Path) -> StorageResult<Self> {
-        let database =
-            Self::from_file(File::options().read(true).write(true).create(true).truncate(false).open(path)?, path)?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        disable_copy_on_write(&file);
+        let database = Self::from_file(file, path)?;
         database.run_transaction(Durability::None, |_| Ok(()))?;
         Ok(database)
     }
