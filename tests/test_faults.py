@@ -66,6 +66,7 @@ CAMPAIGNS = {
     "impaired_minority": (5, 1, ["cut_api_links"], {}),
     "health": (3, 1, ["report_lost_quorum", "report_partial_partition", "reach_finish_time"], {}),
     "failing_disks": (3, 1, ["report_full_disks", "fail_fsync", "lose_unsynced_writes"], {}),
+    "write_errors": (3, 1, ["reboot_on_full_pool", "reboot_after_full_pool"], {}),
     "three_replicas": (
         3,
         1,

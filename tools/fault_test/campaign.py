@@ -27,6 +27,7 @@ from .runtime_record import RECORD_SCENARIOS
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
 from .task import read_scores
 from .workload import Workload, list_site_names
+from .write_errors import WRITE_ERROR_SCENARIOS
 
 AGENT_NAMES = ["agent-0", "agent-1"]
 HISTORY_NAME = "history.jsonl.gz"
@@ -42,6 +43,7 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     DUPLICATE_SCENARIOS,
     IMPAIRMENT_SCENARIOS,
     MISTAKE_SCENARIOS,
+    WRITE_ERROR_SCENARIOS,
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 COMMAND_FAULT_NAMES = {

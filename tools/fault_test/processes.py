@@ -27,6 +27,12 @@ async def run_command(binary: Path, directory: Path, *arguments: str, input_text
     return output.decode()
 
 
+def write_until_full(path: Path) -> None:
+    with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 16))
+
+
 class Process:
     """One machine of `cluster`."""
 
@@ -153,9 +159,7 @@ class Replica(Process):
         if not self._run_mount("-o", f"remount,size={shutil.disk_usage(self.disk).used + free_bytes + (8 << 20)}"):
             raise RuntimeError(f"cannot shrink {self.disk}")
         if free_bytes == 0:
-            with contextlib.suppress(OSError), (self.disk / "filler").open("wb", buffering=0) as file:
-                while True:
-                    file.write(bytes(1 << 16))
+            write_until_full(self.disk / "filler")
 
     def free_disk(self) -> None:
         (self.disk / "filler").unlink(missing_ok=True)

@@ -470,6 +470,10 @@ RECOVERY_SCENARIOS: dict[str, Scenario] = {
 def find_missing_requirement(name: str, injector: Injector) -> str | None:
     if name == "fill_disks" and not all(replica.has_own_disk for replica in injector.replicas):
         return "the permission to mount a tmpfs"
+    if name.endswith("_full_pool") and not (
+        injector.replicas[0].has_own_disk and Path("/dev/loop-control").exists() and shutil.which("mkfs.ext4")
+    ):
+        return "mkfs.ext4, and the permission to mount a loop device"
     if name in CLOCK_FAULT_NAMES and not FAKETIME_LIBRARY:
         return "libfaketime"
     if name in CLOCK_FAULT_NAMES and injector.deployment.certificate_lifetime_seconds:

@@ -1,0 +1,169 @@
+"""Real write errors: the replicas' ext4 volumes share a thin pool, which fills.
+
+The kernel then marks the unwritten pages clean, which `failing_fsync.c` cannot imitate.
+"""
+
+import asyncio
+import contextlib
+import subprocess
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+from .injector import Injector
+from .operations import expect_new_round_published
+from .processes import Replica, write_until_full
+from .scenarios import Scenario, kill_processes, list_names, start_processes
+
+# Twice the default of `storage.reserved_bytes`.
+VOLUME_BYTES = 512 << 20
+# A volume is fully allocated only while it is created. Its metadata and data then take less than this.
+USED_BYTES_PER_VOLUME = 128 << 20
+# Each replica reopens its storage once a second, so it does so several times while the pool is full.
+OUTAGE_SECONDS = 4
+
+
+def run_tool(*arguments: object) -> None:
+    subprocess.run(list(map(str, arguments)), check=True)
+
+
+@contextlib.contextmanager
+def mount_file_system(directory: Path, *arguments: object) -> Iterator[None]:
+    run_tool("mount", *arguments, directory)
+    try:
+        yield
+    finally:
+        # A reference command can outlive its replica. `mount -o loop` detaches the device after the last user.
+        run_tool("umount", "--lazy", directory)
+
+
+class ThinPool:
+    """A tmpfs of sparse images. Each is mounted over one replica's disk, and holds a copy of its data directory."""
+
+    def __init__(self, directory: Path, replicas: list[Replica]) -> None:
+        self._directory, self._replicas = directory, replicas
+        self._volume_mounts = contextlib.ExitStack()
+
+    def _get_image_path(self, replica: Replica) -> Path:
+        return self._directory / f"{replica.name}.img"
+
+    def _mount_volume(self, replica: Replica) -> None:
+        self._volume_mounts.enter_context(mount_file_system(replica.disk, "-o", "loop", self._get_image_path(replica)))
+
+    def create_volumes(self) -> None:
+        """Allocates the journal and the static metadata in the pool, and releases only the free blocks."""
+        for replica in self._replicas:
+            image_path, copy_path = self._get_image_path(replica), replica.directory / "moved-data"
+            run_tool("truncate", "--size", VOLUME_BYTES, image_path)
+            run_tool("mkfs.ext4", "-q", "-b", 4096, "-E", "lazy_itable_init=0,lazy_journal_init=0", image_path)
+            run_tool("fallocate", "--length", VOLUME_BYTES, image_path)
+            run_tool("mv", replica.data_directory, copy_path)
+            self._mount_volume(replica)
+            run_tool("fstrim", replica.disk)
+            run_tool("mv", copy_path, replica.data_directory)
+            run_tool("sync", "--file-system", replica.disk)
+
+    def remount_volumes(self) -> None:
+        """Drops the page cache, as a reboot does."""
+        self.unmount_volumes()
+        for replica in self._replicas:
+            self._mount_volume(replica)
+
+    def unmount_volumes(self) -> None:
+        self._volume_mounts.close()
+
+    def move_data_back(self) -> None:
+        self.remount_volumes()
+        for replica in self._replicas:
+            run_tool("cp", "-a", replica.data_directory, replica.directory / "moved-data")
+        self.unmount_volumes()
+        for replica in self._replicas:
+            run_tool("mv", replica.directory / "moved-data", replica.data_directory)
+
+    def fill_space(self) -> None:
+        write_until_full(self._directory / "filler")
+
+    def free_space(self) -> None:
+        (self._directory / "filler").unlink(missing_ok=True)
+
+
+@contextlib.asynccontextmanager
+async def use_thin_pool(injector: Injector) -> AsyncIterator[ThinPool]:
+    """Moves all replicas to a pool, and back. None of them may find its Raft state corrupt meanwhile."""
+    await injector.wait_for_repair()
+    replicas, directory = injector.replicas, injector.deployment.directory / "pool"
+    output_offsets = [len(replica.read_output()) for replica in replicas]
+    directory.mkdir(exist_ok=True)
+    size_bytes = VOLUME_BYTES + len(replicas) * USED_BYTES_PER_VOLUME
+    with mount_file_system(directory, "-t", "tmpfs", "-o", f"size={size_bytes}", "pool"):
+        pool = ThinPool(directory, replicas)
+        try:
+            kill_processes(replicas)
+            await asyncio.to_thread(pool.create_volumes)
+            start_processes(replicas)
+            await expect_new_round_published(injector, "on the thin pool")
+            await injector.wait_for_repair()
+            yield pool
+            await expect_new_round_published(injector, "after the remount")
+            await injector.wait_for_repair()
+        finally:
+            kill_processes(replicas)
+            for replica, offset in zip(replicas, output_offsets, strict=True):
+                is_discarded = "discarding the Raft state" in replica.read_output()[offset:]
+                injector.require_condition(not is_discarded, "P1", f"{replica.name} discarded its Raft state")
+            try:
+                pool.free_space()
+                await asyncio.to_thread(pool.move_data_back)
+            finally:
+                pool.unmount_volumes()
+            start_processes(replicas)
+
+
+async def cause_write_errors(injector: Injector, pool: ThinPool) -> None:
+    """Fills the pool, and extends the Raft log until a majority of the replicas has failed to write it."""
+    await injector.begin_fault(list_names(injector.replicas))
+    await asyncio.to_thread(pool.fill_space)
+    output_offsets = {replica: len(replica.read_output()) for replica in injector.replicas}
+
+    def count_failed_replicas() -> int:
+        outputs = [replica.read_output()[offset:] for replica, offset in output_offsets.items()]
+        return sum("phase=Failed" in output or "phase=DiskFull" in output for output in outputs)
+
+    async with injector.expect_completion("liveness", "a write error in the Raft storage of a majority"):
+        while count_failed_replicas() <= injector.minority_size:
+            # Uploads fail first, and the rounds then add no entries.
+            await asyncio.gather(
+                *(
+                    injector.workload.operator.call_node(
+                        replica.name, "PUT", "/v1/release-hold", request={"held": False}, timeout_seconds=1
+                    )
+                    for replica in injector.replicas
+                )
+            )
+    await asyncio.sleep(OUTAGE_SECONDS)
+
+
+async def reboot_replicas(injector: Injector, pool: ThinPool) -> None:
+    kill_processes(injector.replicas)
+    pool.free_space()
+    await asyncio.to_thread(pool.remount_volumes)
+    start_processes(injector.replicas)
+
+
+async def reboot_on_full_pool(injector: Injector) -> None:
+    async with use_thin_pool(injector) as pool:
+        await cause_write_errors(injector, pool)
+        await reboot_replicas(injector, pool)
+
+
+async def reboot_after_full_pool(injector: Injector) -> None:
+    """The replicas write again before the reboot, on top of whatever the failed writes have left."""
+    async with use_thin_pool(injector) as pool:
+        await cause_write_errors(injector, pool)
+        pool.free_space()
+        await expect_new_round_published(injector, "after the pool has space again")
+        await reboot_replicas(injector, pool)
+
+
+WRITE_ERROR_SCENARIOS: dict[str, Scenario] = {
+    scenario.__name__: scenario for scenario in (reboot_on_full_pool, reboot_after_full_pool)
+}
