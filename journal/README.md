@@ -135,7 +135,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-mount-overwrites-pending-row](bugs/open/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation (partly open)
 - [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
 - [leader-keeps-outdated-check](bugs/open/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose (partly open)
-- [leader-loses-large-packets](bugs/open/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term (partly open)
 - [lower-scores-refuse-rounds](bugs/open/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memorized-row](bugs/open/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26, open)
@@ -269,6 +268,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
 - [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [leader-loses-large-packets](bugs/fixed/cluster/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`

@@ -6,6 +6,8 @@ import subprocess
 
 import pytest
 
+OPEN_BUG = "journal/bugs/open/bug-full-copy-on-write-disk.md"
+
 
 def fill_volumes(directories):
     for directory in directories:
@@ -16,8 +18,16 @@ def fill_volumes(directories):
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices")
-@pytest.mark.parametrize(("file_system", "has_copied_files"), [("ext4", False), ("btrfs", False), ("btrfs", True)])
-def test_commits_continue_on_full_volumes(deployment, file_system, has_copied_files):
+@pytest.mark.parametrize(
+    ("file_system", "history"),
+    [
+        ("ext4", "new"),
+        ("btrfs", "new"),
+        ("btrfs", "copy"),
+        pytest.param("btrfs", "snapshot", marks=pytest.mark.xfail(reason=OPEN_BUG, raises=AssertionError, strict=True)),
+    ],
+)
+def test_commits_continue_on_full_volumes(deployment, file_system, history):
     if not shutil.which(f"mkfs.{file_system}"):
         pytest.skip(f"needs mkfs.{file_system}")
     deployment.create_cluster()
@@ -29,7 +39,10 @@ def test_commits_continue_on_full_volumes(deployment, file_system, has_copied_fi
             subprocess.run(["sh", "-ec", script], cwd=deployment.root, check=True, capture_output=True)
             deployment.start_node(name, "--bootstrap")
         deployment.wait_for_nodes(3)
-        if has_copied_files:
+        if history == "snapshot":
+            for directory in directories:
+                subprocess.run(["btrfs", "subvolume", "snapshot", "-r", directory, directory / "snapshot"], check=True)
+        if history == "copy":
             # A copy is copy-on-write, like the files of release 0.3.0.
             for name, directory in zip("abc", directories, strict=True):
                 deployment.stop_process(name)

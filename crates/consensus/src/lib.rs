@@ -14,7 +14,6 @@
 // The futures of `supervisor` nest deeper than the default limit.
 #![recursion_limit = "256"]
 
-mod commit_watchdog;
 mod config;
 mod contact;
 mod epoch;

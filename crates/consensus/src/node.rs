@@ -50,8 +50,6 @@ pub struct Node {
     state: Mutex<(State, u64)>,
     /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.
     callers: Mutex<HashMap<String, Instant>>,
-    /// The term in which this node sends no entries or heartbeats, and until when. See `commit_watchdog`.
-    append_suspension: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Node {
@@ -62,7 +60,6 @@ impl Node {
             directory,
             transport: Transport::new(&config.credentials, Some(sender)),
             callers: Mutex::default(),
-            append_suspension: Mutex::default(),
             contact: ContactTable::default(),
             diverged_id: watch::Sender::default(),
             service_history: ServiceHistory::read_file(&config.data_directory).unwrap_or_default().into(),
@@ -128,18 +125,6 @@ impl Node {
     pub fn check_not_excluded(&self, id: NodeId) -> Result<(), Error> {
         if self.directory.runtime_record.read_state(|state| state.exclusion.blocks_node(id)) {
             return Err(Error::Unavailable(format!("node {id} is excluded until the other voters readmit it")));
-        }
-        Ok(())
-    }
-
-    pub fn suspend_appends(&self, term: u64, end: Instant) {
-        *self.append_suspension.lock().expect("no holder panics") = Some((term, end));
-    }
-
-    pub fn check_appends_not_suspended(&self, term: u64) -> Result<(), Error> {
-        let suspension = *self.append_suspension.lock().expect("no holder panics");
-        if suspension.is_some_and(|(suspended_term, end)| suspended_term == term && Instant::now() < end) {
-            return Err(Error::from_unavailable("this leader cannot commit, and waits for a successor"));
         }
         Ok(())
     }

@@ -11,7 +11,6 @@ use serde_bytes::ByteBuf;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::commit_watchdog::report_delayed_proposal;
 use crate::network::{Call, ProposalResult, handle_call};
 use crate::node::{HEARTBEAT_INTERVAL, Node};
 use crate::storage::Storage;
@@ -32,8 +31,6 @@ pub struct Session {
     pub storage: Storage,
     pub raft: Raft,
     pub has_caught_up: AtomicBool,
-    /// Whether a node has reported one since `commit_watchdog` began its current check.
-    pub has_delayed_proposal: AtomicBool,
     /// Serializes the membership changes of a leader.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// The maximum of `get_last_contact`, which an election resets.
@@ -51,7 +48,6 @@ impl Session {
             storage,
             raft,
             has_caught_up: false.into(),
-            has_delayed_proposal: false.into(),
             membership_lock: Default::default(),
             last_contact: TokioInstant::now().into(),
             queued_proposals: Mutex::default(),
@@ -184,11 +180,7 @@ impl Session {
         if senders.is_empty() {
             return;
         }
-        let reply = tokio::select! {
-            biased;
-            reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)) => reply,
-            never = report_delayed_proposal(node, self) => match never {},
-        };
+        let reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)).await;
         let results = reply.unwrap_or_else(|error| vec![Err(error); senders.len()]);
         for (sender, result) in senders.into_iter().zip(results) {
             sender.send(result).ok();

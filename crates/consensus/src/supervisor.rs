@@ -17,8 +17,7 @@ use crate::storage::{Fault, Storage, StorageResult};
 use crate::succession::PendingOverride;
 use crate::types::{Identity, Raft};
 use crate::{
-    Consensus, Phase, Status, commit_watchdog, contact, epoch, exclusion, joining, latency, monitor, recovery,
-    service_history, startup,
+    Consensus, Phase, Status, contact, epoch, exclusion, joining, latency, monitor, recovery, service_history, startup,
 };
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -143,7 +142,6 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
         never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
         never = service_history::record_service(consensus, &session) => Ok(never),
-        never = commit_watchdog::end_term_while_stalled(node, &session) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
     }
 }

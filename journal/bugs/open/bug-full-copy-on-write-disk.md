@@ -1,6 +1,6 @@
 # A full copy-on-write disk stops commits (partly open)
 
-**Known issue (stalls and crashes).** On copy-on-write file systems, a program that keeps filling the disk can stop commits.
+**Known issue (stalls and crashes).** On ZFS, or on btrfs after a snapshot, a program that keeps filling the disk can stop commits.
 
 J36, found by a reviewer of release 0.2.0 in docs/recovery.md.
 
@@ -10,13 +10,12 @@ disk is full". On ext4, 1,000 such commands succeeded.
 **Cause.** Raft's reserve is allocated inside its files, but a copy-on-write file system needs free blocks for every overwrite.
 
 **Fix.** On btrfs, ZFS and bcachefs a node keeps 32 MiB of random bytes in `consensus.reserve`, and deletes the file when a write fails.
-It writes the file again once 128 MiB are free. Only btrfs was tested: all 40 commands of the script below succeed if the other program has stopped.
+It writes the file again once 128 MiB are free. Only btrfs was tested: 40 commands succeed if the other program has stopped.
 
-**Still open.** A program that keeps writing takes the freed space, and a snapshot keeps the file's blocks.
+**Second fix.** On btrfs the Raft files have the `NOCOW` attribute, and a node rewrites older or copied ones at its start. An earlier attempt with it failed after 315 commands, because redb shrank
+the files and so freed their allocation. They [no longer shrink](../../decisions/cluster/failed-fsync.md). The attribute turns off the file system's checksums for these two files, which have their own.
 
-**Failed attempt.** With btrfs's `NOCOW` attribute on the data directory, and a program that kept writing, 315 commands succeeded in
-each of two runs. By then the files had lost their allocation past the end, probably when redb shrank them, which it has no setting to
-prevent. The attribute also turns off the file system's checksums, and applies only to new files.
+**Still open.** ZFS has no such attribute, and a btrfs snapshot shares the blocks, so that each needs a copy again. There only `consensus.reserve` helps, whose space a program that keeps writing takes.
+A dedicated volume or a ZFS reservation prevents it.
 
-**Tests.** `full_disk_frees_the_reserve_file`. `tests/known_issues/operations/full_btrfs_disk_stops_commits.py` is the expected failure,
-and with `--control` shows the fix.
+**Tests.** `full_disk_frees_the_reserve_file` and `test_commits_continue_on_full_volumes`, whose case `snapshot` is the expected failure.

@@ -62,12 +62,6 @@ pub enum Call {
     Promote { id: NodeId },
     /// `bool`: false if the membership changed after `origin_index`, so that a delayed call cannot undo a later one.
     ChangeMembership { change: MembershipChange, origin_index: u64 },
-
-    // The calls of `commit_watchdog`.
-    /// `()`. The sender has waited for the reply to a `Propose`.
-    ReportDelayedProposal,
-    /// `ProbeResults`.
-    ProbeVoters,
 }
 
 impl Call {

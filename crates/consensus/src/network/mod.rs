@@ -11,4 +11,4 @@ pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};
 #[cfg(test)]
 pub use transport::REPORT_TIMEOUT;
-pub use transport::{IDLE_TIMEOUT, Transport, is_closed_reply};
+pub use transport::{Transport, is_closed_reply};

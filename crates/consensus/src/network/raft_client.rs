@@ -69,7 +69,6 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
-        self.node.check_appends_not_suspended(request.vote.leader_id().term).map_err(convert_error::<RPCError<_>>)?;
         let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT };
         let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request), duration).await?;
         Ok(result.map_err(Into::into))

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::serve::Listener;
 use futures::future::try_join_all;
@@ -21,7 +20,7 @@ use crate::node::Node;
 use crate::session::Session;
 use crate::storage::{LedgerView, Snapshot, SnapshotData};
 use crate::types::{Identity, Proposal, Raft, SnapshotMeta, TypeConfig, Vote};
-use crate::{Error, commit_watchdog, membership};
+use crate::{Error, membership};
 
 pub async fn serve_connections(node: Arc<Node>, mut listener: TlsListener) {
     loop {
@@ -178,11 +177,6 @@ async fn dispatch_call(node: &Node, session: &Session, call: Call) -> Result<Vec
         Call::ChangeMembership { change, origin_index } => {
             encode_success(membership::change_membership(session, change, origin_index).await?)
         }
-        Call::ReportDelayedProposal => {
-            session.has_delayed_proposal.store(true, Ordering::Relaxed);
-            encode_success(())
-        }
-        Call::ProbeVoters => encode_success(commit_watchdog::probe_voters_for_leader(node, session).await),
     })
 }
 

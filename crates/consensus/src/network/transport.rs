@@ -103,18 +103,13 @@ impl Transport {
         &self,
         address: &str,
         request: &Request,
-        padding_bytes: usize,
         duration: Duration,
     ) -> io::Result<(Connection, Result<T, Error>)> {
         let exchange = async {
             #[cfg(test)]
             self.faults.wait_until_request_passes(address).await;
             let mut connection = self.get_connection(address).await?;
-            let mut message = self.encode_request(request);
-            message.resize(message.len() + padding_bytes, 0);
-            #[cfg(test)]
-            self.faults.wait_until_size_passes(address, message.len()).await;
-            connection.send_encoded(message).await?;
+            connection.send_encoded(self.encode_request(request)).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]
             self.faults.wait_until_reply_passes(address).await;
@@ -132,7 +127,7 @@ impl Transport {
         request: &Request,
         duration: Duration,
     ) -> io::Result<Result<T, Error>> {
-        let (connection, reply) = self.exchange_messages(address, request, 0, duration).await?;
+        let (connection, reply) = self.exchange_messages(address, request, duration).await?;
         let mut idle_connections = self.idle_connections.lock().expect("no holder panics");
         idle_connections.entry(address.into()).or_default().push((Instant::now(), connection));
         Ok(reply)
@@ -167,11 +162,6 @@ impl Transport {
         self.send_request::<NodeReport>(address, &Request::GetReport, duration).await.is_ok()
     }
 
-    /// Requests a report with `padding_bytes` after the request, which every build ignores.
-    pub async fn send_padded_probe(&self, address: &str, padding_bytes: usize, duration: Duration) -> io::Result<()> {
-        self.exchange_messages::<NodeReport>(address, &Request::GetReport, padding_bytes, duration).await.map(drop)
-    }
-
     /// Tells whether a TLS server runs at `address`, even one that refuses this side's certificate.
     pub async fn is_listening(&self, address: &str) -> bool {
         match timeout(REPORT_TIMEOUT, self.get_connection(address)).await {
@@ -182,7 +172,7 @@ impl Transport {
     }
 
     async fn start_transfer(&self, address: &str, request: &Request, duration: Duration) -> Result<Connection, Error> {
-        let result = self.exchange_messages::<()>(address, request, 0, duration).await;
+        let result = self.exchange_messages::<()>(address, request, duration).await;
         let (connection, reply) = result.map_err(|error| describe_error(address, &error))?;
         reply.map(|()| connection)
     }

@@ -1,6 +1,6 @@
 //! The test cluster. Its commands register sites, so the ledger's contents are a set of names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -10,15 +10,11 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{Command, NodeId, Queries, Response};
 use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME};
-use pessimist_protocol::runtime::run_blocking;
 use tempfile::TempDir;
 use tokio::sync::watch;
 
-use crate::network::Transport;
-use crate::node::{HEARTBEAT_INTERVAL, LEADER_LEASE};
 use crate::{BlobHook, Config, Consensus, Error, Member, Peer, Phase, Role, Status, get_runtime_record_path};
 
 /// Only a hang exceeds this, even on a loaded machine.
@@ -202,13 +198,6 @@ impl TestCluster {
         }
     }
 
-    /// Loses the requests from `source` to `destination` that exceed one packet.
-    pub fn limit_request_size(&self, source: usize, destination: usize) {
-        let address = self.configs[destination].node.consensus_address.clone();
-        let limits = &self.get_node(source).node.transport.faults.max_request_bytes;
-        limits.send_modify(|limits| limits.extend([(address, 1400)]));
-    }
-
     pub fn isolate_node(&self, index: usize) {
         for other in (0..self.nodes.len()).filter(|&other| other != index) {
             self.block_link(index, other);
@@ -226,7 +215,6 @@ impl TestCluster {
         for consensus in self.nodes.iter().flatten() {
             consensus.node.transport.faults.blocked_requests.send_replace(BTreeSet::new());
             consensus.node.transport.faults.blocked_replies.send_replace(BTreeSet::new());
-            consensus.node.transport.faults.max_request_bytes.send_replace(BTreeMap::new());
         }
     }
 
@@ -239,26 +227,6 @@ impl TestCluster {
             let statuses: Vec<_> = self.nodes.iter().map(|node| node.as_ref().map(Consensus::get_status)).collect();
             assert!(start.elapsed() < HANG_TIMEOUT, "timed out waiting until {description}: {statuses:#?}");
             tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    }
-
-    /// Returns once `duration` has passed without a stall of the disk, or of a node's thread, that could start an
-    /// election or lengthen the timeouts. It is `sleep` on an idle machine, and starts again after each such stall.
-    pub async fn wait_for_time_without_stalls(&self, duration: Duration) {
-        let transport = Transport::new(&self.configs[0].credentials, None);
-        let mut start = Instant::now();
-        while start.elapsed() < duration {
-            let (tick_start, path) = (Instant::now(), self.directory.path().join("stall-probe"));
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            run_blocking(move || write_atomically(&path, b"probe", PRIVATE_MODE)).await.unwrap();
-            let mut has_stalled = false;
-            for consensus in self.nodes.iter().flatten() {
-                has_stalled |= transport.fetch_report(&consensus.node.config.node.consensus_address).await.is_err()
-                    || consensus.scale_timeout(LEADER_LEASE) > LEADER_LEASE;
-            }
-            if has_stalled || tick_start.elapsed() > LEADER_LEASE / 2 {
-                start = Instant::now();
-            }
         }
     }
 

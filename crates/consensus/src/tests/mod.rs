@@ -29,8 +29,6 @@ pub struct NetworkFaults {
     /// Delays the requests that this node receives from commands such as `restore`.
     are_commands_blocked: watch::Sender<bool>,
     round_trip: watch::Sender<Duration>,
-    /// Delays the larger requests, by their destination's address.
-    max_request_bytes: watch::Sender<BTreeMap<String, usize>>,
     request_count: AtomicUsize,
     /// Replaces `Config::exclusion_delay` for the silence of these voters.
     pub exclusion_delays: watch::Sender<BTreeMap<NodeId, Duration>>,
@@ -40,14 +38,6 @@ impl NetworkFaults {
     pub async fn wait_until_request_passes(&self, address: &str) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.blocked_requests.subscribe().wait_for(|blocked| !blocked.contains(address)).await.unwrap();
-    }
-
-    pub async fn wait_until_size_passes(&self, address: &str, size_bytes: usize) {
-        self.max_request_bytes
-            .subscribe()
-            .wait_for(|limits| limits.get(address).is_none_or(|&limit| size_bytes <= limit))
-            .await
-            .unwrap();
     }
 
     pub async fn wait_until_command_passes(&self) {

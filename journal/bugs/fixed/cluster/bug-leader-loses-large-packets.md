@@ -1,8 +1,4 @@
-# A leader whose large packets are lost keeps its term (partly open)
-
-**Known issue (stalls and crashes).** A leader that large proposals do not reach, as behind a path MTU black hole, keeps its term
-while small changes commit at least every 12 s. No run starts then, and no node reports a problem. Repair the link, or stop that
-replica.
+# A leader whose large packets are lost keeps its term
 
 Cases `leader-loses-large-packets` and `leader-cannot-replicate-large-entry`. **Found by** a tester of the core. 0.2.0 has both.
 
@@ -14,7 +10,7 @@ change. Two replicas were healthy, and the leader reported no problem. Nothing i
 ## Models
 
 **Fix.** Two failures to store a version blob, without a successful step between them, are an impairment in `maintenance/leadership.rs`. Full disks do not count,
-and a slow copy [does not fail](../fixed/cluster/bug-slow-links-discard-copies.md).
+and a slow copy [does not fail](bug-slow-links-discard-copies.md).
 
 **Test.** `leader_that_cannot_deliver_a_model_is_replaced`.
 
@@ -73,7 +69,15 @@ With an fsync of 6 s or a blocked one on both followers, every read in 60 s was 
 
 **Cost.** Two new calls between nodes. An earlier build closes the connection on them, so it is never the successor. During a stall each voter sends 10 kB to each other one, at most every 2 s.
 
-## Open
+## Final fix: small segments
 
-The watchdog acts only if nothing commits for 12 s. So a leader that receives no large proposal stays while small changes keep committing. Without that condition, links that models saturate
-could pass the leadership on in every round. The expected failure is `leader_that_receives_only_small_proposals_is_replaced_while_it_commits_them`.
+The watchdog acted only if nothing committed for 12 s, and never helped where every link had the fault. The sections on entries and proposals above describe it as it was in ec42743.
+
+**Fix.** Every listener sets `TCP_MAXSEG` to 1,200 bytes, which the handshake applies to both directions. No packet then exceeds 1,280 bytes, the least MTU of IPv6. This also covers
+the sites' and operators' connections. `commit_watchdog.rs` and its two calls are deleted.
+
+**Test.** `test_night_completes_while_every_link_loses_large_packets` drops real packets above 1,280 bytes on every link. On 0.3.0 no command is answered. It replaces five tests
+that held back whole messages by their size, which no segment size can pass.
+
+**Cost.** On loopback, a new connection that sends 2 MB without TLS took 1.47 to 1.65 ms instead of 1.07 to 1.30 ms (three alternating runs of a script, on a loaded machine). On Ethernet
+the headers grow by about 1.3% of the bytes. A path MTU below 1,280 bytes, or a TCP proxy that announces larger segments, no longer causes a change of the leader for lost entries.
