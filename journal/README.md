@@ -29,6 +29,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
+- [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A leader with a slow disk (designed, not built)
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
 - [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster
 - [upload-path](decisions/cluster/upload-path.md): The upload path

@@ -59,7 +59,8 @@ a crash before its truncation leaves one too (`header.rs`, `finalize`). Allocati
 
 ## Costs and limits
 
-- Each opening reads the Raft files from the disk, also after a restart of the process alone.
+- Each opening reads the Raft files from the disk, also after a restart of the process alone. It reads them in order first. For a script that reads 205 MB in random pages,
+  that took 0.25 to 0.27 s, against 2.1 to 4.9 s without it and 0.08 to 0.10 s from the cache (three alternating runs, on a loaded machine). A replica's restart was not timed.
 - A Raft file keeps its greatest length until a snapshot replaces it. A backup's ledger keeps redb's last doubling and the reserve.
 - The eviction skips a page that another program has mapped or is reading at that moment.
 - The reserve is allocated but unwritten, so a thin pool does not back it.

@@ -64,6 +64,8 @@ impl Database {
             return Err(Fault::Corrupt(format!("{} is empty", path.display())));
         }
         reload_file(&file)?;
+        // redb reads the pages in the order of its tree, which is far slower from a disk. It reports any error itself.
+        std::io::copy(&mut &file, &mut std::io::sink()).ok();
         check_format_version(&file, path)?;
         let database = Self::from_file(file, path)?;
         if database.database.begin_read()?.list_tables()?.next().is_none() {
