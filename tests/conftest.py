@@ -16,6 +16,15 @@ def pytest_addoption(parser):
     parser.addoption("--fail-on-skip", action="store_true", help="fail a test whose prerequisite is missing")
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keeps the tests that share a module's fixtures on one xdist worker. Any worker can take each of the others."""
+    for item in items:
+        definitions = item._fixtureinfo.name2fixturedefs.values()
+        if any(overrides[-1].scope == "module" for overrides in definitions):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     return convert_skip_to_failure((yield), item.config)
