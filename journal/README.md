@@ -90,6 +90,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [baseline](measurements/baseline.md): The baseline commit
 - [build-time](measurements/build-time.md): Build time
+- [ci-time](measurements/ci-time.md): The time of CI
 - [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work

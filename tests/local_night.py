@@ -48,12 +48,14 @@ class Night:
 
     def list_live_pids(self):
         cluster = self.read_json("cluster.json")
-        return [entry["pid"] for entry in cluster["replicas"] + cluster["sites"] if is_alive(entry["pid"])]
+        pids = [entry["pid"] for entry in cluster["replicas"] + cluster["sites"]]
+        return [pid for pid in pids if is_running_in(pid, self.output_directory)]
 
 
-def is_alive(pid):
+def is_running_in(pid, output_directory):
+    """Checks the config's path too, since the threads of parallel tests reuse a pid within seconds."""
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+        return any(argument.startswith(f"{output_directory}/") for argument in psutil.Process(pid).cmdline())
     except psutil.NoSuchProcess:
         return False
 

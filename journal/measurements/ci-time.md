@@ -1,0 +1,28 @@
+# The time of CI
+
+**Problem.** `.ci/run` took 27 to 33 minutes on 32 cores. A whole run needs 188 CPU minutes, which is 6 minutes of those cores.
+
+**Cause.** Every step ran in sequence. `cargo test` runs one executable at a time, and pytest had four workers that took whole files.
+Most cluster tests wait for timers.
+
+| Change | Effect by itself |
+|---|---|
+| Install packages during the build | The installation (101 s) is hidden behind the cold build (114 s) |
+| Lint during the tests, at idle priority and in its own target directory | No longer on the critical path |
+| `tools/run_tests.py` runs the Rust executables beside pytest | The longest job counts, instead of the sum |
+| 16 pytest workers; only tests that share a module's fixtures stay together | The 45 cases of `test_agent_recovery.py` spread over all workers |
+
+**Priorities.** Tests that only compute run under `SCHED_IDLE`. A nice value would not do: sites train and replicas score at a low
+priority themselves, and their tests have deadlines.
+
+**Not chosen.**
+
+- nextest starts a process for each test, so the shared models of `advice` and `safety` would be fitted again for each. It would also be
+  one more program to install.
+- Configurable timeouts for the two tests that sleep 70 and 35 s. They no longer lengthen the run, and they test the real values.
+
+**The first parallel run** had a load average of 250 from other work, and took 20 minutes. Two of 698 Python tests failed:
+
+- `list_live_pids` reported a replica or site of a finished night as alive. The launcher reaps every child before it exits, and `pid_max` was
+  32,768, so the likely cause is a reused pid. The helper now also checks the process's arguments.
+- A test of a reversed meter assumed that one of three rounds would merge all three sites, but each was sealed at its quorum of two.
