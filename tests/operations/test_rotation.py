@@ -21,7 +21,7 @@ def read_files(directory):
 
 
 def check_rotated(directory, earlier_files):
-    assert {path.name for path in directory.iterdir()} == {"authority", "operator", "monitor", "nodes"}
+    assert {path.name for path in directory.iterdir()} == {"root", "authority", "operator", "monitor", "nodes"}
     for holder in HOLDERS:
         assert (directory / holder / "ca.pem").read_text() == (directory / "authority/ca.pem").read_text()
     files = read_files(directory)
@@ -45,6 +45,7 @@ def test_a_rotation_that_cannot_write_its_certificates_changes_nothing(deploymen
 def test_the_next_command_completes_a_partly_installed_rotation(deployment, cluster_directory):
     files = read_files(cluster_directory)
     blocked_path = cluster_directory / "nodes/b/credentials/ca-history.pem"
+    blocked_path.unlink()
     blocked_path.mkdir()
     assert "repeat the command" in deployment.run_process("cluster", "rotate-authority").stderr
     blocked_path.rmdir()

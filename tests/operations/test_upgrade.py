@@ -147,3 +147,31 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     # Release 0.1.0 released the untrained version 1, and its manifest does not say so.
     assert "no trained version" in fleet.run_process("releases", "rollback").stderr
     assert "untrained" in fleet.run_process("releases", "create", 1).stderr
+
+
+@pytest.mark.parametrize("released_fleet", ["0.3.0"], indirect=True)
+def test_first_rotation_introduces_the_root_which_the_sites_then_require(released_fleet):
+    fleet = released_fleet
+    fleet.start_node("a", "--sole-replica")
+    fleet.wait_for_nodes(1)
+    shutil.copytree(fleet.root / "cluster", fleet.root / "stolen")
+    for agent_names in [["north"], SITES[1:]]:
+        fleet.run_command("cluster", "rotate-authority")
+        shutil.copytree(fleet.root / "cluster/nodes/a/credentials", fleet.root / "a/credentials", dirs_exist_ok=True)
+        fleet.restart_node("a")
+        fleet.wait_for_nodes(1)
+        for name in agent_names:
+            fleet.start_agent(name)
+        expected = (fleet.root / "cluster/authority/ca.pem").read_text()
+        paths = [fleet.root / name / "credentials/ca.pem" for name in ["north", *agent_names]]
+        wait_until(lambda: all(path.read_text() == expected for path in paths), "the renewals")  # noqa: B023
+    fleet.complete_run()
+    assert [path.parent.name for path in fleet.root.rglob("root-key.pem")] == ["root"]
+
+    # The earlier authority can sign another root, with any number of rotations.
+    fleet.stop_process("a")
+    for _ in range(3):
+        fleet.run_command("cluster", "rotate-authority", "--directory", "stolen")
+    fleet.start_node("stolen/nodes/a")
+    wait_until(lambda: fleet.run_process("status", "--credentials", "stolen/operator").stdout, "the other node")
+    assert "not a replica of this" in fleet.run_process("audit", "--config", "site.toml", machine="west").stderr

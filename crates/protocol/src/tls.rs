@@ -145,9 +145,10 @@ impl ServerCertVerifier for NodeVerifier {
             |roots| create_server_verifier(roots).verify_server_cert(certificate, &[], &name, ocsp_response, now);
         let trust = self.credentials.get_trust();
         verify_issuer(trust.current_root.clone()).or_else(|error| {
-            // webpki follows at most six intermediates, and each rotation adds one.
+            // webpki would accept an earlier authority under the same root too.
             let mut roots = RootCertStore::empty();
-            roots.add_parsable_certificates(trust.list_successors(intermediates.iter().rev()).into_iter().cloned());
+            let (_, successor) = trust.find_successor(intermediates.iter().rev());
+            roots.add_parsable_certificates(successor.map(|(_, der)| der.clone()));
             if roots.is_empty() || error != CertificateError::UnknownIssuer.into() {
                 return Err(error);
             }

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use pessimist_ledger::{Hash, Receipt, Upload, UploadStatus};
 use pessimist_protocol::pki::{
-    Authority, CertificateInfo, Credentials, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role,
-    SigningRequest, load_or_create_key,
+    Authority, CertificateInfo, Credentials, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Generation, Identity, Role,
+    Root, SigningRequest, load_or_create_key,
 };
 use pessimist_protocol::tls::{Peer, TlsListener, bind_listener};
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView, TransferStatus, UploadQuery};
@@ -29,7 +29,13 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
-        Self { authority: Authority::generate_self_signed().unwrap(), directory: TempDir::new().unwrap() }
+        let (directory, (root, authority)) = (TempDir::new().unwrap(), Root::generate_cluster().unwrap());
+        root.save_files(&directory.path().join("root")).unwrap();
+        Self { authority, directory }
+    }
+
+    fn create_successor(&self) -> Authority {
+        self.authority.generate_successor(&self.directory.path().join("root")).unwrap().1
     }
 
     fn issue_credentials(&self, role: Role, addresses: &[String], lifetime: Duration) -> Credentials {
@@ -274,16 +280,19 @@ async fn site_accepts_a_node_after_many_rotations_but_not_one_of_a_replaced_auth
     let first_address = cluster.start_server(Role::Node, create_echo_router());
     let client = cluster.create_client(std::slice::from_ref(&first_address));
     let mut other_cluster = Cluster::new();
-    let mut sibling_cluster = Cluster { authority: cluster.authority.generate_successor().unwrap(), ..Cluster::new() };
+    let (_, forged) = Root::generate_after(Some(&cluster.authority), Generation { epoch: 9, rotation: 9 }).unwrap();
+    let forged_address = Cluster { authority: forged, ..Cluster::new() }.start_server(Role::Node, create_echo_router());
+    let mut sibling_cluster = Cluster::new();
     for _ in 0..20 {
-        for cluster in [&mut cluster, &mut other_cluster, &mut sibling_cluster] {
-            cluster.authority = cluster.authority.generate_successor().unwrap();
-        }
+        other_cluster.authority = other_cluster.create_successor();
+        (sibling_cluster.authority, cluster.authority) = (cluster.create_successor(), cluster.create_successor());
     }
     let [address, other_address, sibling_address] = [&cluster, &other_cluster, &sibling_cluster]
         .map(|cluster| cluster.start_server(Role::Node, create_echo_router()));
     let credentials = client.get_credentials();
-    assert!(describe_failure(&client, &other_address).await.contains("not a replica of this cluster"));
+    for address in [other_address, forged_address] {
+        assert!(describe_failure(&client, &address).await.contains("not a replica of this cluster"));
+    }
     assert!(!credentials.is_renewal_due());
     client.pin_address(&address).export_ledger().await.unwrap();
     assert!(credentials.is_renewal_due());
@@ -298,9 +307,9 @@ async fn site_accepts_a_node_after_many_rotations_but_not_one_of_a_replaced_auth
 #[tokio::test]
 async fn handshake_fits_after_more_rotations_than_a_chain_can_hold() {
     let (mut cluster, mut clients) = (Cluster::new(), Vec::new());
-    for rotation_count in [500, 100] {
+    for rotation_count in [200, 150] {
         for _ in 0..rotation_count {
-            cluster.authority = cluster.authority.generate_successor().unwrap();
+            cluster.authority = cluster.create_successor();
         }
         clients.push(cluster.create_client(&[find_closed_address()]));
     }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
 use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
-use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
+use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site::{PolicyStore, SiteConfig, SiteLog, share_task_columns};
 use pessimist_task::RowReader;
@@ -187,6 +187,10 @@ fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
 /// A copy of the directory gets its own authority and ports, so that it trusts no replica at the original's addresses.
 fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Result<(Authority, Vec<NodeConfig>)> {
     let (path, authority_directory) = (state_directory.join("membership.toml"), state_directory.join("authority"));
+    let root_directory = state_directory.join("root");
+    let save_keys = |(root, authority): (Root, Authority)| {
+        root.save_files(&root_directory).and_then(|()| authority.save_files(&authority_directory))
+    };
     let directory_id =
         format!("{} {}", fs::metadata(state_directory)?.ino(), state_directory.canonicalize()?.display());
     if path.exists() {
@@ -202,12 +206,12 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
         let is_free = |address: &String| TcpListener::bind(address).is_ok();
         if stored_id != directory_id {
             // A successor keeps the cluster ID, to which the sites' histories belong.
-            Authority::load_directory(&authority_directory)?.generate_successor()?.save_files(&authority_directory)?;
+            save_keys(Authority::load_directory(&authority_directory)?.generate_successor(&root_directory)?)?;
         } else if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
             return Ok((Authority::load_directory(&authority_directory)?, nodes));
         }
     } else {
-        Authority::generate_self_signed()?.save_files(&authority_directory)?;
+        save_keys(Root::generate_cluster()?)?;
     }
     let membership =
         Membership { format_version: MEMBERSHIP_FORMAT_VERSION, directory_id, nodes: create_nodes(replica_count)? };

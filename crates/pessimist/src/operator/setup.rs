@@ -1,4 +1,4 @@
-//! Writes a cluster directory: `authority/`, `operator/`, `monitor/`, and `nodes/NAME/` to copy to each machine.
+//! Writes a cluster directory: `root/`, `authority/`, `operator/`, `monitor/`, and `nodes/NAME/` to copy to each machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use pessimist_coordinator::{ClusterBackup, NodeConfig};
 use pessimist_files::{copy_directory, inherit_owner, sync_directory};
-use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
+use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_task::Task;
 use serde_json::json;
 
@@ -90,9 +90,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
     let is_new = matches!(command, Command::Create { .. });
     let _lock = (!is_new).then(|| lock_cluster_directory(&path)).transpose()?;
+    let mut new_root = None;
     let authority = match &command {
         Command::Create { from_backup: Some(directory), .. } => ClusterBackup::load_authority(directory)?,
-        Command::Create { .. } => Authority::generate_self_signed()?,
+        Command::Create { .. } => {
+            let (root, authority) = Root::generate_cluster()?;
+            new_root = Some(root);
+            authority
+        }
         _ => Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?,
     };
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
@@ -112,6 +117,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 &replicas,
                 &task.expect("clap requires --task or --from-backup"),
                 &revoked_identities,
+                new_root,
             )?
         }
         Command::CreateNode { node, task, worker } => {
@@ -147,6 +153,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
+fn advise_on_root(path: &Path) {
+    eprintln!("Keep a copy of {} in a safe place, and on no node. It cannot be replaced.", path.join("root").display());
+}
+
 /// Waits for other `cluster` commands, and completes a rotation that was interrupted.
 fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
     let lock = fs::File::open(path).context("no cluster directory; set --directory")?;
@@ -174,7 +184,7 @@ fn install_rotation(path: &Path) -> anyhow::Result<()> {
     copy_directory(&path.join(ROTATION_DIRECTORY), path, &[])
         .map(drop)
         .context("the new keys are only partly installed; remove the cause and repeat the command")?;
-    for directory in list_credentials_directories(path)?.into_iter().chain(["authority".into()]) {
+    for directory in list_credentials_directories(path)?.into_iter().chain(["root".into(), "authority".into()]) {
         inherit_owner(&path.join(directory))?;
     }
     fs::rename(path.join(ROTATION_DIRECTORY), path.join(STAGING_DIRECTORY))?;
@@ -198,6 +208,7 @@ impl ClusterDirectory {
         replicas: &[NodeAddress],
         task_directory: &Path,
         revoked_identities: &[String],
+        root: Option<Root>,
     ) -> anyhow::Result<Vec<PathBuf>> {
         Task::load_file(task_directory.join("task.toml"))?;
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
@@ -215,6 +226,11 @@ impl ClusterDirectory {
         }
         for replica in replicas {
             directories.push(self.create_node(replica, &nodes, task_directory)?);
+        }
+        if let Some(root) = root {
+            directories.insert(0, self.path.join("root"));
+            root.save_files(&directories[0])?;
+            advise_on_root(&self.path);
         }
         if replicas.len() == 1 {
             eprintln!("One replica tolerates no fault, and needs `coordinator --sole-replica` after each reboot.");
@@ -280,14 +296,20 @@ impl ClusterDirectory {
             let directory = Path::new("nodes").join(&node.name).join("credentials");
             holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));
         }
-        let cluster = Self { authority: self.authority.generate_successor()?, ..self };
-        cluster.stage_rotation(&staging_path, &holders, &members).inspect_err(|_| {
+        let successor = self.authority.generate_successor(&self.path.join("root"));
+        let (root, authority) = successor.context("a rotation needs the directory `root` in the cluster directory")?;
+        let is_root_new = !self.authority.has_root();
+        let cluster = Self { authority, ..self };
+        cluster.stage_rotation(&staging_path, &root, &holders, &members).inspect_err(|_| {
             // The next rotation removes what this leaves.
             fs::remove_dir_all(&staging_path).ok();
         })?;
         fs::rename(&staging_path, cluster.path.join(ROTATION_DIRECTORY))?;
         sync_directory(&cluster.path)?;
         install_rotation(&cluster.path)?;
+        if is_root_new {
+            advise_on_root(&cluster.path);
+        }
         let known_addresses = list_api_addresses(&members.nodes);
         for address in members.addresses.iter().filter(|address| !known_addresses.contains(address)) {
             eprintln!(
@@ -298,13 +320,15 @@ impl ClusterDirectory {
         Ok(holders.keys().map(|directory| cluster.path.join(directory)).collect())
     }
 
-    /// Durably writes this authority, and new credentials for each of `holders`, under `staging_path`.
+    /// Durably writes `root`, this authority, and new credentials for each of `holders`, under `staging_path`.
     fn stage_rotation(
         &self,
         staging_path: &Path,
+        root: &Root,
         holders: &BTreeMap<PathBuf, Identity>,
         members: &Members,
     ) -> anyhow::Result<()> {
+        root.save_files(&staging_path.join("root"))?;
         self.authority.save_files(&staging_path.join("authority"))?;
         for (directory, identity) in holders {
             let (current_path, staged_path) = (self.path.join(directory), staging_path.join(directory));

@@ -5,22 +5,23 @@ use std::time::Duration;
 
 use pessimist_files::{PRIVATE_MODE, write_atomically};
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
+    CertificateParams, CertificateSigningRequestParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SubjectPublicKeyInfo,
 };
+use rustls::pki_types::CertificateDer;
 use time::OffsetDateTime;
 
 use super::identity::CLOCK_SKEW_ALLOWANCE;
-use super::trust::{TrustBundle, split_certificates};
+use super::trust::{TrustBundle, parse_certificate};
 use super::{
-    CertificateInfo, Credentials, Identity, NODE_SERVER_NAME, PkiError, Role, create_directory, load_or_create_key,
-    read_text, store_key,
+    CertificateInfo, Credentials, Generation, Identity, NODE_SERVER_NAME, PkiError, Role, Root, create_directory,
+    load_or_create_key, read_text, store_key,
 };
 use crate::runtime::{convert_to_ms, get_now_ms};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_CERTIFICATE_LIFETIME: Duration = DAY.saturating_mul(365);
-const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
+pub(super) const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 /// The DER bytes before the 32 of an Ed25519 private key (RFC 8410, section 10.3).
 const ED25519_PKCS8_PREFIX: &[u8; 16] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -40,53 +41,40 @@ impl SigningRequest {
 }
 
 pub struct Authority {
-    trust: TrustBundle,
-    issuer: Issuer<'static, KeyPair>,
+    pub(super) trust: TrustBundle,
+    pub(super) issuer: Issuer<'static, KeyPair>,
 }
 
 impl Authority {
-    /// Creates the authority of a new cluster.
+    /// Creates the authority of a cluster that is never rotated or recovered, since its root is discarded.
     pub fn generate_self_signed() -> Result<Self, PkiError> {
-        Self::generate_after(None)
-    }
-
-    /// Creates the authority that replaces this one.
-    pub fn generate_successor(&self) -> Result<Self, PkiError> {
-        Self::generate_after(Some(self))
-    }
-
-    fn generate_after(predecessor: Option<&Self>) -> Result<Self, PkiError> {
-        let key = super::generate_key()?;
-        let mut parameters = create_parameters(Vec::new(), AUTHORITY_LIFETIME)?;
-        // A unique name makes another cluster's certificate fail as "unknown issuer" instead of "bad signature".
-        parameters.distinguished_name.push(DnType::CommonName, format!("Pessimist {:016x}", rand::random::<u64>()));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let mut pem = parameters.self_signed(&key)?.pem();
-        if let Some(Self { trust, issuer }) = predecessor {
-            pem += &split_certificates(trust.get_pem())[usize::from(!trust.history.is_empty())..].concat();
-            parameters.use_authority_key_identifier_extension = true;
-            pem += &parameters.signed_by(&key, issuer)?.pem();
-        }
-        Ok(Self { trust: TrustBundle::from_pem(&pem)?, issuer: Issuer::new(parameters, key) })
+        Ok(Root::generate_cluster()?.1)
     }
 
     /// Loads what `save_files` wrote.
     pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
-        let trust = TrustBundle::load_directory(directory)?;
-        let key_pem = read_text(directory.join(AUTHORITY_KEY_FILE))?;
-        let issuer = KeyPair::from_pem(&key_pem)
-            .and_then(|key| Issuer::from_ca_cert_der(&trust.current, key))
-            .map_err(|error| PkiError::from_cause(format!("authority in {}", directory.display()), error))?;
-        // rcgen does not check this, and a wrong key would renew good certificates into ones that nobody accepts.
-        let public_key = issuer.key().subject_public_key_info();
-        if !x509_parser::parse_x509_certificate(&trust.current)
-            .is_ok_and(|(_, parsed)| parsed.public_key().raw == public_key)
-        {
-            let subject = directory.join(AUTHORITY_KEY_FILE);
-            return Err(PkiError::from_cause(subject.display(), "it is not the key of ca.pem"));
+        let (trust, key_path) = (TrustBundle::load_directory(directory)?, directory.join(AUTHORITY_KEY_FILE));
+        let issuer = load_issuer(&trust.current, &read_text(key_path.clone())?);
+        Ok(Self { issuer: issuer.map_err(|cause| PkiError::from_cause(key_path.display(), cause))?, trust })
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.trust.generation
+    }
+
+    /// Clusters of release 0.3.0 and earlier have none until their next rotation.
+    pub fn has_root(&self) -> bool {
+        self.trust.find_root().is_some()
+    }
+
+    /// Returns the authority that replaces this one, and the root that has signed it, which the caller must save first.
+    pub fn generate_successor(&self, root_directory: &Path) -> Result<(Root, Self), PkiError> {
+        if !self.has_root() && !Root::is_in_directory(root_directory) {
+            return Root::generate_after(Some(self), self.get_generation().get_next_rotation());
         }
-        Ok(Self { trust, issuer })
+        let mut root = Root::load_directory(root_directory)?;
+        root.record_authority(self)?;
+        root.rotate_authority().map(|authority| (root, authority))
     }
 
     /// Writes the certificates and `ca-key.pem`, which a replica needs in order to enrol and renew.
@@ -149,7 +137,7 @@ impl Authority {
     pub fn renew_certificate(&self, certificate: &CertificateInfo) -> Result<String, PkiError> {
         let key = SubjectPublicKeyInfo::from_der(&certificate.public_key_der)?;
         let pem = self.sign_key(&certificate.identity, &key, certificate.hosts.clone(), certificate.get_lifetime())?;
-        Ok(if self.trust.history.is_empty() { pem } else { pem + self.trust.get_pem() })
+        Ok(pem + self.trust.get_pem())
     }
 
     /// Like `renew_certificate`, but the result also covers the validity of `certificate`, in case the clock is wrong.
@@ -176,6 +164,15 @@ impl Authority {
     ) -> Result<String, PkiError> {
         Ok(create_holder_parameters(identity, hosts, lifetime)?.signed_by(key, &self.issuer)?.pem())
     }
+}
+
+pub(super) fn load_issuer(certificate: &CertificateDer, key_pem: &str) -> Result<Issuer<'static, KeyPair>, String> {
+    let issuer = KeyPair::from_pem(key_pem).and_then(|key| Issuer::from_ca_cert_der(certificate, key));
+    let issuer = issuer.map_err(|error| error.to_string())?;
+    // rcgen does not check this, and a wrong key would renew good certificates into ones that nobody accepts.
+    let public_key = issuer.key().subject_public_key_info();
+    let is_matching = parse_certificate(certificate).is_some_and(|parsed| parsed.public_key().raw == public_key);
+    if is_matching { Ok(issuer) } else { Err("it is not the key of ca.pem".into()) }
 }
 
 fn create_holder_parameters(
@@ -206,7 +203,7 @@ fn convert_time(time_ms: u64) -> OffsetDateTime {
     OffsetDateTime::UNIX_EPOCH + Duration::from_millis(time_ms)
 }
 
-fn create_parameters(hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, PkiError> {
+pub(super) fn create_parameters(hosts: Vec<String>, lifetime: Duration) -> Result<CertificateParams, PkiError> {
     if lifetime.is_zero() || lifetime > AUTHORITY_LIFETIME {
         return Err(PkiError::from_cause("certificate lifetime", format!("{lifetime:?} is zero or above 30 years")));
     }

@@ -1,5 +1,5 @@
-//! A credentials directory: `ca.pem`, `certificate.pem`, `key.pem` and `replicas.toml`, and after a rotation
-//! or a revocation `ca-history.pem` and `revoked.toml`.
+//! A credentials directory: `ca.pem`, `ca-history.pem`, `certificate.pem`, `key.pem`, `replicas.toml`, and after a
+//! revocation `revoked.toml`.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -17,15 +17,15 @@ use serde::{Deserialize, Serialize};
 
 use super::identity::decode_certificate;
 use super::trust::{TrustBundle, split_certificates};
-use super::{CertificateInfo, EnrolmentToken, Identity, PkiError, Role, create_directory, read_text};
+use super::{
+    BackupRecipient, CertificateInfo, EnrolmentToken, Generation, Identity, PkiError, Role, create_directory, read_text,
+};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
 const REPLICAS_FILE: &str = "replicas.toml";
 const REVOKED_FILE: &str = "revoked.toml";
 const FORMAT_VERSION: u32 = 1;
-/// The number of rotations that a site may miss. Each takes 0.5 KB of the 64 KiB that rustls allows for a handshake.
-const MAX_PRESENTED_AUTHORITY_COUNT: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 struct ReplicaList {
@@ -151,9 +151,19 @@ impl Credentials {
         self.get_certificate_info().identity
     }
 
-    /// Identifies the cluster by the key of its first authority.
+    /// Identifies the cluster by the key of its first certificate.
     pub fn compute_cluster_id(&self) -> String {
         self.get_trust().compute_cluster_id()
+    }
+
+    /// Returns the generation of the trusted authority.
+    pub fn get_generation(&self) -> Generation {
+        self.0.trust.read().expect("lock is not poisoned").generation
+    }
+
+    /// Returns the public key to which backups are encrypted. A cluster without a root has none.
+    pub fn find_backup_recipient(&self) -> Option<BackupRecipient> {
+        self.get_trust().find_backup_recipient()
     }
 
     /// Changes with each rotation of the authority and each revoked identity.
@@ -169,7 +179,8 @@ impl Credentials {
     /// Tells whether the authority was ever rotated, or an identity revoked.
     pub fn has_access_changed(&self) -> bool {
         let trust = self.get_trust();
-        trust.current_root.roots[0].subject_public_key_info != trust.all_roots.roots[0].subject_public_key_info
+        trust.generation > Generation::default()
+            || trust.find_root().is_none() && !trust.history.is_empty()
             || !self.list_revoked_identities().is_empty()
     }
 
@@ -299,10 +310,8 @@ fn pair_certificate_with_key(
     let certificate = decode_certificate(certificate_pem)?;
     let info = CertificateInfo::from_der(&certificate)?;
     let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes()).map_err(|error| PkiError::from_cause("key", error))?;
-    let mut chain = vec![certificate];
-    if info.identity.role == Role::Node {
-        chain.extend(trust.history.iter().skip(1).rev().take(MAX_PRESENTED_AUTHORITY_COUNT).cloned());
-    }
+    let issuers = trust.list_issuers(&certificate, info.identity.role == Role::Node);
+    let chain = [vec![certificate], issuers].concat();
     let certified_key = CertifiedKey::from_der(chain, key, &crate::tls::create_provider())
         .map_err(|error| PkiError::from_cause("pair of key and certificate", error))?;
     Ok((Arc::new(certified_key), info))

@@ -2,18 +2,28 @@
 //!
 //! One authority signs a certificate for every site, operator and node. The subject carries the role (OU) and the name
 //! (CN). Renewal signs the same key again, so a key never moves and its hash identifies one enrolment.
+//!
+//! Every replica holds the authority's key. A root key, which none holds, signs each authority with its [`Generation`],
+//! and a holder only ever moves to a later one.
 
 mod authority;
+mod backup_key;
 mod credentials;
 mod identity;
+mod root;
+mod signature;
 mod token;
 mod trust;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, SigningRequest};
+pub use backup_key::{BackupKey, BackupRecipient};
 pub use credentials::{Credentials, load_or_create_key, store_key};
 pub use identity::{CertificateInfo, Identity, Role};
+pub use pessimist_ledger::Generation;
+pub use root::Root;
+pub use signature::NodeSignature;
 pub use token::EnrolmentToken;
 
 /// The DNS name in every node certificate, and in no other. Clients verify it instead of the host that they dialled.

@@ -1,4 +1,4 @@
-//! The cluster's current authority, and the authorities that it replaced.
+//! The cluster's current authority, its root, and the authorities that it replaced.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -6,14 +6,55 @@ use std::sync::Arc;
 use pessimist_files::{PUBLIC_MODE, write_atomically};
 use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
-use x509_parser::parse_x509_certificate;
+use x509_parser::certificate::X509Certificate;
 
 use super::identity::decode_certificate;
-use super::{PkiError, read_text};
+use super::{BackupRecipient, Generation, PkiError, read_text};
 
 const CURRENT_FILE: &str = "ca.pem";
 const HISTORY_FILE: &str = "ca-history.pem";
 const PEM_END: &str = "-----END CERTIFICATE-----";
+/// The organizational unit in the root's subject, whose organization is the public key of the backups.
+pub(super) const ROOT_UNIT: &str = "root";
+
+/// Returns the organizational unit in an authority's subject.
+pub(super) fn format_generation(Generation { epoch, rotation }: Generation) -> String {
+    format!("generation {epoch}.{rotation}")
+}
+
+pub(super) fn parse_certificate<'a>(der: &'a CertificateDer) -> Option<X509Certificate<'a>> {
+    x509_parser::parse_x509_certificate(der).ok().map(|(_, certificate)| certificate)
+}
+
+fn get_unit<'a>(certificate: &'a X509Certificate) -> Option<&'a str> {
+    certificate.subject().iter_organizational_unit().next()?.as_str().ok()
+}
+
+/// Only the root's signature makes the result authentic.
+fn parse_generation(certificate: &X509Certificate) -> Option<Generation> {
+    let (epoch, rotation) = get_unit(certificate)?.strip_prefix("generation ")?.split_once('.')?;
+    Some(Generation { epoch: epoch.parse().ok()?, rotation: rotation.parse().ok()? })
+}
+
+fn is_root(der: &CertificateDer) -> bool {
+    parse_certificate(der).is_some_and(|certificate| get_unit(&certificate) == Some(ROOT_UNIT))
+}
+
+fn is_signed_by(der: &CertificateDer, issuer: &CertificateDer) -> bool {
+    parse_certificate(der).zip(parse_certificate(issuer)).is_some_and(|(certificate, issuer)| {
+        certificate.issuer() == issuer.subject() && certificate.verify_signature(Some(issuer.public_key())).is_ok()
+    })
+}
+
+/// Returns the generation for which `root` has signed the authority `der`.
+fn verify_generation(der: &CertificateDer, root: &CertificateDer) -> Option<Generation> {
+    parse_generation(&parse_certificate(der)?).filter(|_| is_signed_by(der, root))
+}
+
+fn has_same_key(left: &CertificateDer, right: &CertificateDer) -> bool {
+    let certificates = parse_certificate(left).zip(parse_certificate(right));
+    certificates.is_some_and(|(left, right)| left.public_key() == right.public_key())
+}
 
 /// Splits concatenated PEM certificates.
 pub(super) fn split_certificates(pem: &str) -> Vec<String> {
@@ -27,17 +68,18 @@ pub(super) fn split_certificates(pem: &str) -> Vec<String> {
 pub(crate) struct TrustBundle {
     /// The current authority's self-signed certificate, followed by the history.
     pem: String,
-    /// Empty until the first rotation. Then the first authority, and each later one as signed by its predecessor, so
-    /// that a site that missed rotations can still verify a node.
+    /// The root, and each authority as signed by it. If the cluster is older than its root, the earlier authorities come
+    /// first, and each has signed the next certificate. That part is empty while it would hold only `current`.
     pub(super) history: Vec<CertificateDer<'static>>,
     pub(super) current: CertificateDer<'static>,
+    pub(super) generation: Generation,
     pub(crate) current_root: Arc<RootCertStore>,
     /// Oldest first, with the current one.
     pub(crate) all_roots: Arc<RootCertStore>,
 }
 
 impl TrustBundle {
-    /// A rotation keeps it, since it identifies the first authority.
+    /// A rotation keeps it, since it identifies the first certificate.
     pub(super) fn compute_cluster_id(&self) -> String {
         format!("{:.16}", blake3::hash(&self.all_roots.roots[0].subject_public_key_info).to_hex())
     }
@@ -51,7 +93,8 @@ impl TrustBundle {
             result.map(|()| Arc::new(roots)).map_err(|error| PkiError::from_cause("CA certificate", error))
         };
         let (current_root, all_roots) = (create_roots(&[])?, create_roots(&history)?);
-        Ok(Self { pem: parts.concat(), history, current, current_root, all_roots })
+        let generation = parse_certificate(&current).as_ref().and_then(parse_generation).unwrap_or_default();
+        Ok(Self { pem: parts.concat(), history, current, generation, current_root, all_roots })
     }
 
     pub(super) fn load_directory(directory: &Path) -> Result<Self, PkiError> {
@@ -74,29 +117,95 @@ impl TrustBundle {
         Ok(write_atomically(&directory.join(CURRENT_FILE), parts[0].as_bytes(), PUBLIC_MODE)?)
     }
 
-    /// Whether the current authority is that of `earlier`, or descends from it by the signatures in the history.
-    pub(super) fn descends_from(&self, earlier: &Self) -> bool {
-        let successors = earlier.list_successors(self.history.iter().chain([&self.current]));
-        successors.last().copied().unwrap_or(&earlier.current) == &self.current
+    pub(super) fn find_root(&self) -> Option<&CertificateDer<'static>> {
+        self.history.iter().find(|der| is_root(der))
     }
 
-    /// Returns those of `candidates`, which are oldest first, that form a chain of signatures from the current authority.
-    pub(crate) fn list_successors<'a, 'b>(
-        &self,
+    pub(super) fn find_backup_recipient(&self) -> Option<BackupRecipient> {
+        parse_certificate(self.find_root()?)?
+            .subject()
+            .iter_organization()
+            .next()?
+            .as_str()
+            .ok()?
+            .parse()
+            .ok()
+            .map(BackupRecipient)
+    }
+
+    /// Returns the certificates that a successor's history begins with.
+    pub(super) fn get_lineage_pem(&self) -> String {
+        split_certificates(&self.pem)[usize::from(!self.history.is_empty())..].concat()
+    }
+
+    /// Whether the current authority is that of `earlier`, or a successor of it under the same root.
+    pub(super) fn descends_from(&self, earlier: &Self) -> bool {
+        let (root, successor) = earlier.find_successor(self.history.iter());
+        // A holder that could be made to store another root would accept that root's authorities from then on.
+        root == self.find_root()
+            && if self.current == earlier.current {
+                root == earlier.find_root()
+            } else {
+                successor
+                    .is_some_and(|(generation, der)| generation == self.generation && has_same_key(der, &self.current))
+            }
+    }
+
+    /// Returns the root, and the latest of `candidates` that replaces the current authority. They are oldest first.
+    ///
+    /// Without a root, each certificate is signed by the one before it, until one is a root.
+    pub(crate) fn find_successor<'a, 'b: 'a>(
+        &'a self,
         candidates: impl Iterator<Item = &'a CertificateDer<'b>>,
-    ) -> Vec<&'a CertificateDer<'b>> {
-        let Ok((_, mut trusted)) = parse_x509_certificate(&self.current) else { return Vec::new() };
-        let mut successors = Vec::new();
+    ) -> (Option<&'a CertificateDer<'b>>, Option<(Generation, &'a CertificateDer<'b>)>) {
+        let (mut root, mut latest) = (self.find_root(), (self.generation, &self.current));
         for der in candidates {
-            if let Ok((_, next)) = parse_x509_certificate(der)
-                && next.is_ca()
-                && next.verify_signature(Some(trusted.public_key())).is_ok()
-            {
-                trusted = next;
-                successors.push(der);
+            match root {
+                Some(root) => {
+                    let generation = verify_generation(der, root).filter(|generation| *generation > latest.0);
+                    latest = generation.map_or(latest, |generation| (generation, der));
+                }
+                None if parse_certificate(der).is_some_and(|next| next.is_ca()) && is_signed_by(der, latest.1) => {
+                    if is_root(der) {
+                        root = Some(der)
+                    } else {
+                        latest.1 = der
+                    }
+                }
+                None => {}
             }
         }
-        successors
+        (root, (latest.1 != &self.current).then_some(latest))
+    }
+
+    /// Returns what lets a peer with an earlier or a later authority verify `leaf`, newest first.
+    pub(super) fn list_issuers(&self, leaf: &CertificateDer, is_node: bool) -> Vec<CertificateDer<'static>> {
+        let root_index = self.history.iter().position(|der| is_root(der)).unwrap_or(self.history.len());
+        // Every holder knows the first certificate, and the first authority of a root that is first.
+        let first_index = if root_index == 0 { 2 } else { 1 };
+        let is_needed = |&(index, der): &(usize, &CertificateDer)| {
+            index >= first_index && if index <= root_index { is_node } else { is_signed_by(leaf, der) }
+        };
+        self.history.iter().enumerate().rev().filter(is_needed).map(|(_, der)| der.clone()).collect()
+    }
+
+    /// Returns the generation of the authority that has signed `leaf`, which is in this bundle or in `issuers`.
+    ///
+    /// Of the authorities before the root only the last one counts, since nothing else could order them.
+    pub(super) fn find_issuer_generation(
+        &self,
+        leaf: &CertificateDer,
+        issuers: &[CertificateDer],
+    ) -> Option<Generation> {
+        if is_signed_by(leaf, &self.current) {
+            return Some(self.generation);
+        }
+        let root = self.find_root();
+        let predecessor = self.history.iter().take_while(|der| Some(*der) != root).last();
+        if predecessor.is_some_and(|der| is_signed_by(leaf, der)) {
+            return Some(Generation::default());
+        }
+        verify_generation(issuers.iter().chain(&self.history).find(|der| is_signed_by(leaf, der))?, root?)
     }
 
     pub(super) fn get_pem(&self) -> &str {
