@@ -239,6 +239,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
+- [earlier-withdrawal-described-as-current](bugs/fixed/cluster/bug-earlier-withdrawal-described-as-current.md): An earlier withdrawal was described as the current one
 - [epoch-guard](bugs/fixed/cluster/bug-epoch-guard.md): The guard of an override accepted what it could not verify
 - [epoch-takeover](bugs/fixed/cluster/bug-epoch-takeover.md): Any higher epoch replaced the cluster
 - [exclusion-test-under-load](bugs/fixed/cluster/bug-exclusion-test-under-load.md): An exclusion test assumed that a restart takes under a second
@@ -337,6 +338,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
+- [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
@@ -378,6 +380,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: site
 
 - [agent-ignores-new-enrolment](bugs/fixed/site/bug-agent-ignores-new-enrolment.md): A running agent ignores a new enrolment
+- [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
@@ -401,6 +404,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
 - [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
+- [pages-omit-holds-and-stalls](bugs/fixed/site/bug-pages-omit-holds-and-stalls.md): The pages omitted a plant's hold, and called a stalled round running
 - [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start

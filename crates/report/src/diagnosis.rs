@@ -120,6 +120,12 @@ fn find_reversed_release(report: &SiteReport, status: &ClusterStatus) -> Option<
     })
 }
 
+/// During a run, a site reports a `problem` only if it cannot train.
+pub(crate) fn can_train(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> bool {
+    report.health.as_ref().is_some_and(|health| health.problem.is_none())
+        && find_silence(report, status, now_ms).is_none()
+}
+
 fn find_silence(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Option<Problem> {
     let Some(seen_at_ms) = report.seen_at_ms else { return Some(Problem::new("is not connected", CONNECTION_REMEDY)) };
     let active_run = status.run.as_ref().filter(|run| run.finished_at_ms.is_none());

@@ -1,7 +1,7 @@
 //! Reads that take more than one step. The pages and the operator's commands share them.
 
 use anyhow::Result;
-use pessimist_ledger::{Change, MergedUpload, Round, Run, Version};
+use pessimist_ledger::{Change, MergedUpload, Release, Round, Run, Version};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
 use pessimist_protocol::{Client, ClientError};
 
@@ -16,6 +16,26 @@ pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {
             return Ok(rounds);
         }
     }
+}
+
+/// Returns a page of releases, newest first. Each withdrawal names the version that it took from the plants.
+///
+/// The record of a rollback to a withdrawal repeats that withdrawal's version instead.
+pub async fn fetch_releases(client: &Client, query: PageQuery) -> Result<Vec<Release>> {
+    let mut releases = client.list_releases(query).await?;
+    let mut withdrawn = None;
+    if let Some(oldest) = releases.last().filter(|release| release.is_withdrawal) {
+        let earlier = client.list_releases(PageQuery { from: Some(oldest.release), limit: None }).await?;
+        withdrawn = earlier.into_iter().find(|release| !release.is_withdrawal);
+    }
+    for release in releases.iter_mut().rev() {
+        if !release.is_withdrawal {
+            withdrawn = Some(*release);
+        } else if let Some(Release { version, hash, .. }) = withdrawn.filter(|_| release.restored_release.is_some()) {
+            (release.version, release.hash) = (version, hash);
+        }
+    }
+    Ok(releases)
 }
 
 /// Returns the operators' changes, newest first, at least back to `since_ms`.

@@ -16,7 +16,7 @@ mod server;
 
 pub use cluster::{Benchmarks, Night, render_report};
 pub use diagnosis::find_site_problem;
-pub use fetch::{convert_not_found, fetch_rounds, fetch_upload_list};
+pub use fetch::{convert_not_found, fetch_releases, fetch_rounds, fetch_upload_list};
 pub use format::{format_gigabytes, format_rate, format_score, format_variant, get_reward_unit};
 pub use nodes::{NodeReport, inspect_cluster, inspect_nodes};
 pub use plant::{PLANT_PAGE_FILE, render_plant_page};

@@ -65,7 +65,7 @@ fn describe_node_state(health: &NodeHealth) -> String {
 }
 
 /// Returns the ledger's status or the reason for its absence, and each node's report. `known_members` name the nodes
-/// in an outage, and may be empty.
+/// in an outage, and may be empty. A refusal of the client is no outage, and fails the call.
 pub async fn inspect_cluster(
     client: &Client,
     known_members: &[Node],
@@ -74,6 +74,7 @@ pub async fn inspect_cluster(
         result = client.get_status() => {
             let reports = match &result {
                 Ok(status) => inspect_nodes(client, Some(status)).await?,
+                Err(ClientError::Refused(error)) => return Err(error.clone().into()),
                 Err(_) => discover_nodes(client, known_members).await,
             };
             Ok((result.map_err(Into::into), reports))

@@ -1,8 +1,8 @@
 // Shows times in the reader's zone. On a live page, it also applies the changes of each refresh in place, so that
 // focus, selection, scrolling and open details survive.
 
-const REFRESH_INTERVAL_MS = 3000;
-const STALE_TIMEOUT_MS = 10000;
+const REFRESH_INTERVAL_MS = Number(document.body.dataset.refreshMs);
+const STALE_TIMEOUT_MS = Math.max(10000, REFRESH_INTERVAL_MS);
 
 function localizeTimes(root) {
   const format = new Intl.DateTimeFormat("en-GB", {
@@ -39,14 +39,23 @@ function updateNode(node, source) {
   }
 }
 
+function isPaused() {
+  return document.getElementById("pause").checked;
+}
+
 async function refreshPage() {
+  if (isPaused()) return setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   const banner = document.getElementById("stale");
   const timer = setTimeout(() => (banner.hidden = false), STALE_TIMEOUT_MS);
   try {
     const response = await fetch(location.href);
-    const source = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
+    const source = new DOMParser().parseFromString(await response.text(), "text/html");
     localizeTimes(source);
-    updateNode(document.querySelector("main"), source);
+    for (const selector of ["main", "header #date"]) {
+      const [node, sourceNode] = [document, source].map((root) => root.querySelector(selector));
+      if (node && sourceNode && !isPaused()) updateNode(node, sourceNode);
+    }
+    if (!source.querySelector("main")) throw new Error("the reply is no page");
     banner.hidden = true;
   } catch {
     banner.hidden = false;
@@ -57,4 +66,4 @@ async function refreshPage() {
 
 localizeTimes(document);
 addEventListener("beforeprint", () => document.querySelectorAll("details").forEach((details) => (details.open = true)));
-if ("live" in document.body.dataset) setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+if (REFRESH_INTERVAL_MS) setTimeout(refreshPage, REFRESH_INTERVAL_MS);

@@ -1,5 +1,7 @@
 //! The page frame and the elements that all pages share.
 
+use std::time::Duration;
+
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 use pessimist_advice::is_violation_rise;
 use pessimist_protocol::wire::GainInterval;
@@ -44,8 +46,8 @@ impl Render for Severity {
     }
 }
 
-/// Returns a complete document. If `is_live`, the browser keeps its content current.
-pub fn render_page(title: &str, header: Markup, is_live: bool, content: Markup) -> String {
+/// Returns a complete document. With a `refresh_interval`, the browser keeps its content current.
+pub fn render_page(title: &str, header: Markup, refresh_interval: Option<Duration>, content: Markup) -> String {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let document = html! {
         (DOCTYPE)
@@ -61,9 +63,14 @@ pub fn render_page(title: &str, header: Markup, is_live: bool, content: Markup) 
                 title { (title) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body data-live[is_live] {
+            body data-refresh-ms=[refresh_interval.map(|interval| interval.as_millis())] {
                 p #stale .banner role="alert" hidden { "This page is out of date: its refresh has no reply yet." }
-                header { h1 { (title) } (header) }
+                header {
+                    h1 { (title) } (header)
+                    @if refresh_interval.is_some() {
+                        label.note { input #pause type="checkbox" autocomplete="off"; " Pause updates" }
+                    }
+                }
                 main { (content) }
                 script nonce=(nonce) { (PreEscaped(include_str!("page.js"))) }
             }
@@ -105,7 +112,7 @@ pub fn render_time(time_ms: u64) -> Markup {
     html! { span data-time-ms=(time_ms) { (format_time(time_ms)) } }
 }
 
-/// Dates a page that is not live.
+/// Says when the contents were read.
 pub fn render_date(time_ms: u64) -> Markup {
     html! { span.note #date { "As of " (render_time(time_ms)) } }
 }

@@ -1,6 +1,7 @@
 //! Serves pages under `/{secret}/`. The secret keeps other local users and other websites from reading them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -15,7 +16,10 @@ use pessimist_site::SiteConfig;
 
 use crate::cluster::Dashboard;
 use crate::page::{render_page, render_sentence};
-use crate::plant::render_plant_page;
+use crate::plant::render_plant_document;
+
+/// Each refresh imports the plant's log.
+const PLANT_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 
 type Response = (StatusCode, Html<String>);
 
@@ -38,7 +42,7 @@ fn create_router(secret: &str, root_handler: MethodRouter) -> Router {
 }
 
 fn render_error(status: StatusCode, title: &str, message: &str) -> Response {
-    (status, Html(render_page(title, html! {}, false, html! { section { (render_sentence(message)) } })))
+    (status, Html(render_page(title, html! {}, None, html! { section { (render_sentence(message)) } })))
 }
 
 async fn serve_cluster_page(
@@ -54,7 +58,8 @@ async fn serve_cluster_page(
 }
 
 async fn serve_plant_page(State(config): State<SiteConfig>) -> Response {
-    match tokio::task::spawn_blocking(move || render_plant_page(&config)).await.map_err(Into::into).flatten() {
+    let render_document = move || render_plant_document(&config, Some(PLANT_REFRESH_INTERVAL));
+    match tokio::task::spawn_blocking(render_document).await.map_err(Into::into).flatten() {
         Ok(document) => (StatusCode::OK, Html(document)),
         Err(error) => {
             render_error(StatusCode::INTERNAL_SERVER_ERROR, "Cannot read the plant's files", &format!("{error:#}"))

@@ -116,16 +116,17 @@ impl Outputs {
         } else if output_directory.join(POLICY_FILE).exists() {
             std::fs::remove_file(output_directory.join(POLICY_FILE)).context("cannot remove the withdrawn policy")?;
         }
-        // The pages read every log again, which would delay the exit after a signal.
-        if self.night.status.run.as_ref().is_some_and(|run| run.status != RunStatus::Cancelled) {
-            self.site_config_paths.par_iter().for_each(|path| {
-                if let Err(error) = write_plant_page(path) {
-                    eprintln!("warning: cannot write the plant's page for {}: {error:#}", path.display());
-                }
-            });
-        }
+        self.site_config_paths.par_iter().for_each(|path| {
+            if let Err(error) = write_plant_page(path) {
+                eprintln!("warning: cannot write the plant's page for {}: {error:#}", path.display());
+            }
+        });
+        let has_page =
+            |site: &SiteId| output_directory.join("sites").join(site.as_str()).join(PLANT_PAGE_FILE).exists();
+        let linked_sites = self.night.sites.iter().map(|report| report.site.id.clone()).filter(has_page).collect();
         let benchmarks = self.evaluation.as_ref().map(|evaluation| &evaluation.benchmarks);
-        Ok(write_file(REPORT_FILE, render_report(&task_directory.task.name, &self.night, benchmarks).as_bytes())?)
+        let report = render_report(&task_directory.task.name, &self.night, linked_sites, benchmarks);
+        Ok(write_file(REPORT_FILE, report.as_bytes())?)
     }
 
     pub fn print_warnings(&self) {
@@ -208,8 +209,13 @@ impl Outputs {
     }
 }
 
+/// A failure leaves no page, since the previous night's would contradict the report.
 fn write_plant_page(config_path: &Path) -> Result<()> {
     let config = SiteConfig::load_file(config_path)?;
     let path = config.get_released_directory().join(PLANT_PAGE_FILE);
-    Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PRIVATE_MODE)?)
+    let write_page = || {
+        std::fs::create_dir_all(config.get_released_directory())?;
+        Ok(write_atomically(&path, render_plant_page(&config)?.as_bytes(), PRIVATE_MODE)?)
+    };
+    write_page().inspect_err(|_| drop(std::fs::remove_file(&path)))
 }

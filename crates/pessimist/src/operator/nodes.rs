@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pessimist_protocol::Client;
 use pessimist_protocol::wire::AddNodeRequest;
+use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{NodeReport, format_gigabytes, inspect_nodes};
 
 use super::values::NodeAddress;
@@ -53,8 +53,10 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         Command::ResumeWithout { names } => waive_replicas(client, &names).await?,
     }
     let status = tokio::time::timeout(MEMBERSHIP_TIMEOUT, client.get_status()).await;
+    let is_refused = matches!(status, Ok(Err(ClientError::Refused(_))));
     let reports = inspect_nodes(client, status.ok().and_then(Result::ok).as_ref()).await?;
-    output.print_result(&reports, || format_nodes(&reports))
+    // A monitor may read each node's health but not the ledger, so it cannot tell whether there is a quorum.
+    output.print_result(&reports, || if is_refused { format_node_table(&reports) } else { format_nodes(&reports) })
 }
 
 /// Returns false if no member has `name`.
@@ -80,7 +82,7 @@ async fn waive_replicas(client: &Client, names: &[String]) -> anyhow::Result<()>
     client.get_status().await.map(drop).context("the cluster has not resumed; see `pessimist nodes list`")
 }
 
-pub fn format_nodes(reports: &[NodeReport]) -> String {
+fn format_node_table(reports: &[NodeReport]) -> String {
     let rows = reports.iter().map(|report @ NodeReport { address, member, health, .. }| {
         let health = health.as_ref();
         [
@@ -93,7 +95,11 @@ pub fn format_nodes(reports: &[NodeReport]) -> String {
             report.describe_state(reports),
         ]
     });
-    let table = format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows);
+    format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows)
+}
+
+pub fn format_nodes(reports: &[NodeReport]) -> String {
+    let table = format_node_table(reports);
     let note = if reports.iter().all(|report| report.is_membership_confirmed) {
         return table;
     } else if reports.iter().any(|report| report.member.is_some()) {

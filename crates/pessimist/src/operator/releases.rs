@@ -3,6 +3,7 @@
 use pessimist_ledger::{HoldReason, Release};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
+use pessimist_report::fetch_releases;
 use serde_json::json;
 
 use super::changes::fetch_changes_since;
@@ -38,7 +39,7 @@ struct ListedRelease<'a> {
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
         Command::List { limit } => {
-            let releases = client.list_releases(PageQuery { from: None, limit: Some(limit) }).await?;
+            let releases = fetch_releases(client, PageQuery { from: None, limit: Some(limit) }).await?;
             let changes = fetch_changes_since(client, releases.last().map_or(0, |last| last.released_at_ms)).await?;
             let add_operator = |release: Release| {
                 let change = changes.iter().find(|change| change.release == Some(release.release));
@@ -91,7 +92,7 @@ pub fn describe_release(status: &ClusterStatus) -> String {
         format!("Sites report release {number}, which is later than the backup; `pessimist sites list` shows each plant's.\nAs far as restored: ")
     });
     let cause = match status.state.hold_reason {
-        Some(HoldReason::Withdrawal) if unrecorded_release.is_none() => {
+        Some(HoldReason::Withdrawal) if status.release.is_none() && unrecorded_release.is_none() => {
             " The plants were told to use their own controllers."
         }
         Some(HoldReason::Restore) => {

@@ -50,7 +50,9 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
         groups.entry(PolicyState::from_report(report, last_release)).or_default().push(&report.site.id);
     }
     let plant_count = format_quantity(night.iterate_plants().count(), "plant");
-    let adopted_count = groups.remove(&PolicyState::ADOPTED).map_or(0, |sites| sites.len());
+    let adopted_count: usize =
+        groups.iter().filter(|(policy, _)| policy.has_adopted_last_release()).map(|(_, sites)| sites.len()).sum();
+    groups.remove(&PolicyState::ADOPTED);
     let answer = match night.status.release {
         _ if unrecorded_release.is_some() => {
             format!("{adopted_count} of {plant_count} adopted release {last_release}, which is later than the backup")
@@ -115,7 +117,7 @@ fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -
                 } ": " (render_sentence(&node.list_problems(nodes).join("; ")))
             }
         }
-        @if !failing_nodes.is_empty() { p { "The cluster still has its quorum." } }
+        @if !failing_nodes.is_empty() { p.live-only { "The cluster still has its quorum." } }
         @for (site, problems) in sites.iter().take(MAX_DESCRIBED_COUNT) {
             p { (links.link_site(site)) ": " (render_sentence(&problems[0].summary)) }
         }

@@ -20,6 +20,7 @@ const NAVIGATION: [(&str, &str); 5] =
     [("", "Overview"), ("runs", "Runs"), ("releases", "Releases"), ("versions", "Versions"), ("changes", "Changes")];
 /// After this long, a request gets the page's last known contents.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_CACHED_PAGE_COUNT: usize = 100;
 
 struct Outage {
@@ -69,12 +70,12 @@ impl Dashboard {
                 None => (StatusCode::BAD_GATEWAY, self.render_last_known(&page)),
             },
         };
-        (status, render_page(&page.format_title(), self.navigation.clone(), true, content))
+        (status, render_page(&page.format_title(), self.navigation.clone(), Some(REFRESH_INTERVAL), content))
     }
 
     pub fn render_missing_page(&self, cause: &str) -> (StatusCode, String) {
         let content = html! { section { (render_sentence(cause)) " The links above list all that exists." } };
-        (StatusCode::NOT_FOUND, render_page("Page not found", self.navigation.clone(), false, content))
+        (StatusCode::NOT_FOUND, render_page("Page not found", self.navigation.clone(), None, content))
     }
 
     /// Returns `None` if the cluster fails or is late, and `Some(None)` if it has no such page.
@@ -114,11 +115,8 @@ impl Dashboard {
     fn render_last_known(&self, page: &Page) -> Markup {
         let CacheEntry { content, outage } = self.get_entry(page);
         let nodes = outage.as_ref().map_or(&[][..], |outage| &outage.nodes);
-        let is_stopped = self.local_output.as_ref().is_some_and(|output| {
-            output.has_ended() || !nodes.is_empty() && nodes.iter().all(|node| node.health.is_none())
-        });
         html! {
-            @if is_stopped {
+            @if self.local_output.as_ref().is_some_and(LocalOutput::is_cluster_stopped) {
                 section #outage {
                     (render_sentence("`pessimist local` has stopped its cluster. The overview shows its report once that is written"))
                 }

@@ -1,5 +1,7 @@
 //! Links between sites, runs, releases and versions.
 
+use std::collections::BTreeSet;
+
 use maud::{Markup, html};
 use pessimist_ledger::SiteId;
 
@@ -9,8 +11,8 @@ use crate::plant::PLANT_PAGE_FILE;
 pub enum Links {
     /// Holds the path of the overview.
     Dashboard(String),
-    /// A file beside the plants' pages. Nothing else has a page.
-    Report,
+    /// A file beside the pages of these plants. Nothing else has a page.
+    Report(BTreeSet<SiteId>),
 }
 
 impl Links {
@@ -18,7 +20,7 @@ impl Links {
     pub fn link_record(&self, kind: &str, number: u64) -> Markup {
         match self {
             Self::Dashboard(root) => html! { a href={ (root) (kind) "s/" (number) } { (kind) " " (number) } },
-            Self::Report => html! { (kind) " " (number) },
+            Self::Report(_) => html! { (kind) " " (number) },
         }
     }
 
@@ -26,7 +28,10 @@ impl Links {
     pub fn link_site(&self, site: &SiteId) -> Markup {
         match self {
             Self::Dashboard(root) => html! { a href={ (root) "sites/" (site) } { (site) } },
-            Self::Report => html! { a href={ "sites/" (site) "/" (PLANT_PAGE_FILE) } { (site) } },
+            Self::Report(linked_sites) if linked_sites.contains(site) => {
+                html! { a href={ "sites/" (site) "/" (PLANT_PAGE_FILE) } { (site) } }
+            }
+            Self::Report(_) => html! { (site) },
         }
     }
 

@@ -5,9 +5,22 @@ use std::path::{Path, PathBuf};
 
 use maud::{Markup, PreEscaped, html};
 use pessimist_ledger::SiteId;
+use rustix::process::{Pid, test_kill_process};
+use serde::Deserialize;
 
 use crate::page::render_sentence;
 use crate::plant::PLANT_PAGE_FILE;
+
+/// The part of cluster.json that names the replicas' processes.
+#[derive(Deserialize)]
+struct ClusterFile {
+    replicas: Vec<ProcessEntry>,
+}
+
+#[derive(Deserialize)]
+struct ProcessEntry {
+    pid: i32,
+}
 
 /// The output directory.
 pub struct LocalOutput(PathBuf);
@@ -21,10 +34,19 @@ impl LocalOutput {
     }
 
     /// `local` writes cluster.json when a night starts, and the report when it has ended.
-    pub fn has_ended(&self) -> bool {
+    fn has_ended(&self) -> bool {
         let [started_at, ended_at] = ["cluster.json", "report.html"]
             .map(|name| fs::metadata(self.0.join(name)).and_then(|file| file.modified()));
         ended_at.ok() > started_at.ok()
+    }
+
+    /// Returns whether every replica has exited. A paused replica is as silent, but its process exists.
+    pub fn is_cluster_stopped(&self) -> bool {
+        let has_exited =
+            |entry: &ProcessEntry| Pid::from_raw(entry.pid).is_none_or(|pid| test_kill_process(pid).is_err());
+        let bytes = fs::read(self.0.join("cluster.json")).unwrap_or_default();
+        self.has_ended()
+            || serde_json::from_slice(&bytes).is_ok_and(|file: ClusterFile| file.replicas.iter().all(has_exited))
     }
 
     /// Returns the contents of the last night's report, unless another night has started since.

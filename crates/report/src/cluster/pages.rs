@@ -16,7 +16,7 @@ use super::links::Links;
 use super::night::Night;
 use super::runs::{render_live_round, render_rounds, render_run_answer, render_scores};
 use super::sites::{render_agent, render_problems, render_sites, render_uploads};
-use crate::fetch::{convert_not_found, fetch_changes, fetch_upload_list};
+use crate::fetch::{convert_not_found, fetch_changes, fetch_releases, fetch_upload_list};
 use crate::nodes::{NodeReport, inspect_cluster};
 use crate::page::render_section;
 
@@ -128,7 +128,7 @@ impl PageRenderer {
 
     async fn render_release_list(&self, query: PageQuery) -> Result<Markup> {
         let (night, releases) =
-            (Night::fetch_from_cluster(&self.client).await?, self.client.list_releases(query).await?);
+            (Night::fetch_from_cluster(&self.client).await?, fetch_releases(&self.client, query).await?);
         let (releases, older) = split_page(&releases);
         let table = self.render_release_table(releases).await?;
         Ok(html! {
@@ -177,7 +177,7 @@ impl PageRenderer {
 
     async fn render_release(&self, number: u64) -> Result<Option<Markup>> {
         let Self { client, links, .. } = self;
-        let releases = client.list_releases(PageQuery { from: Some(number), limit: Some(1) }).await?;
+        let releases = fetch_releases(client, PageQuery { from: Some(number), limit: Some(1) }).await?;
         let night = Night::fetch_from_cluster(client).await?;
         let table = self.render_release_table(&releases).await?;
         let sites = night
@@ -195,7 +195,7 @@ impl PageRenderer {
         let Self { client, links, .. } = self;
         let Some(version) = convert_not_found(client.get_version(number).await)? else { return Ok(None) };
         let uploads = fetch_upload_list(client, &version).await?;
-        let mut releases = client.list_releases(PageQuery::default()).await?;
+        let mut releases = fetch_releases(client, PageQuery::default()).await?;
         releases.retain(|release| release.version == number);
         let table = self.render_release_table(&releases).await?;
         Ok(Some(html! {

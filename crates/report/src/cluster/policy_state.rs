@@ -25,15 +25,19 @@ enum Operation {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PolicyState {
     operation: Operation,
-    /// The installed release if it is not the last one, and whether the plant holds it.
-    earlier_release: Option<(u64, bool)>,
+    /// The installed release if it is not the last one.
+    earlier_release: Option<u64>,
+    /// The plant installs no release without its engineer's approval.
+    is_held: bool,
 }
 
 impl PolicyState {
-    pub const ADOPTED: Self = Self { operation: Operation::Adopted, earlier_release: None };
+    pub const ADOPTED: Self = Self { operation: Operation::Adopted, earlier_release: None, is_held: false };
 
     pub fn from_report(report: &SiteReport, last_release: u64) -> Self {
-        let Some(health) = &report.health else { return Self { operation: Operation::Unknown, earlier_release: None } };
+        let Some(health) = &report.health else {
+            return Self { operation: Operation::Unknown, earlier_release: None, is_held: false };
+        };
         let operation = match (health.release, health.adoption) {
             _ if health.is_withdrawn => Operation::Withdrawn,
             (None, None) | (_, Some(Adoption::NoPolicy)) => Operation::NoPolicy,
@@ -44,13 +48,22 @@ impl PolicyState {
             (_, Some(Adoption::Vetoed)) => Operation::Vetoed,
             (_, None) => Operation::SharedPolicy,
         };
-        let release = health.release.filter(|&release| release != last_release && operation < Operation::Withdrawn);
-        Self { operation, earlier_release: release.map(|release| (release, health.is_held)) }
+        let earlier_release =
+            health.release.filter(|&release| release != last_release && operation < Operation::Withdrawn);
+        Self { operation, earlier_release, is_held: health.is_held && !health.is_withdrawn }
+    }
+
+    pub fn is_adopted(&self) -> bool {
+        self.operation == Operation::Adopted
+    }
+
+    pub fn has_adopted_last_release(&self) -> bool {
+        self.is_adopted() && self.earlier_release.is_none()
     }
 
     /// Returns the installed release if it is not the last one, and its policy may act.
     pub fn find_outdated_release(&self) -> Option<u64> {
-        self.earlier_release.filter(|_| self.operation <= Operation::NotAdopted).map(|(release, _)| release)
+        self.earlier_release.filter(|_| self.operation <= Operation::NotAdopted)
     }
 
     pub fn render_label(self, links: &Links) -> Markup {
@@ -68,10 +81,11 @@ impl PolicyState {
                     Operation::NoPolicy => "Own controller",
                     Operation::Unknown => "Not reported",
                 }
-                @if let Some((release, is_held)) = self.earlier_release {
+                @if let Some(release) = self.earlier_release {
                     @if is_warning { ", still on " } @else { " " }
-                    (links.link_record("release", release)) @if is_held { ", held by the plant" }
+                    (links.link_record("release", release))
                 }
+                @if self.is_held { ", held by the plant" }
             }
         }
     }

@@ -1,6 +1,9 @@
 //! `report.html`, which `local` writes.
 
+use std::collections::BTreeSet;
+
 use maud::{Markup, html};
+use pessimist_ledger::SiteId;
 
 use super::answers::render_answers;
 use super::links::Links;
@@ -17,8 +20,14 @@ pub struct Benchmarks {
     pub cost_changes: Vec<(&'static str, f64)>,
 }
 
-pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchmarks>) -> String {
-    let links = &Links::Report;
+/// `linked_sites` are those that have a page beside the report.
+pub fn render_report(
+    task_name: &str,
+    night: &Night,
+    linked_sites: BTreeSet<SiteId>,
+    benchmarks: Option<&Benchmarks>,
+) -> String {
+    let links = &Links::Report(linked_sites);
     let content = html! {
         (render_answers(night, &[], links))
         @if let Some(benchmarks) = benchmarks { (render_benchmarks(benchmarks)) }
@@ -26,7 +35,7 @@ pub fn render_report(task_name: &str, night: &Night, benchmarks: Option<&Benchma
         (render_scores(night, benchmarks.and_then(|benchmarks| benchmarks.best_plant_reference_score)))
         (render_rounds(night, links, usize::MAX))
     };
-    render_page(&format!("Pessimist report: {task_name}"), render_date(night.fetched_at_ms), false, content)
+    render_page(&format!("Pessimist report: {task_name}"), render_date(night.fetched_at_ms), None, content)
 }
 
 fn render_benchmarks(benchmarks: &Benchmarks) -> Markup {

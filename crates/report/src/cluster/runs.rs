@@ -9,6 +9,7 @@ use super::history::render_change;
 use super::links::Links;
 use super::night::Night;
 use crate::chart::{Chart, Scale, Shape, render_chart};
+use crate::diagnosis::can_train;
 use crate::format::{format_interval, format_quantity, format_score, format_variant};
 use crate::page::{
     Severity, render_answer, render_cells, render_optional, render_section, render_sentence, render_table, render_time,
@@ -69,6 +70,20 @@ fn get_check_id(night: &Night) -> &str {
     night.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
 }
 
+/// Says why the open round cannot reach its quorum, if too few of the awaited sites can upload.
+fn find_stall_cause(night: &Night) -> Option<String> {
+    let round = night.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())?;
+    let awaited = night.sites.iter().filter(|report| night.awaited_sites.contains(&report.site.id));
+    let training_count = awaited.filter(|report| can_train(report, &night.status, night.fetched_at_ms)).count();
+    let (able_count, quorum_size) = (round.reported_count + training_count as u32, round.quorum_size);
+    match night.status.live_site_count {
+        live_count if live_count < quorum_size => {
+            Some(format!("{live_count} of {quorum_size} required plants are online"))
+        }
+        _ => (able_count < quorum_size).then(|| format!("{able_count} of {quorum_size} required plants can train")),
+    }
+}
+
 pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
     let question = "Did the night work?";
     let Some(run) = &night.status.run else {
@@ -82,12 +97,8 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         ..run.clone()
     };
     let (mut severity, mut answer) = classify_run(run, &night.releases);
-    let live_site_count = night.status.live_site_count;
-    if let Some(round) = night.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())
-        && live_site_count < round.quorum_size
-    {
-        severity = Severity::Warning;
-        answer = format!("Stalled: {live_site_count} of {} required plants are online", round.quorum_size);
+    if let Some(cause) = find_stall_cause(night) {
+        (severity, answer) = (Severity::Warning, format!("Stalled: {cause}"));
     }
     let quorum_failures: Vec<_> =
         night.rounds.iter().filter(|round| round.reason == Some(RefusalReason::NoQuorum)).collect();
@@ -215,7 +226,7 @@ pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
     render_section("scores", "Training progress", content)
 }
 
-fn describe_refusal(round: &Round) -> Option<Markup> {
+fn describe_refusal(round: &Round, links: &Links) -> Option<Markup> {
     let rule = match round.reason? {
         RefusalReason::NoQuorum => format!("no quorum: {} sites are needed, 60% of the roster", round.quorum_size),
         RefusalReason::BelowPrevious => "more than 2% below the previous version".into(),
@@ -224,7 +235,11 @@ fn describe_refusal(round: &Round) -> Option<Markup> {
         RefusalReason::MergeFailed => "the merge failed".into(),
         RefusalReason::RunFinished => "the run ended first".into(),
     };
-    Some(html! { (rule) @if let Some(detail) = &round.detail { .note.message { (detail) } } })
+    Some(html! {
+        (rule)
+        @if let Some(detail) = &round.detail { .note.message { (detail) } }
+        @if let Some(sites) = &round.missing_sites { .note.message { "Missing: " (links.link_sites(sites)) } }
+    })
 }
 
 /// Lists the last `max_count` rounds, newest first.
@@ -237,7 +252,7 @@ pub fn render_rounds(night: &Night, links: &Links, max_count: usize) -> Markup {
             render_optional(round.candidate_score.map(|score| describe_score(get_check_id(night), score))),
             format!("{} of {}", round.reported_count, round.roster_size),
             render_optional(round.closed_at_ms.map(|end_ms| format_interval(round.opened_at_ms, end_ms))),
-            render_optional(describe_refusal(round)),
+            render_optional(describe_refusal(round, links)),
         ]
     });
     let content = html! {

@@ -46,9 +46,16 @@ pub fn render_savings_answer(night: &Night) -> Markup {
     let last_release = night.status.get_last_release();
     let trials: Vec<_> =
         night.iterate_plants().filter_map(|report| report.health.as_ref()?.measured_savings.as_ref()).collect();
-    let adopters =
-        night.iterate_plants().filter(|report| PolicyState::from_report(report, last_release) == PolicyState::ADOPTED);
+    // A plant that holds an earlier release still saves with it, unless the alliance took that release back.
+    let adopters = night.iterate_plants().filter(|report| {
+        let policy = PolicyState::from_report(report, last_release);
+        policy.is_adopted()
+            && !policy.find_outdated_release().is_some_and(|number| night.status.is_release_undone(number))
+    });
     let adopters: Vec<_> = adopters.flat_map(|report| &report.health).collect();
+    let is_earlier =
+        |health: &&&SiteHealth| health.release != Some(last_release) && health.estimated_gain_percent.is_some();
+    let earlier_count = adopters.iter().filter(is_earlier).count();
     let estimates: Vec<_> = adopters.iter().filter_map(|health| health.estimated_gain_percent).collect();
     let (measured, estimated) = (pool_measurements(&trials), average_estimates(&estimates));
 
@@ -93,7 +100,8 @@ pub fn render_savings_answer(night: &Night) -> Markup {
             b { "Estimated saving: " }
             @if let Some(percent) = estimated {
                 (format_percent_interval(percent)) ", the mean of the models of "
-                (format_quantity(estimates.len(), "adopting plant")) "."
+                (format_quantity(estimates.len(), "adopting plant"))
+                @if earlier_count > 0 { ", " (earlier_count) " of them on an earlier release" } "."
                 (render_sum(&daily_gains, estimates.len(), "per day"))
             } @else if adopters.is_empty() { "nothing, since no plant has adopted the release." }
             @else { "nothing, since no adopting plant has an estimate." }

@@ -7,6 +7,8 @@ mod policy;
 mod savings;
 mod sharing;
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use maud::{Markup, html};
 use pessimist_advice::{RecentPeriod, ViolationRates, read_live_problem, read_pause_reason};
@@ -54,8 +56,13 @@ impl<'a> Plant<'a> {
     }
 }
 
-/// A log that cannot be imported is reported on the page, beside all that does not depend on it.
+/// Returns a self-contained file.
 pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
+    render_plant_document(config, None)
+}
+
+/// A log that cannot be imported is reported on the page, beside all that does not depend on it.
+pub(crate) fn render_plant_document(config: &SiteConfig, refresh_interval: Option<Duration>) -> Result<String> {
     let credentials = Credentials::load_directory(&config.credentials_directory).context("the site is not enrolled")?;
     let status = PolicyStore::new(config).read_status()?;
     let task_paths = [&config.get_released_directory(), &config.data_directory].map(|path| path.join("task.toml"));
@@ -111,7 +118,7 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
         }
         @if let Some(sharing) = sharing { (render_section("sharing", "What the plant sent to the alliance", sharing)) }
     };
-    Ok(render_page(&format!("Plant {site_id}"), render_date(get_now_ms()), false, content))
+    Ok(render_page(&format!("Plant {site_id}"), render_date(get_now_ms()), refresh_interval, content))
 }
 
 fn find_unit<'a>(task: &'a Task, column: &str) -> Option<&'a str> {
