@@ -38,6 +38,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
 - [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
+- [site-lease](decisions/site/site-lease.md): A policy acts only under a lease
 
 ## Decisions: import
 
@@ -111,7 +112,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [check-input-change-unnoticed](bugs/open/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines (partly open)
 - [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
 - [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
-- [copy-in-place-restores-withdrawn-policy](bugs/open/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files (partly open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [drifting-sensor](bugs/open/bug-drifting-sensor.md): A drifting sensor gives a false margin (partly open)
@@ -127,7 +127,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
 - [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
 - [held-value-survives-damage](bugs/open/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export (partly open)
-- [hold-on-full-disk-lifts-veto](bugs/open/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto (open)
 - [honest-plant-counts-as-opposed](bugs/open/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed (open)
 - [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
 - [ignored-advice-spends-violation-budget](bugs/open/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget (open)
@@ -162,8 +161,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-file-rows-count-as-own](bugs/open/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32, open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
-- [read-only-credentials-lose-listed-columns](bugs/open/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column (partly open)
-- [read-only-disk-keeps-withdrawn-policy](bugs/open/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted (partly open)
 - [reference-error-hides-loss](bugs/open/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss (open)
 - [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
@@ -190,7 +187,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
 - [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
 - [signing-key-not-rotated](bugs/open/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8, partly open)
-- [site-restore-uses-stale-uploaded-effects](bugs/open/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one (partly open)
 - [sites-read-others-evidence](bugs/open/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23, open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
@@ -382,6 +378,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [agent-ignores-new-enrolment](bugs/fixed/site/bug-agent-ignores-new-enrolment.md): A running agent ignores a new enrolment
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
+- [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
@@ -391,6 +388,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
+- [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
@@ -408,6 +406,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
+- [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
+- [read-only-disk-keeps-withdrawn-policy](bugs/fixed/site/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted
 - [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
@@ -431,6 +431,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
 - [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
+- [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)

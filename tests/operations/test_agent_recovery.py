@@ -10,7 +10,7 @@ import time
 import tomllib
 
 import pytest
-from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, SITES, TASK, create_rows, write_log
+from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK, create_rows, write_log
 from test_site_policy import wait_for_latest_release
 
 from tools.harness.cluster import wait_until
@@ -39,11 +39,16 @@ def wait_for_restart(cluster, name="north"):
     wait_until(lambda: cluster.read_output(name).count("starting") == 2, "the restart")
 
 
+def wait_for_stored_withdrawal(cluster):
+    path = cluster.root / "north/data/state.json"
+    wait_until(lambda: json.loads(path.read_text())["permitted_versions"] == [], "the stored withdrawal")
+
+
 def test_running_agent_holds_releases_and_rejoins_after_losing_its_directory(cluster):
     cluster.add_site("north")
     install_next_version(cluster)
-    cluster.run_command("policy", "hold", machine="north")
-    (cluster.root / "north/data").rename(cluster.root / "lost")
+    with pause_agent(cluster):
+        shutil.rmtree(cluster.root / "north/data")
     wait_for_restart(cluster)
     version = cluster.complete_run()["released_version"]
     wait_until(lambda: (show_policy(cluster)["latest"] or {}).get("version") == version, f"version {version}")
@@ -51,37 +56,6 @@ def test_running_agent_holds_releases_and_rejoins_after_losing_its_directory(clu
     assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] >= 3
     cluster.run_command("policy", "resume", machine="north")
     cluster.wait_for_policy("north", version)
-
-
-def test_running_agent_rebuilds_a_deleted_directory_unless_the_plant_had_state_in_it(cluster):
-    cluster.add_site("north")
-    install_next_version(cluster)
-    cluster.stop_process("north")
-    (cluster.root / "north.log").unlink()
-    directory = cluster.root / "north/data"
-    history, consent = ((directory / name).read_text() for name in ["history.jsonl", "shared-columns.json"])
-    # The sites share one wait for the restart. The hold has no copy, like one of release 0.2.0.
-    state_files = {"south": "hold.json", "west": "released/policy.supervisor.json"}
-    for name, file_name in state_files.items():
-        cluster.prepare_site(name)
-        cluster.enrol_site(name).check_returncode()
-        (cluster.root / name / "data/released").mkdir(parents=True, exist_ok=True)
-        (cluster.root / name / "data/shared-columns.json").write_text(consent)
-        (cluster.root / name / "data" / file_name).write_text("{}")
-    for name in SITES:
-        cluster.start_agent(name)
-        wait_until(lambda name=name: "connected" in cluster.read_output(name), "the first poll")
-        with pause_agent(cluster, name):
-            shutil.rmtree(cluster.root / name / "data")
-    for name in SITES:
-        wait_for_restart(cluster, name)
-        wait_until(lambda name=name: show_policy(cluster, name)["latest"], "the release")
-        status = show_policy(cluster, name)
-        assert (status["is_held"], status["has_policy"]) == (name != "north", name == "north"), name
-    assert (directory / "history.jsonl").read_text().startswith(history)
-    assert (directory / "shared-columns.json").read_text() == consent
-    install_next_version(cluster)
-    cluster.run_command("audit", "--config", "site.toml", machine="north")
 
 
 def test_running_agent_keeps_its_policy_if_its_directory_returns(cluster):
@@ -107,8 +81,10 @@ def test_earlier_copy_written_over_a_running_agents_directory_does_not_undo_a_wi
     cluster.run_command("policy", "withdraw", machine="north")
     with pause_agent(cluster):
         shutil.copytree(cluster.root / "copy", directory, dirs_exist_ok=True)
-    wait_until(lambda: show_policy(cluster)["is_held_after_data_loss"], "the hold")
-    assert not show_policy(cluster)["has_policy"]
+    wait_for_restart(cluster)
+    wait_for_latest_release(cluster, 2)
+    status = show_policy(cluster)
+    assert status["withdrawn_at_ms"] and not status["has_policy"]
 
 
 @pytest.mark.parametrize("is_held", [False, True])
@@ -142,8 +118,7 @@ def test_copy_does_not_undo_the_alliances_withdrawal_while_the_cluster_is_down(c
         shutil.copytree(cluster.root / "copy", cluster.root / copied_directory, dirs_exist_ok=True)
     wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
     assert not cluster.run_command("policy", "resume", machine="north")["has_policy"]
-    state_path = cluster.root / "north/data/release-state.json"
-    wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
+    wait_for_stored_withdrawal(cluster)
 
 
 @pytest.mark.parametrize("is_local", [True, False])
@@ -165,8 +140,7 @@ def test_advice_ignores_a_withdrawn_policy_that_returns_while_the_agent_is_stopp
     else:
         cluster.run_command("releases", "withdraw")
         wait_until(lambda: show_policy(cluster)["latest"]["is_withdrawal"], "the withdrawal")
-        state_path = directory / "data/release-state.json"
-        wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
+        wait_for_stored_withdrawal(cluster)
     cluster.stop_process("north")
     command = [cluster.binary, "advise", "--live", "--json", "--config", "site.toml"]
     with subprocess.Popen(command, cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as advice:
@@ -260,7 +234,7 @@ def test_command_works_before_the_agents_first_start(cluster, command):
     assert not cluster.run_command("policy", "resume", machine="north")["is_held"]
 
 
-def test_withdrawal_ends_only_while_both_directories_are_reachable(cluster):
+def test_withdrawal_ends_only_while_the_data_directory_is_mounted(cluster):
     def assert_commands_fail(*commands):
         for command in commands:
             arguments = [*DROP_CAPABILITIES, cluster.binary, "policy", command]
@@ -272,12 +246,7 @@ def test_withdrawal_ends_only_while_both_directories_are_reachable(cluster):
     wait_until(lambda: show_policy(cluster)["latest"], "the record in latest/")
     cluster.run_command("policy", "withdraw", machine="north")
     with simulate_unmount(cluster):
-        assert_commands_fail("resume")
-    with simulate_unmount(cluster, "credentials"):
         assert_commands_fail("resume", "approve")
-    (cluster.root / "north/credentials").chmod(0)
-    assert_commands_fail("resume", "approve")
-    (cluster.root / "north/credentials").chmod(0o700)
     assert show_policy(cluster).items() >= {"is_held": True, "has_policy": False}.items()
     assert (
         cluster.run_command("policy", "resume", machine="north").items()
@@ -285,7 +254,6 @@ def test_withdrawal_ends_only_while_both_directories_are_reachable(cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the two directories record a withdrawal")
 def test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal(cluster):
     cluster.add_site("north")
     install_next_version(cluster)
@@ -299,6 +267,8 @@ def test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal(cl
     cluster.stop_process("north")
     shutil.rmtree(cluster.root / "north")
     (cluster.root / "copy").rename(cluster.root / "north")
+    cluster.reboot_site("north")
+    assert "has no lease" in cluster.run_process("advise", "--config", "site.toml", machine="north").stderr
     cluster.start_agent("north")
     wait_for_latest_release(cluster, 2)
     if show_policy(cluster)["has_policy"]:
@@ -320,8 +290,7 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
     shutil.copytree(directory, cluster.root / "copy")
     cluster.start_agent("north")
     cluster.run_command("releases", "withdraw")
-    state_path = directory / "release-state.json"
-    wait_until(lambda: json.loads(state_path.read_text())["current"]["is_withdrawal"], "the stored withdrawal")
+    wait_for_stored_withdrawal(cluster)
     wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
     cluster.stop_process("north")
     no_policy_reason = read_advice()["reason"]
@@ -331,12 +300,9 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
         pytest.fail(f"advice uses the withdrawn policy: {advice}")
 
 
-NO_WRITABLE_DIRECTORY = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no file can be written")
-
-
 @pytest.mark.parametrize(
     ("read_only_path", "is_agent_killed"),
-    [("north/data", False), ("north", False), pytest.param("north", True, marks=NO_WRITABLE_DIRECTORY)],
+    [("north/data", False), ("north", False), ("north", True)],
 )
 def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(cluster, read_only_path, is_agent_killed):
     directory = cluster.root / read_only_path
@@ -360,6 +326,8 @@ def test_alliances_withdrawal_applies_while_the_data_directory_is_read_only(clus
         assert "was withdrawn" in cluster.run_process("advise", "--config", "site.toml", machine="north").stderr
     finally:
         subprocess.run(["chmod", "-R", "u+w", directory], check=True)
+    if is_agent_killed:
+        cluster.start_agent("north")
     wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -93,9 +94,9 @@ def test_directory_of_release_0_1_0_shares_only_the_columns_that_it_trained_on(d
     wait_until(lambda: deployment.run_command("status")["state"]["version"]["ledger"] > 2, "the upgrade")
     deployment.start_agent("north")
     assert_run_is_refused(deployment, "(outflow)")
-    record = json.loads((directory / "data/shared-columns.json").read_text())
-    assert sorted(record["columns"]) == ["inflow", "level", "reward", "series", "timestamp"]
-    assert record["cost_columns"] == ["reward"]
+    config = tomllib.loads((directory / "site.toml").read_text())
+    assert sorted(config["shared_columns"]) == ["inflow", "level", "reward", "series", "timestamp"]
+    assert json.loads((directory / "data/cost-columns.json").read_text())["cost_columns"] == ["reward"]
 
 
 def test_log_that_shrinks_without_a_change_of_size_or_time_is_not_uploaded_from(cluster):
@@ -197,7 +198,7 @@ def test_waiting_upload_is_sent_only_while_its_columns_are_shared(cluster, colum
 
 
 @pytest.mark.parametrize("delivered_index", [0, 1, None])
-def test_late_receipt_causes_a_hold_only_for_an_upload_that_the_agent_never_sent(cluster, delivered_index):
+def test_late_receipt_of_a_replaced_upload_is_recorded_and_keeps_the_policy(cluster, delivered_index):
     """Each restart narrows the consent, so the agent replaces an upload that is still in transit."""
 
     def list_uploads():
@@ -233,4 +234,4 @@ def test_late_receipt_causes_a_hold_only_for_an_upload_that_the_agent_never_sent
         receipt_hash = cluster.run_command("uploads", "--round", first_round)[0]["receipt"]["hash"]
         wait_until(lambda: receipt_hash in history_path.read_text(), "the receipt")
     status = cluster.run_command("policy", "show", machine="north")
-    assert (status["is_held"], status["has_policy"]) == (delivered_index is None, delivered_index is not None)
+    assert (status["is_held"], status["has_policy"]) == (False, True)

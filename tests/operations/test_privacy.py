@@ -185,14 +185,7 @@ def test_start_on_a_truncated_config_keeps_shared_columns(cluster):
     wait_until(lambda: is_refused() and "(level)" in cluster.read_output("north"), "the new process's refusal")
 
 
-NO_RECORD_OF_THE_LIST = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/open/bug-read-only-credentials-lose-listed-columns.md",
-)
-
-
-@pytest.mark.parametrize("is_writable_again", [False, pytest.param(True, marks=NO_RECORD_OF_THE_LIST)])
+@pytest.mark.parametrize("is_writable_again", [False, True])
 def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentials(deployment, is_writable_again):
     def restart_agent(config_text):
         (directory / "site.toml").write_text(config_text)

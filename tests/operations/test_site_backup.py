@@ -123,7 +123,7 @@ def test_lost_data_directory_drops_neither_the_hold_nor_the_consent(cluster):
     cluster.enrol_site("north").check_returncode()
     cluster.start_agent("north")
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
-    consent = (directory / "data/shared-columns.json").read_text()
+    consent = (directory / "data/cost-columns.json").read_text()
     cluster.run_command("policy", "withdraw", machine="north")
     cluster.stop_process("north")
     shutil.rmtree(directory / "data")
@@ -132,7 +132,8 @@ def test_lost_data_directory_drops_neither_the_hold_nor_the_consent(cluster):
     cluster.start_run(3, "--task", "wider.toml")
     cluster.start_agent("north")
     assert "outflow" in cluster.wait_for_health("north", "problem")
-    assert (directory / "data/shared-columns.json").read_text() == consent
+    wait_until((directory / "data/cost-columns.json").exists, "the cost columns")
+    assert (directory / "data/cost-columns.json").read_text() == consent
     wait_until(lambda: show_policy(cluster)["latest"], "the release")
     assert show_policy(cluster).items() >= {"is_held_after_data_loss": True, "has_policy": False}.items()
     assert cluster.run_command("policy", "resume", machine="north")["has_policy"]
@@ -216,7 +217,7 @@ def test_site_without_an_upload_notices_a_lost_data_directory(cluster):
 
 
 @pytest.mark.parametrize("is_outdated", [True, False])
-def test_torn_outbox_explains_no_upload_of_a_later_run(cluster, is_outdated):
+def test_lost_receipts_and_a_torn_outbox_keep_the_policy(cluster, is_outdated):
     directory = cluster.root / "north/data"
     cluster.add_site("north")
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
@@ -235,7 +236,8 @@ def test_torn_outbox_explains_no_upload_of_a_later_run(cluster, is_outdated):
     outbox_path.write_bytes(outbox_path.read_bytes()[:-1])
     cluster.start_agent("north")
     wait_until(lambda: '{"upload"' in history_path.read_text(), "the receipt")
-    assert show_policy(cluster)["is_held_after_data_loss"] == is_outdated
+    cluster.wait_for_policy("north", cluster.run_command("releases", "list")[0]["version"])
+    assert not show_policy(cluster)["is_held"]
 
 
 def test_outdated_backup_does_not_return_a_withdrawn_policy(cluster):
@@ -251,10 +253,13 @@ def test_outdated_backup_does_not_return_a_withdrawn_policy(cluster):
     cluster.stop_process("north")
     shutil.rmtree(cluster.root / "north/data")
 
+    cluster.reboot_site("north")
     cluster.run_command("restore", "../backup", *CONFIG, machine="north")
+    assert "has no lease" in show_policy(cluster)["lease_problem"]
     cluster.start_agent("north")
     wait_until(lambda: show_policy(cluster)["latest"]["release"] == 2, "release 2")
-    assert show_policy(cluster).items() >= {"is_held_after_data_loss": True, "has_policy": False}.items()
+    status = show_policy(cluster)
+    assert status["withdrawn_at_ms"] and not status["has_policy"]
 
 
 @pytest.mark.parametrize("kind", ["trial", "supervisor"])
@@ -312,7 +317,6 @@ def test_refused_restore_writes_no_config(cluster):
 def test_absent_config_of_a_replica_does_not_select_the_backup_of_a_site(cluster):
     cluster.prepare_site("north")
     cluster.enrol_site("north").check_returncode()
-    (cluster.root / "north/data").mkdir()
     for machine, config in (("a", "coordinator.toml"), ("north", "site.toml")):
         cluster.run_command("backup", "../backup", "--config", config, machine=machine)
     directory = cluster.root / "new"

@@ -239,6 +239,16 @@ def test_release_whose_task_a_restore_lost_is_never_installed_beside_another_tas
     assert (cluster.root / "north/data/released/task.toml").read_text() == TASK + NEW_SENSOR
 
 
+def add_flag(path, body):
+    """Alters a poll's reply as if the round after the judged one had flagged the site."""
+    if path != "/v1/poll":
+        return body
+    view = json.loads(body)
+    for judgement in view["lease"]["judgements"]:
+        judgement.update(finding="wrong_unit", effect_signs=None, round=judgement["round"] + 1)
+    return json.dumps(view).encode()
+
+
 def test_diagnosis_vetoes_the_policy_until_it_ends_and_survives_a_restart(cluster):
     def wait_for_diagnosis(expected):
         wait_until(lambda: run_policy_command(cluster, "show")["installed"]["diagnosis"] == expected, "a derivation")
@@ -248,10 +258,11 @@ def test_diagnosis_vetoes_the_policy_until_it_ends_and_survives_a_restart(cluste
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     cluster.stop_process("north")
     with Relay(cluster, cluster.root / "north/credentials") as relay:
-        relay.alter_reply = lambda _, body: body.replace(b'"diagnosis":null', b'"diagnosis":"wrong_unit"')
+        relay.alter_reply = add_flag
         (cluster.root / "north/site.toml").write_text(f'{SITE_CONFIG}replica_addresses = ["{relay.address}"]\n')
         cluster.start_agent("north")
         record = wait_for_diagnosis("wrong_unit")
+        wait_until(lambda: "wrong_unit" in (cluster.root / "north/data/state.json").read_text(), "the stored flag")
         cluster.kill_processes()
     (cluster.root / "north/site.toml").write_text(f'{SITE_CONFIG}replica_addresses = ["{cluster.addresses["a"]}"]\n')
     cluster.start_agent("north")
@@ -259,6 +270,7 @@ def test_diagnosis_vetoes_the_policy_until_it_ends_and_survives_a_restart(cluste
     assert "wrong_unit" in wait_for_diagnosis("wrong_unit")["reason"]
     for name in "abc":
         cluster.start_node(name)
+    cluster.complete_run()
     assert "wrong_unit" not in wait_for_diagnosis(None)["reason"]
 
 

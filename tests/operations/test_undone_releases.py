@@ -5,7 +5,6 @@ import os
 import re
 import threading
 
-import onnxruntime
 import pytest
 from deployment import SITE_CONFIG
 from intermediaries import Relay
@@ -48,15 +47,16 @@ def test_missed_reversal_applies_before_the_next_release_arrives_and_survives_a_
     cluster.add_site("north")
     first_version, _ = release_two_versions(cluster)
     cluster.stop_process("north")
+    undone_hash = run_policy_command(cluster, "show")["installed"]["hash"]
     cluster.run_command("releases", command)
     cluster.run_command("releases", "create", first_version - 1)
     with Relay(cluster, cluster.root / "north/credentials") as relay:
         relay.refused_methods = {"GET"}
         start_agent_behind_relay(cluster, relay)
         wait_until(lambda: not has_policy(cluster), "the removal of the policy")
-        state_path = cluster.root / "north/data/release-state.json"
-        wait_until(lambda: json.loads(state_path.read_text())["current"]["release"] == 4, "the release state")
-        cluster.stop_process("north")
+        state_path = cluster.root / "north/data/state.json"
+        wait_until(lambda: undone_hash not in state_path.read_text(), "the stored lease")
+        cluster.reboot_site("north")
         assert "withdrew or rolled back" in cluster.run_process("policy", "approve", machine="north").stderr
 
         (cluster.root / "north.log").unlink()
@@ -64,8 +64,7 @@ def test_missed_reversal_applies_before_the_next_release_arrives_and_survives_a_
         cluster.start_agent("north")
         wait_until(lambda: "no replica answered" in cluster.read_output("north"), "the agent's retry timeout")
         relay.refused_methods = set()
-        session = onnxruntime.InferenceSession(cluster.wait_for_policy("north", first_version - 1))
-        assert session.get_modelmeta().custom_metadata_map["last_undone_release"] == "2"
+        cluster.wait_for_policy("north", first_version - 1)
         assert re.findall(r"derived the site policy release=(\d+)", cluster.read_output("north"))[0] == "4"
 
 

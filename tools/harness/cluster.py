@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from blake3 import blake3
+
 from .https import TIMEOUT_SECONDS
 
 T = TypeVar("T")
@@ -106,6 +108,18 @@ class Cluster:
             self.kill_process(machine)
         for path in self.root.glob("*/coordinator.toml"):
             self.lose_power(path.parent.name)
+        for path in self.root.glob("*/site.toml"):
+            self.reboot_site(path.parent.name)
+
+    def get_lease_directory(self, name: str) -> Path:
+        digest = blake3(bytes((self.root / name).resolve() / "data")).hexdigest()
+        return Path(f"/dev/shm/pessimist-lease-{digest[:32]}")
+
+    def reboot_site(self, name: str) -> None:
+        """Kills the agent if it runs, and deletes what its machine keeps in memory."""
+        if name in self.processes:
+            self.kill_process(name)
+        shutil.rmtree(self.get_lease_directory(name), ignore_errors=True)
 
     def lose_power(self, name: str) -> None:
         """Kills the node if it runs, and deletes what its machine keeps in memory."""

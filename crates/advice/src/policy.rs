@@ -259,13 +259,15 @@ impl AdvicePolicy {
             action[index] += 1.0;
             assessment.estimate_gain(row, &action)
         };
+        // Without a clearance, a trial only dithers.
+        let learned = if policy.verdict.allows_offsets() { &assessment.shared } else { &assessment.baseline };
         let actions = if policy.verdict.is_adopted() { &assessment.action } else { &assessment.baseline };
         let infeasible_reason = "the plant's limits exclude the setpoints that its log supports in this state";
         let propose_row = |row: usize| Proposal {
             action: actions.get_row(row).to_vec(),
             is_absent: (0..policy.get_action_count()).map(is_absent).collect(),
             baseline: assessment.baseline.get_row(row).to_vec(),
-            learned: assessment.shared.get_row(row).to_vec(),
+            learned: learned.get_row(row).to_vec(),
             gradients: assessment.gradient.get_row(row).to_vec(),
             unit_gains: (0..policy.get_action_count()).map(|index| estimate_unit_gain(row, index)).collect(),
             unsupported_reason: (find_unfamiliar(row).map(|index| describe_value(row, index)))

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_3};
+use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
     Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RefusalReason,
     Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion,
@@ -374,6 +374,9 @@ pub struct Submission {
     /// The fleet check's score of the previous version, computed like `score` and not from the judges' differences.
     #[serde(default, with = "since_format_3")]
     pub unpaired_previous_score: Option<f64>,
+    /// See `Judgement::effect_signs`. Absent if the merge had fewer than three voters.
+    #[serde(default, with = "since_format_5")]
+    pub effect_signs: Option<Vec<i8>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
 };
 use pessimist_ledger::{
-    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission, UsedUpload,
+    Blob, Command, Evidence, Judgement, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission,
+    UsedUpload,
 };
 use pessimist_nn::Policy;
 use pessimist_safety::{EffectDirections, FleetCheck, Verdict};
@@ -43,6 +44,8 @@ struct Merged {
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
+    /// Absent with fewer than `Judgement::MIN_VOTER_COUNT` voters.
+    effect_signs: Option<Vec<i8>>,
     /// `None` until the candidate has been checked.
     scores: Option<Result<Scores, String>>,
 }
@@ -123,6 +126,10 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         &mut model,
         usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged)),
     );
+    let voter_count =
+        usable.iter().filter(|(_, upload)| upload.mean_effects.iter().any(|effect| *effect != 0.0)).count();
+    let effect_signs = (voter_count >= Judgement::MIN_VOTER_COUNT)
+        .then(|| directions.get_signs().iter().map(|sign| *sign as i8).collect());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
         let is_opposed = directions.is_opposed(&upload.mean_effects);
         UsedUpload {
@@ -138,6 +145,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         blobs: [model.to_bytes(), merge_state.to_bytes(), refusal_state.to_bytes()].map(Bytes::from),
         model,
         used: used.collect(),
+        effect_signs,
         fleet,
         scores: timeout_error.into_inner().filter(|_| !has_score.into_inner()).map(Err),
     })
@@ -176,7 +184,7 @@ impl Decision {
     pub fn into_command(self, blobs: &[Blob], now_ms: u64) -> Command {
         let Self { round, check_id, rejected, merged } = self;
         match merged {
-            Ok(Merged { model, used, scores, .. }) => Command::SubmitCandidate(Submission {
+            Ok(Merged { model, used, effect_signs, scores, .. }) => Command::SubmitCandidate(Submission {
                 round: round.round,
                 parent_hash: round.base_hash,
                 model: blobs[0].clone(),
@@ -191,6 +199,7 @@ impl Decision {
                     .unwrap_or_else(|| Err("the candidate was not checked".into()))
                     .map(|scores| scores.candidate),
                 used,
+                effect_signs,
                 rejected,
                 now_ms,
             }),

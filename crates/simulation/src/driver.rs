@@ -188,6 +188,7 @@ impl Driver {
             score: Ok(scale * score),
             run_best_score: None,
             unpaired_previous_score: None,
+            effect_signs: None,
             compared_scores: compared_versions.iter().map(score_again).collect(),
             used: used.into_iter().map(use_upload).collect(),
             rejected,

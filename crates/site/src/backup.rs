@@ -18,10 +18,11 @@ use zip::write::SimpleFileOptions;
 use zip::{ZipArchive, ZipWriter};
 
 use crate::SiteConfig;
-use crate::directory_id::DIRECTORY_ID_FILE;
 use crate::history::HISTORY_FILE;
 use crate::policy_directory::{POLICY_FILE, TASK_FILE};
 use crate::policy_store::PolicyStore;
+use crate::site_state::{STATE_FILE, StateStore};
+use crate::storage::remove_durably;
 
 const ARCHIVE_FILE: &str = "site.zip";
 const FORMAT_VERSION: u32 = 1;
@@ -99,6 +100,8 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
         fs::remove_file(config_path)?;
     }
     let (config, is_enrolled) = target?;
+    // An enrolment on this PC has created an empty state, which must not replace the archive's.
+    remove_durably(&config.data_directory.join(STATE_FILE))?;
     // The archive has no entry for an empty data directory.
     fs::create_dir_all(&config.data_directory)
         .with_context(|| format!("cannot create {}", config.data_directory.display()))?;
@@ -118,16 +121,7 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
             }
         }
     }
-    let store = PolicyStore::new(&config);
-    store.remove_withdrawn_policy()?;
-    // A read-only `credentials_directory` has no copy of a hold or withdrawal that followed the backup.
-    if tempfile::tempfile_in(&config.credentials_directory).is_err() {
-        store.hold_after_data_loss()?;
-        tracing::warn!(
-            "credentials_directory is not writable, so it may lack a withdrawal. No policy is installed until \
-             `pessimist policy approve` or `resume`"
-        );
-    }
+    PolicyStore::new(&config).enforce_state(false)?;
     let named_paths = list_named_paths(&config, get_base_directory(config_path), Path::is_file).into_iter();
     let restored_paths = named_paths.filter(|path| path.exists() && path.starts_with(get_base_directory(config_path)));
     for path in restored_paths.chain([config.data_directory, config.credentials_directory, config_path.clone()]) {
@@ -144,8 +138,9 @@ fn parse_entry_name(name: &str) -> Option<PathBuf> {
 /// Returns the config, and whether its credentials directory already holds credentials of `backup_site`.
 fn check_restore_target(config_path: &Path, backup_site: &str) -> Result<(SiteConfig, bool)> {
     let config = SiteConfig::load_file(config_path)?;
+    let state_path = config.data_directory.join(STATE_FILE);
     ensure!(
-        list_files(&config.data_directory).all(|path| path == config_path),
+        list_files(&config.data_directory).all(|path| path == config_path || path == state_path),
         "data_directory {} is not empty; stop the agent and `control`, and move it away",
         config.data_directory.display()
     );
@@ -234,6 +229,9 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
             return Ok(Some("a history that data_directory lacks".into()));
         }
     }
+    if names.iter().any(|name| name.starts_with(DATA_ENTRY)) && StateStore::new(config).read_state().is_missing {
+        return Ok(Some("an earlier data_directory, which was lost".into()));
+    }
     let policy_path = config.get_released_directory().join(POLICY_FILE);
     let (trial_path, supervisor_path) = (TrialState::get_path(&policy_path), SupervisorState::get_path(&policy_path));
     for name in &names {
@@ -241,13 +239,12 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
         let path = config.data_directory.join(relative_path);
         let is_recorded = path.starts_with(config.get_recorded_directory())
             && path.extension().is_some_and(|extension| extension == "csv");
-        if is_recorded || relative_path == Path::new(DIRECTORY_ID_FILE) {
+        if is_recorded {
             let saved = read_saved(name).unwrap_or_default();
             // The recorder replaces an incomplete last line.
             let complete_length = saved.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
             if !is_continued(&path, &saved[..complete_length])? {
-                let rows = format!("rows that {} lacks", path.display());
-                return Ok(Some(if is_recorded { rows } else { "an earlier data_directory, which was lost".into() }));
+                return Ok(Some(format!("rows that {} lacks", path.display())));
             }
         } else if path == trial_path || path == supervisor_path {
             let saved = read_saved(name).unwrap_or_default();

@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pessimist_advice::{TrialConfig, fit_site_model};
 use pessimist_files::resolve_config_path;
+use pessimist_protocol::pki::Credentials;
 use pessimist_safety::SiteModel;
 use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
-use crate::PolicyStore;
+use crate::history::HISTORY_FILE;
+use crate::site_state::STATE_FILE;
 
 /// Settings of one site. Its ID is the name in its certificate.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub struct SiteConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub equipment_changed: Option<LocalTime>,
     pub format: LogFormat,
-    /// The task's columns that the plant shares. If absent, those of the first task that it trained on.
+    /// The columns that a task may train on. Without the key, the agent shares none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_columns: Option<Vec<String>>,
     /// Observations or inputs that are the same on every row.
@@ -46,6 +48,8 @@ pub struct SiteConfig {
     pub trial: Option<TrialConfig>,
     /// Whether the alliance sees this plant's gains in reward units, and not only as fractions of its cost.
     pub share_costs: bool,
+    /// The plant's statement that its cost meter was checked. It replaces the clearance from a merge of three sites.
+    pub meter_verified: bool,
     /// Read by `pessimist control`.
     #[serde(skip_serializing_if = "toml::Table::is_empty")]
     pub control: toml::Table,
@@ -94,15 +98,19 @@ impl SiteConfig {
         self.data_directory.join("released")
     }
 
-    /// Returns a function that tells whether `policy_path` is the released policy, and was withdrawn or rolled back.
+    /// Whether the site has credentials, or a data directory that an agent or `enrol` has used. A data directory that
+    /// cannot be read may be one.
+    pub fn is_enrolled(&self) -> bool {
+        let [data, credentials] = [&self.data_directory, &self.credentials_directory];
+        let has_file = |name| data.join(name).try_exists().unwrap_or(true);
+        !data.as_os_str().is_empty() && (has_file(STATE_FILE) || has_file(HISTORY_FILE))
+            || !credentials.as_os_str().is_empty() && Credentials::read_identity(credentials).is_ok()
+    }
+
+    /// Returns a function that tells whether the site's lease keeps `policy_path` from acting.
     pub fn create_withdrawal_check(&self, policy_path: &Path) -> impl Fn() -> bool + Send + use<> {
-        let (config, policy_path) = (self.clone(), policy_path.to_owned());
-        move || {
-            let [actual, released] = [policy_path.clone(), config.get_released_directory().join(crate::POLICY_FILE)]
-                .map(|path| path.canonicalize().ok());
-            // A store reads the release state only once.
-            actual.is_some() && actual == released && PolicyStore::new(&config).is_installed_policy_withdrawn()
-        }
+        let check = crate::LeaseCheck::new(self, policy_path);
+        move || check.find_problem().is_some()
     }
 
     /// Holds the CSV files that `pessimist control` records.

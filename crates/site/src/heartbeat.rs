@@ -4,12 +4,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
+use crate::lease::BootTime;
+use crate::policy_store::PolicyStore;
 use crate::report::Report;
 use crate::storage::Storage;
 
@@ -71,6 +74,7 @@ pub(crate) async fn run_heartbeat(
     client: &Client,
     report: &RefCell<Report>,
     storage: &Storage,
+    store: &PolicyStore,
     views: watch::Sender<Option<SiteView>>,
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
@@ -91,8 +95,11 @@ pub(crate) async fn run_heartbeat(
                 instance_id,
                 revocations_epoch: None,
                 is_from_command: false,
+                stored_releases: store.list_stored_releases(),
+                hold: store.states.select_reported_hold(),
             }
         };
+        let requested_at = BootTime::read_now();
         let view = match client.poll_cluster(&request).await {
             Ok(view) => view,
             Err(ClientError::Refused(error)) if error.code == ErrorCode::SiteRevoked => {
@@ -106,6 +113,11 @@ pub(crate) async fn run_heartbeat(
             }
         };
         retry_delay = Duration::ZERO;
+        let result =
+            (view.lease.clone().context("the cluster grants no lease, so no policy acts; upgrade the cluster"))
+                .and_then(|lease| store.states.record_lease(lease, requested_at, view.is_restoring));
+        report.borrow_mut().lease_problem = result.as_ref().err().map(ToString::to_string);
+        result.unwrap_or_else(|error| warnings.log_warning(error));
         if request.revision.is_none() {
             tracing::info!(status = ?view.site_status, view.latest_version, "connected to the cluster");
         }

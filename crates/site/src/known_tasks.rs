@@ -23,13 +23,6 @@ fn get_directory(data_directory: &Path) -> PathBuf {
     data_directory.join(DIRECTORY_NAME)
 }
 
-/// Returns the task's hash without `discount`. A merge judges the same data under two tasks with the same result.
-pub(crate) fn compute_input_hash(task: &Task) -> String {
-    let mut task = task.clone();
-    task.discount = 0.0;
-    task.compute_hash()
-}
-
 /// `base_version` is given for the task of a run. A failure is only logged, since a full disk must not stop the caller.
 pub fn record_task(data_directory: &Path, task_text: &str, base_version: Option<u64>) {
     let directory = get_directory(data_directory);

@@ -3,11 +3,10 @@
 //! Two files cannot be replaced in one step. So the new record is first stored as pending, with the hash of its policy,
 //! and it is in effect from the instant at which the policy has that hash.
 
-use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use pessimist_files::{FileLock, PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present};
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present};
 use pessimist_ledger::Hash;
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
@@ -32,8 +31,8 @@ struct PendingRecord {
     record: PolicyRecord,
 }
 
-pub(crate) fn compute_task_hash(text: &[u8]) -> Option<String> {
-    Some(Task::parse_toml(str::from_utf8(text).ok()?).ok()?.compute_hash())
+pub(crate) fn compute_task_hash(text: &[u8]) -> Option<Hash> {
+    Task::parse_toml(str::from_utf8(text).ok()?).ok()?.compute_hash().parse().ok()
 }
 
 /// The caller of a method that writes must exclude other writers.
@@ -45,15 +44,8 @@ impl PolicyDirectory {
         Ok(self.0.join(POLICY_FILE).try_exists()?)
     }
 
-    /// Marks the policy file as undone while the result exists. It needs no write access.
-    pub(crate) fn lock_policy(&self) -> Option<FileLock> {
-        FileLock::try_acquire(File::open(self.0.join(POLICY_FILE)).ok()?).ok()
-    }
-
-    /// Whether any process holds the result of [`Self::lock_policy`].
-    pub(crate) fn is_policy_locked(&self) -> bool {
-        File::open(self.0.join(POLICY_FILE))
-            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    pub(crate) fn read_task_hash(&self) -> Option<Hash> {
+        compute_task_hash(&read_if_present(&self.0.join(TASK_FILE)).ok()??)
     }
 
     pub(crate) fn read_record(&self) -> Result<Option<PolicyRecord>> {

@@ -19,8 +19,8 @@ pub const IMPORT_FILE: &str = "import.json";
 pub const SENT_UPLOAD_FILE: &str = "sent-upload.json";
 /// Holds a [`HealthRecord`].
 pub const SENT_HEALTH_FILE: &str = "sent-health.json";
-/// Holds [`SharedColumns`].
-pub const SHARED_COLUMNS_FILE: &str = "shared-columns.json";
+/// Holds [`CostColumns`].
+pub(crate) const COST_COLUMNS_FILE: &str = "cost-columns.json";
 const FORMAT_VERSION: u32 = 1;
 
 /// `release.json`: a release, and what this plant made of it.
@@ -43,12 +43,6 @@ pub struct PolicyRecord {
     pub violation_rises: Vec<ViolationRise>,
     /// The fault that the merge had found in the site's data, such as `wrong_unit`.
     pub diagnosis: Option<String>,
-    /// `diagnosis` replaced the effect signs of the versions up to this one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub diagnosis_version: Option<u64>,
-    /// The round of the upload that `diagnosis` is about.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub diagnosis_round: Option<u64>,
     /// Why the last derivation failed. It never quotes the log.
     pub problem: Option<String>,
     /// The value in site.toml when the policy was derived.
@@ -64,15 +58,6 @@ pub struct HealthRecord {
     pub recorded_at_ms: Option<u64>,
     #[serde(flatten)]
     pub health: SiteHealth,
-}
-
-/// `hold.json`. Releases are held while the file exists.
-#[derive(Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct HoldRecord {
-    pub(crate) held_at_ms: u64,
-    pub(crate) withdrawn_at_ms: Option<u64>,
-    pub(crate) is_after_data_loss: bool,
 }
 
 /// The last import of the log.
@@ -94,15 +79,14 @@ pub struct UploadRecord {
     pub metadata: BTreeMap<String, String>,
 }
 
-/// The default of `shared_columns`: the columns of the first task that the site trained on.
+/// What the first task that the site trained on used as a cost.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct SharedColumns {
-    pub columns: Vec<String>,
+#[serde(default)]
+pub(crate) struct CostColumns {
     /// The names and all known tags of the columns and constants that only the reward used.
-    pub cost_columns: Vec<String>,
+    pub(crate) cost_columns: Vec<String>,
     /// The exact tags that the site has consented to use outside the reward, even if a cost has the same name.
-    #[serde(default)]
-    pub exposed_tags: std::collections::BTreeSet<String>,
+    pub(crate) exposed_tags: std::collections::BTreeSet<String>,
 }
 
 /// Returns `None` if there is no file at `path`.

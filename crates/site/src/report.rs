@@ -26,6 +26,7 @@ pub(crate) struct Report {
     pub(crate) is_derivation_current: bool,
     pub(crate) installation_problem: Option<String>,
     pub(crate) renewal_problem: Option<String>,
+    pub(crate) lease_problem: Option<String>,
     pub(crate) live_problem: Option<String>,
 }
 
@@ -49,7 +50,9 @@ impl Report {
         let usable = current.filter(|_| policy.is_some_and(|policy| policy.has_policy));
         let adoption = match usable {
             Some(record) if record.adopted => Adoption::Adopted,
-            Some(record) if record.verdict == Some(VerdictKind::InsufficientEvidence) => Adoption::InsufficientEvidence,
+            Some(record) if record.verdict.is_some_and(|kind| kind < VerdictKind::Vetoed) => {
+                Adoption::InsufficientEvidence
+            }
             Some(_) => Adoption::Vetoed,
             None => Adoption::NoPolicy,
         };
@@ -68,7 +71,7 @@ impl Report {
                 .filter(|record| !record.adopted && record.verdict.is_some())
                 .map(|record| record.reason.clone()),
             violation_rises: latest.map(|record| record.violation_rises.clone()).unwrap_or_default(),
-            live_problem: self.live_problem.clone(),
+            live_problem: self.lease_problem.clone().or_else(|| self.live_problem.clone()),
             estimated_gain_percent: current.and_then(|record| record.estimated_gain_percent),
             estimated_gain: current.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
             measured_savings: latest.and_then(|record| record.measured_savings.clone()).map(|savings| SavingsReport {

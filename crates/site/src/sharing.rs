@@ -1,160 +1,122 @@
-//! Which columns a task may read. A plant consents to the task that it joins with, and its site.toml to any more.
+//! Which columns a task may read: those that site.toml lists, and a cost only in the reward.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
 
-use anyhow::anyhow;
-use pessimist_files::{PUBLIC_MODE, read_if_present};
-use pessimist_nn::TensorMap;
-use pessimist_protocol::wire::decode_upload_header;
-use pessimist_task::{PlantConfig, RowReader, Task, normalize_column_name, normalize_name};
+use anyhow::{Context, anyhow};
+use pessimist_files::{PUBLIC_MODE, write_atomically};
+use pessimist_task::{PlantConfig, RowReader, Task, normalize_column_name, normalize_name, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
 use crate::background::Problem;
-use crate::policy_directory::TASK_FILE;
-use crate::records::{SHARED_COLUMNS_FILE, SharedColumns, read_record, write_record};
-use crate::storage::{Slot, Storage, remove_durably};
+use crate::records::{COST_COLUMNS_FILE, CostColumns, read_record, write_record};
+use crate::upgrade::{import_cost_columns, import_shared_columns, remove_earlier_columns};
 
 const OUTBOX_CONSENT_FILE: &str = "outbox-consent.json";
-pub(crate) const LISTED_COLUMNS_FILE: &str = "listed-columns.json";
 
-/// `shared_columns` at the agent's last start with that key.
-#[derive(Serialize, Deserialize)]
-struct ListedColumns {
-    columns: Vec<String>,
+/// Returns the columns that a task may read. Without `shared_columns` that is none, unless the upgrade of an earlier
+/// directory has yet to write that key.
+pub fn list_shared_columns(config: &SiteConfig) -> Vec<String> {
+    config.shared_columns.clone().or_else(|| import_shared_columns(config)).unwrap_or_default()
 }
 
-/// The second file is a copy, which outlasts the loss of `data_directory`.
-fn get_listed_columns_paths(config: &SiteConfig) -> [PathBuf; 2] {
-    [&config.data_directory, &config.credentials_directory].map(|directory| directory.join(LISTED_COLUMNS_FILE))
+/// The site.toml may already be written for a later task, or may lack a constant so far.
+fn create_reader(config: &SiteConfig, task: &Task) -> anyhow::Result<RowReader> {
+    let required = task.inputs.iter().chain(&task.observations).filter(|variable| variable.per_site);
+    let constants = required.map(|variable| (variable.name.clone(), variable.max.into())).collect();
+    let default_plant = PlantConfig { constants, ..PlantConfig::default() };
+    Ok(RowReader::new(task, &config.get_plant()).or_else(|_| RowReader::new(task, &default_plant))?)
 }
 
-/// Returns the names that both files list, since either may be outdated.
-fn read_listed_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<String>>> {
-    let [original, copy] = get_listed_columns_paths(config).map(|path| read_record::<ListedColumns>(&path));
-    let Some(ListedColumns { mut columns }) = original? else { return Ok(copy?.map(|copy| copy.columns)) };
-    // The dashboard's user may lack access to the copy.
-    if let Ok(Some(copy)) = copy {
-        columns.retain(|name| copy.columns.iter().any(|other| normalize_name(other) == normalize_name(name)));
-    }
-    Ok(Some(columns))
+/// Returns the value of `shared_columns` that allows exactly the columns of `task`.
+pub fn list_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<Vec<String>> {
+    let tags = create_reader(config, task)?.list_tags_including(|name| config.constants.contains_key(name));
+    let keys = [&task.columns.timestamp].into_iter().chain(&task.columns.series).cloned();
+    Ok(keys.chain(tags.into_iter().map(|tag| tag.column)).collect())
 }
 
-/// Returns the columns that a task may read, or `None` if the site has neither trained nor listed any.
-///
-/// A truncated site.toml can be valid without `shared_columns`, so the default lacks what the key's last value lacked.
-pub fn list_shared_columns(config: &SiteConfig) -> anyhow::Result<Option<Vec<String>>> {
-    if config.shared_columns.is_some() {
-        return Ok(config.shared_columns.clone());
-    }
-    let first_record = read_record::<SharedColumns>(&config.data_directory.join(SHARED_COLUMNS_FILE))?;
-    let first_columns = first_record.map(|record| record.columns);
-    let Some(mut columns) = read_listed_columns(config)? else {
-        return Ok(first_columns);
+/// Adds `shared_columns` to the config at `path`, which must lack it. The rest of the text stays as it is.
+pub fn write_shared_columns(path: &Path, columns: &[String]) -> anyhow::Result<()> {
+    let line = format!("shared_columns = {}", toml::Value::from(columns.to_vec()));
+    let write_config = || {
+        let (path, text) = (path.canonicalize()?, read_text_file(path)?);
+        let metadata = path.metadata()?;
+        let newline = if text.contains("\r\n") { "\r\n" } else { "\n" };
+        // A key after the first table would belong to that table.
+        let text = ["# No task can train on other columns than these.", &line, &text].join(newline);
+        toml::from_str::<SiteConfig>(&text)?;
+        write_atomically(&path, text.as_bytes(), metadata.mode() & 0o777)?;
+        if rustix::process::geteuid().is_root() {
+            chown(&path, Some(metadata.uid()), Some(metadata.gid()))?;
+        }
+        anyhow::Ok(())
     };
-    if let Some(first_columns) = first_columns {
-        // An entry of `shared_columns` may be a column's name or its tag.
-        let tags = first_columns.iter().flat_map(|name| config.format.list_tag_names(name));
-        let names: BTreeSet<_> = tags.chain(first_columns.iter().cloned()).map(|name| normalize_name(&name)).collect();
-        columns.retain(|name| names.contains(&normalize_name(name)));
+    write_config().with_context(|| format!("cannot add this line to the start of {}: {line}", path.display()))
+}
+
+/// Writes the default that an earlier release inferred for `shared_columns` to the config at `path`.
+pub fn upgrade_shared_columns(path: &Path, config: &mut SiteConfig) -> anyhow::Result<()> {
+    let imported = config.shared_columns.is_none().then(|| import_shared_columns(config)).flatten();
+    import_cost_columns(config)?;
+    if let Some(columns) = imported {
+        write_shared_columns(path, &columns)?;
+        tracing::info!(?columns, "added shared_columns to {}", path.display());
+        config.shared_columns = Some(columns);
     }
-    Ok(Some(columns))
-}
-
-/// Stores `shared_columns` for a later start without that key. Such a start repairs a file that missed the last value.
-pub(crate) fn record_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
-    let columns =
-        if config.shared_columns.is_some() { config.shared_columns.clone() } else { read_listed_columns(config)? };
-    columns.map_or(Ok(()), |columns| write_listed_columns(config, columns))
-}
-
-/// Call it after a loss of `data_directory`. A read-only `credentials_directory` may have missed a narrower
-/// `shared_columns`, so no column is shared by default.
-pub(crate) fn reset_lost_listed_columns(config: &SiteConfig) -> anyhow::Result<()> {
-    if config.shared_columns.is_some() || tempfile::tempfile_in(&config.credentials_directory).is_ok() {
-        return Ok(());
+    if config.shared_columns.is_some() {
+        remove_earlier_columns(config);
     }
-    tracing::warn!(
-        "credentials_directory is not writable, so the last shared_columns may be lost; set it in site.toml"
-    );
-    write_listed_columns(config, Vec::new())
-}
-
-fn write_listed_columns(config: &SiteConfig, columns: Vec<String>) -> anyhow::Result<()> {
-    let record = ListedColumns { columns };
-    let [result, copy_result] = get_listed_columns_paths(config).map(|path| write_record(&path, &record, PUBLIC_MODE));
-    // `credentials_directory` may be read-only.
-    copy_result.unwrap_or_else(|error| tracing::debug!("{error:#}"));
-    result
+    Ok(())
 }
 
 /// The settings under which the outbox was filled.
 #[derive(Serialize, Deserialize)]
 struct OutboxConsent {
-    shared_columns: Option<Vec<String>>,
+    shared_columns: Vec<String>,
     share_costs: bool,
 }
 
 /// Call it after the outbox is written, so that an earlier upload never counts as made under a narrower consent.
 pub(crate) fn record_outbox_consent(config: &SiteConfig) -> anyhow::Result<()> {
-    let consent = OutboxConsent { shared_columns: list_shared_columns(config)?, share_costs: config.share_costs };
+    let consent = OutboxConsent { shared_columns: list_shared_columns(config), share_costs: config.share_costs };
     write_record(&config.data_directory.join(OUTBOX_CONSENT_FILE), &consent, PUBLIC_MODE)
 }
 
 /// Whether `config` may share less than the outbox holds. Earlier builds left no record, so that is unknown.
 pub(crate) fn is_consent_narrowed(config: &SiteConfig) -> bool {
-    match (read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)), list_shared_columns(config))
-    {
-        (Ok(Some(earlier)), Ok(shared_columns)) => {
-            let keeps_columns = match (&earlier.shared_columns, &shared_columns) {
-                (Some(earlier_names), Some(names)) => earlier_names.iter().all(|name| names.contains(name)),
-                (earlier_names, names) => earlier_names == names,
-            };
-            !keeps_columns || earlier.share_costs && !config.share_costs
-        }
-        _ => true,
-    }
-}
-
-/// Does nothing if an earlier task's columns are recorded.
-pub(crate) fn record_first_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    if config.data_directory.join(SHARED_COLUMNS_FILE).try_exists()? {
-        Ok(())
-    } else {
-        record_task_columns(config, task)
-    }
-}
-
-/// Records consent to the columns of `task`, in place of any earlier record or value of `shared_columns`.
-pub fn share_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    record_task_columns(config, task)?;
-    Ok(get_listed_columns_paths(config).iter().try_for_each(|path| remove_durably(path))?)
-}
-
-fn record_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    // The site.toml may already be written for a later task.
-    let reader =
-        RowReader::new(task, &config.get_plant()).or_else(|_| RowReader::new(task, &PlantConfig::default()))?;
-    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
-    let columns = tags.iter().map(|tag| &tag.column).chain([&task.columns.timestamp]).chain(&task.columns.series);
-    let cost_columns = tags.iter().filter(|tag| tag.is_reward_only).map(|tag| tag.column.clone());
-    let mut record = SharedColumns {
-        columns: columns.cloned().collect(),
-        cost_columns: cost_columns.collect(),
-        ..Default::default()
+    let Ok(Some(earlier)) = read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)) else {
+        return true;
     };
+    let names = list_shared_columns(config);
+    !earlier.shared_columns.iter().all(|name| names.contains(name)) || earlier.share_costs && !config.share_costs
+}
+
+pub(crate) fn read_cost_columns(config: &SiteConfig) -> anyhow::Result<Option<CostColumns>> {
+    read_record(&config.data_directory.join(COST_COLUMNS_FILE))
+}
+
+pub(crate) fn write_cost_columns(config: &SiteConfig, record: &CostColumns) -> anyhow::Result<()> {
+    write_record(&config.data_directory.join(COST_COLUMNS_FILE), record, PUBLIC_MODE)
+}
+
+/// Records the cost columns of `task`, in place of any earlier record.
+pub fn record_cost_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+    let reader = create_reader(config, task)?;
+    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
+    let cost_columns = tags.into_iter().filter(|tag| tag.is_reward_only).map(|tag| tag.column).collect();
+    let mut record = CostColumns { cost_columns, ..CostColumns::default() };
     add_exposed_tags(&mut record, config, &reader);
     add_cost_defaults(&mut record, task, &reader);
     record.cost_columns = list_cost_names(config, &record);
-    write_record(&config.data_directory.join(SHARED_COLUMNS_FILE), &record, PUBLIC_MODE)
+    write_cost_columns(config, &record)
 }
 
-/// Records the first task's columns, or adds the tags that the cost columns have gained since. A later site.toml no
-/// longer maps a column that its task has dropped.
+/// Records the first task's cost columns, or adds the tags that they have gained since. A later site.toml no longer
+/// maps a column that its task has dropped.
 pub(crate) fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    let path = config.data_directory.join(SHARED_COLUMNS_FILE);
-    let Some(mut record) = read_record(&path)? else { return record_first_columns(config, task) };
+    let Some(mut record) = read_cost_columns(config)? else { return record_cost_columns(config, task) };
     // The records of version 0.2 lack them.
     let reader = RowReader::new(task, &config.get_plant())?;
     add_cost_defaults(&mut record, task, &reader);
@@ -163,69 +125,40 @@ pub(crate) fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow:
         add_exposed_tags(&mut record, config, &reader);
     }
     record.cost_columns = list_cost_names(config, &record);
-    write_record(&path, &record, PUBLIC_MODE)
+    write_cost_columns(config, &record)
 }
 
-fn add_exposed_tags(record: &mut SharedColumns, config: &SiteConfig, reader: &RowReader) {
+fn add_exposed_tags(record: &mut CostColumns, config: &SiteConfig, reader: &RowReader) {
     for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_reward_only) {
         record.exposed_tags.extend(config.format.list_tag_names(&tag.column));
     }
 }
 
 /// Adds the inputs with a default that only the reward uses, since the plant may enter its own values at any time.
-fn add_cost_defaults(record: &mut SharedColumns, task: &Task, reader: &RowReader) {
+fn add_cost_defaults(record: &mut CostColumns, task: &Task, reader: &RowReader) {
     let has_default = |name: &str| task.inputs.iter().any(|input| input.name == name && input.expression.is_some());
     for tag in reader.list_tags_including(has_default) {
-        if tag.is_reward_only && has_default(&tag.column) && !record.columns.contains(&tag.column) {
+        if tag.is_reward_only && has_default(&tag.column) && !record.exposed_tags.contains(&tag.column) {
             record.cost_columns.push(tag.column);
         }
     }
 }
 
 /// Returns the recorded cost columns, and each tag that the site.toml gives them.
-fn list_cost_names(config: &SiteConfig, record: &SharedColumns) -> Vec<String> {
+fn list_cost_names(config: &SiteConfig, record: &CostColumns) -> Vec<String> {
     let tags = record.cost_columns.iter().flat_map(|name| config.format.list_tag_names(name));
     let names: BTreeSet<_> = tags.chain(record.cost_columns.iter().cloned()).collect();
     names.into_iter().collect()
 }
 
-/// Gives a directory with an upload but no record, as version 0.1 left it, the columns of that upload's task.
-pub(crate) fn record_columns_of_last_upload(config: &SiteConfig) -> anyhow::Result<()> {
-    if config.data_directory.join(SHARED_COLUMNS_FILE).try_exists()? {
-        return Ok(());
-    }
-    let storage = Storage::new(&config.data_directory);
-    if !storage.has_slot_file(Slot::Outbox) {
-        return Ok(());
-    }
-    let task_hash = storage.read_slot(Slot::Outbox)?.and_then(|(_, upload)| {
-        let header = decode_upload_header(&TensorMap::from_bytes(&upload).ok()?.metadata).ok()?;
-        Some(header.task_hash.to_string())
-    });
-    for directory in [config.data_directory.clone(), config.get_released_directory()] {
-        let text = read_if_present(&directory.join(TASK_FILE))?;
-        if let Some(task) = text.and_then(|text| Task::parse_toml(str::from_utf8(&text).ok()?).ok())
-            && task_hash == Some(task.compute_hash())
-            && record_first_columns(config, &task).is_ok()
-        {
-            return Ok(());
-        }
-    }
-    record_no_columns(config)
+/// Returns the settings with which the agent of `config` would import `task`, or its reason to refuse that task.
+pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Result<PlantConfig> {
+    restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
 }
 
-/// Unless columns are recorded, makes the site share only what `shared_columns` lists.
-pub(crate) fn record_no_columns(config: &SiteConfig) -> anyhow::Result<()> {
-    let path = config.data_directory.join(SHARED_COLUMNS_FILE);
-    if path.try_exists()? { Ok(()) } else { write_record(&path, &SharedColumns::default(), PUBLIC_MODE) }
-}
-
-/// Returns the import's settings for `task`, with the default of `shared_columns`.
 pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<PlantConfig, Problem> {
-    record_columns_of_last_upload(config).map_err(Problem::from_storage_error)?;
-    let shared_columns = list_shared_columns(config).map_err(Problem::from_storage_error)?;
-    let plant = PlantConfig { shared_columns, ..config.get_plant() };
-    let record = read_record(&config.data_directory.join(SHARED_COLUMNS_FILE)).map_err(Problem::from_storage_error)?;
+    let plant = PlantConfig { shared_columns: Some(list_shared_columns(config)), ..config.get_plant() };
+    let record = read_cost_columns(config).map_err(Problem::from_storage_error)?;
     let Some(record) = record else { return Ok(plant) };
     let cost_names = list_cost_names(config, &record);
     if config.share_costs {
@@ -256,7 +189,7 @@ pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<
                 ),
                 anyhow!(
                     "to allow that, set share_costs = true or remove {matches:?} from cost_columns in \
-                     {SHARED_COLUMNS_FILE}"
+                     {COST_COLUMNS_FILE}"
                 ),
             ));
         }
@@ -269,65 +202,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn import_does_not_create_a_missing_data_directory() {
-        let directory = tempfile::tempdir().unwrap();
-        let config = SiteConfig { data_directory: directory.path().join("data"), ..SiteConfig::default() };
-        record_columns_of_last_upload(&config).unwrap();
-        assert!(!config.data_directory.exists());
-    }
-
-    #[test]
-    fn default_of_shared_columns_is_within_both_the_first_task_and_the_last_list() {
-        let text = "name = 'tank'
-            step_seconds = 300
-            discount = 0.9
-            observations = [{ name = 'outflow', min = 0, max = 100 }]
-            actions = [{ name = 'inflow', min = 0, max = 100 }]
-            reward.expression = '-inflow'";
-        let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
-        let credentials = tempfile::tempdir().unwrap();
-        let default_config = SiteConfig {
-            credentials_directory: credentials.path().into(),
-            data_directory: directory.path().into(),
-            ..toml::from_str("format.columns.outflow = 'FT 1'").unwrap()
-        };
-        let record_list = |names: &[&str]| {
-            let shared_columns = Some(names.iter().map(ToString::to_string).collect());
-            record_listed_columns(&SiteConfig { shared_columns, ..default_config.clone() }).unwrap();
-        };
-        let is_task_allowed =
-            || restrict_plant_config(&default_config, &task).is_ok_and(|plant| RowReader::new(&task, &plant).is_ok());
-        record_list(&["inflow"]);
-        assert!(!is_task_allowed());
-        share_task_columns(&default_config, &task).unwrap();
-        record_outbox_consent(&default_config).unwrap();
-        assert!(is_task_allowed() && !is_consent_narrowed(&default_config));
-        record_list(&["inflow"]);
-        assert!(!is_task_allowed() && is_consent_narrowed(&default_config));
-        record_list(&["Inflow", "FT 1", "level"]);
-        assert!(is_task_allowed());
-        assert_eq!(list_shared_columns(&default_config).unwrap().unwrap(), ["Inflow", "FT 1"]);
-        // After the loss of `data_directory`, the first task's columns are those of the last upload.
-        record_list(&["inflow"]);
-        std::fs::remove_file(directory.path().join(LISTED_COLUMNS_FILE)).unwrap();
-        assert!(!is_task_allowed());
-    }
-
-    #[test]
-    fn outdated_file_of_listed_columns_adds_no_column_and_is_repaired() {
-        for outdated_index in 0..2 {
-            let [data, credentials] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-            let (data_directory, credentials_directory) = (data.path().into(), credentials.path().into());
-            let config = SiteConfig { data_directory, credentials_directory, ..SiteConfig::default() };
-            let paths = get_listed_columns_paths(&config);
-            write_listed_columns(&config, vec!["inflow".into()]).unwrap();
-            let outdated = ListedColumns { columns: vec!["inflow".into(), "level".into()] };
-            write_record(&paths[outdated_index], &outdated, PUBLIC_MODE).unwrap();
-            assert_eq!(list_shared_columns(&config).unwrap().unwrap(), ["inflow"]);
-            record_listed_columns(&config).unwrap();
-            std::fs::remove_file(&paths[1 - outdated_index]).unwrap();
-            assert_eq!(list_shared_columns(&config).unwrap().unwrap(), ["inflow"]);
+    fn upgrade_writes_the_first_tasks_columns_that_every_earlier_list_has() {
+        let root = tempfile::tempdir().unwrap();
+        let text = "credentials_directory = 'credentials'\r\ndata_directory = 'data'\r\n[format.columns]\r\noutflow = 'FT 1'\r\n";
+        ["data", "credentials"].iter().for_each(|name| std::fs::create_dir(root.path().join(name)).unwrap());
+        let files = [
+            ("data/shared-columns.json", r#"{"columns": ["inflow", "outflow", "level"], "cost_columns": ["price"]}"#),
+            ("data/listed-columns.json", r#"{"columns": ["Inflow", "FT 1", "level", "depth"]}"#),
+            ("credentials/listed-columns.json", r#"{"columns": ["Inflow", "FT 1", "depth"]}"#),
+        ];
+        for (name, contents) in files.iter().chain([&("site.toml", text)]) {
+            std::fs::write(root.path().join(name), contents).unwrap();
         }
+        let path = root.path().join("site.toml");
+        let load_config = || SiteConfig::load_partial(&path).unwrap();
+        assert_eq!(list_shared_columns(&load_config()), ["Inflow", "FT 1"]);
+        upgrade_shared_columns(&path, &mut load_config()).unwrap();
+        assert_eq!(load_config().shared_columns.unwrap(), ["Inflow", "FT 1"]);
+        assert!(std::fs::read_to_string(&path).unwrap().ends_with(&format!("]\r\n{text}")));
+        assert_eq!(read_cost_columns(&load_config()).unwrap().unwrap().cost_columns, ["price"]);
+        // A truncated config shares nothing.
+        std::fs::write(&path, text).unwrap();
+        upgrade_shared_columns(&path, &mut load_config()).unwrap();
+        assert_eq!(list_shared_columns(&load_config()), [""; 0]);
     }
 
     #[test]
@@ -342,9 +239,10 @@ mod tests {
         let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
         let create_config = |sensor_tag: &str, price_tag: &str| {
             let text = format!("format.columns = {{ outflow = '{sensor_tag}', price = '{price_tag}' }}");
+            let text = format!("shared_columns = ['outflow', 'inflow', 'price']\n{text}");
             SiteConfig { data_directory: directory.path().into(), ..toml::from_str(&text).unwrap() }
         };
-        share_task_columns(&create_config("Gas (flow)", "Gas (price)"), &task).unwrap();
+        record_cost_columns(&create_config("Gas (flow)", "Gas (price)"), &task).unwrap();
         restrict_plant_config(&create_config("Gas (Flow)", "Gas (price)"), &task).unwrap();
         let problem = restrict_plant_config(&create_config("Gas (Price)", "Tariff"), &task).unwrap_err();
         assert!(problem.summary.contains("cost column (outflow)"), "{problem:?}");

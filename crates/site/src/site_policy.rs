@@ -6,18 +6,16 @@ use pessimist_learn::GlobalModel;
 use pessimist_ledger::Release;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::GainInterval;
-use pessimist_safety::EffectDirections;
-use pessimist_safety::{Verdict, VerdictKind};
 use pessimist_task::{Columns, ImportError, ImportErrorKind, Task};
 
 use crate::background::Problem;
+use crate::clearance::{Clearance, METER_VERIFIED_KEY};
 use crate::known_tasks::{find_later_revision, record_task};
 use crate::log_source::LogSource;
 use crate::policy_directory::PolicyFiles;
 use crate::policy_store::PolicyStore;
 use crate::records::PolicyRecord;
 use crate::trainer::{train_policy_from_log, train_site_policy};
-use crate::uploaded_effects::{compute_task_key, find_uploaded_effects};
 
 /// A release with what the site has of it.
 #[derive(Clone, PartialEq)]
@@ -26,30 +24,6 @@ pub(crate) struct ReleaseContents {
     /// Absent for a withdrawal.
     pub(crate) model: Option<Bytes>,
     pub(crate) task_text: Option<Bytes>,
-}
-
-/// The last merge's result for this site.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct MergeDiagnosis {
-    /// Such as `wrong_unit`.
-    pub(crate) finding: Option<String>,
-    /// Absent if no merge has judged the site.
-    pub(crate) version: Option<u64>,
-    /// The round of the judged upload. Nodes of earlier builds report none.
-    pub(crate) round: Option<u64>,
-}
-
-impl MergeDiagnosis {
-    /// Whether `self.finding` forbids more than `other_finding`.
-    pub(crate) fn is_stricter_than(&self, other_finding: Option<&str>) -> bool {
-        let rank_finding = |finding: Option<&str>| {
-            let mut verdict =
-                Verdict { kind: VerdictKind::Adopted, reason: String::new(), estimated_gain: None, reward_scale: 1.0 };
-            verdict.apply_diagnosis(finding);
-            (!verdict.allows_trial(), !verdict.is_adopted())
-        };
-        rank_finding(self.finding.as_deref()) > rank_finding(other_finding)
-    }
 }
 
 pub(crate) enum Derivation {
@@ -80,7 +54,7 @@ fn is_only_series_renamed(source: &LogSource, task: &Task, later_task: &Task) ->
 }
 
 impl ReleaseContents {
-    pub(crate) fn derive_policy(&self, source: &LogSource, diagnosis: &MergeDiagnosis) -> Derivation {
+    pub(crate) fn derive_policy(&self, source: &LogSource, clearance: &Clearance) -> Derivation {
         if self.release.is_withdrawal {
             return Derivation::Withdrawn;
         }
@@ -90,7 +64,7 @@ impl ReleaseContents {
         };
         let directory = &source.config.data_directory;
         record_task(directory, task_text, None);
-        let derive = |task: &Task, text: &str| self.derive_from_log(source, task, text, &model, diagnosis);
+        let derive = |task: &Task, text: &str| self.derive_from_log(source, task, text, &model, clearance);
         // A later text may select another column, so it applies only once the site has given up the release's names.
         let later = find_later_revision(directory, &task, self.release.version).filter(|(_, text)| text != task_text);
         let result = match later {
@@ -127,7 +101,7 @@ impl ReleaseContents {
         task: &Task,
         task_text: &str,
         model: &GlobalModel,
-        diagnosis: &MergeDiagnosis,
+        clearance: &Clearance,
     ) -> Result<Derivation, Problem> {
         let analysis = source.analyze_log(task)?;
         let train_policy =
@@ -135,27 +109,15 @@ impl ReleaseContents {
         let site_model = analysis.get_site_model()?;
         let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
         let mut policy = policy.map_err(Problem::from_training_error)?;
-        let mut directions = EffectDirections::from_model(model);
-        let (directory, current_effects) = (&source.config.data_directory, analysis.evaluator.list_mean_effects());
-        if diagnosis.version >= Some(self.release.version)
-            && let Some(judged_effects) =
-                find_uploaded_effects(directory, diagnosis.round, &compute_task_key(task), current_effects)
-        {
-            directions = directions.apply_later_merge(&judged_effects);
+        clearance.judge_verdict(&mut policy.verdict, &analysis.evaluator.list_mean_effects());
+        if source.config.meter_verified {
+            policy.metadata.insert(METER_VERIFIED_KEY.into(), true.to_string());
         }
-        site_model.apply_effect_directions(&mut policy.verdict, &directions);
-        policy.verdict.apply_diagnosis(diagnosis.finding.as_deref());
         policy.metadata.insert("site_id".into(), source.site.to_string());
         policy.metadata.insert("version".into(), self.release.version.to_string());
         policy.metadata.insert("version_hash".into(), self.release.hash.to_string());
-        let store = PolicyStore::new(&source.config);
-        // A supervisor that missed a withdrawal or rollback must still end the offsets of the policy that it undid.
-        if let Some(number) = store.get_release_state().and_then(|state| state.find_last_undone_release(&self.release))
-        {
-            policy.metadata.insert("last_undone_release".into(), number.to_string());
-        }
-        // A lower version reveals any other rollback to the supervisor, and the file then has its earlier bytes again.
-        let installed = store.read_status().ok().and_then(|status| status.installed);
+        // A lower version reveals a rollback to the supervisor, and the file then has its earlier bytes again.
+        let installed = PolicyStore::new(&source.config).read_status().ok().and_then(|status| status.installed);
         if let Some(number) = self.release.restored_release
             && installed.is_some_and(|installed| installed.release.version < self.release.version)
         {
@@ -185,7 +147,7 @@ impl Derivation {
     pub(crate) fn store_result(
         self,
         release: Release,
-        MergeDiagnosis { finding: diagnosis, version: diagnosis_version, round: diagnosis_round }: MergeDiagnosis,
+        diagnosis: Option<String>,
         store: &PolicyStore,
     ) -> anyhow::Result<()> {
         let checked_at_ms = Some(get_now_ms());
@@ -193,8 +155,6 @@ impl Derivation {
             release,
             checked_at_ms,
             diagnosis: diagnosis.clone(),
-            diagnosis_version,
-            diagnosis_round,
             problem: is_problem.then(|| reason.clone()),
             reason,
             ..PolicyRecord::default()
@@ -208,22 +168,20 @@ impl Derivation {
                     reason = record.reason,
                     "derived the site policy"
                 );
-                let record =
-                    PolicyRecord { release, checked_at_ms, diagnosis, diagnosis_version, diagnosis_round, ..*record };
-                store.store_latest(&record, Some(&files))
+                store.store_latest(PolicyRecord { release, checked_at_ms, diagnosis, ..*record }, Some(files))
             }
             Self::Withdrawn => {
                 tracing::warn!(release = release.release, "the alliance withdrew the policy");
-                store.store_latest(&create_record("the alliance withdrew the policy".into(), false), None)
+                store.store_latest(create_record("the alliance withdrew the policy".into(), false), None)
             }
             Self::UnusableRelease(error) => {
                 let reason = format!("version {} cannot be installed: {error:#}", release.version);
                 tracing::error!(release = release.release, "{reason}");
-                store.store_latest(&create_record(reason, true), None)
+                store.store_latest(create_record(reason, true), None)
             }
             Self::UnusableLog(Problem { summary, cause, .. }) => {
                 tracing::error!(release = release.release, "cannot derive the site policy: {summary}: {cause:#}");
-                store.store_log_problem(&create_record(summary, true))
+                store.store_log_problem(create_record(summary, true))
             }
         }
     }

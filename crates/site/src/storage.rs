@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytes::Bytes;
-use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, read_if_present, sync_directory, write_atomically};
-use pessimist_ledger::{Hash, Receipt, Release};
+use pessimist_files::{
+    PRIVATE_MODE, PUBLIC_MODE, read_if_present, reload_path, sync_directory, sync_file, write_atomically,
+};
+use pessimist_ledger::{Hash, Release};
 
 use crate::policy_directory::TASK_FILE;
 use crate::site_policy::ReleaseContents;
@@ -22,8 +24,6 @@ const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 pub(crate) enum Slot {
     /// The last upload, numbered by its round.
     Outbox,
-    /// The hashes of the outbox's earlier uploads for one round, numbered by that round.
-    ReplacedUploads,
     /// The learner's state, numbered by the first round of its run.
     Learner,
     /// The last downloaded model, numbered by its version. A restored cluster gets it back.
@@ -51,13 +51,15 @@ impl Storage {
     pub(crate) fn open_directory(directory: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(directory.join("released"))
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        Ok(Self::new(directory))
+        let storage = Self::new(directory);
+        // After a failed fsync, the page cache can hold an upload that the disk lacks.
+        reload_path(&storage.get_path(Slot::Outbox)).unwrap_or_else(|error| tracing::warn!("{error}"));
+        Ok(storage)
     }
 
     fn get_path(&self, slot: Slot) -> PathBuf {
         self.directory.join(match slot {
             Slot::Outbox => "outbox.bin",
-            Slot::ReplacedUploads => "replaced-uploads.bin",
             Slot::Learner => "learner.bin",
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
@@ -80,17 +82,12 @@ impl Storage {
         Ok(number.map(|number| (number, file.slice(HEADER_BYTES..))))
     }
 
-    /// The header of a torn file has the number of either the interrupted write or the one before.
-    pub(crate) fn read_unverified_number(&self, slot: Slot) -> anyhow::Result<Option<u64>> {
-        Ok(read_if_present(&self.get_path(slot))?.and_then(|file| decode_number(&file)))
-    }
-
     /// Survives a power loss, except for the latest model, which each round waits for and can download again.
     pub(crate) fn write_slot(&self, slot: Slot, number: u64, contents: &[u8]) -> anyhow::Result<()> {
         let path = self.get_path(slot);
         let write_file = |path: &Path| -> io::Result<File> {
             let mut options = OpenOptions::new();
-            let mut file = options.create(true).write(true).truncate(false).mode(PRIVATE_MODE).open(path)?;
+            let mut file = options.create(true).read(true).write(true).truncate(false).mode(PRIVATE_MODE).open(path)?;
             file.write_all(&encode_header(number, contents))?;
             file.write_all(contents)?;
             file.set_len((HEADER_BYTES + contents.len()) as u64)?;
@@ -100,7 +97,7 @@ impl Storage {
             // The previous upload is never sent again, so overwriting it is safe, and needs no second fsync for a rename.
             let is_new = !path.exists();
             write_file(&path)
-                .and_then(|file| file.sync_data())
+                .and_then(|file| sync_file(&file))
                 .and_then(|()| if is_new { sync_directory(&self.directory) } else { Ok(()) })
         } else {
             let temporary_path = path.with_extension("tmp");
@@ -117,25 +114,6 @@ impl Storage {
                 .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         };
         result.with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    /// An earlier upload of `round` may still be in transit, so its hash is stored before it is overwritten.
-    pub(crate) fn write_outbox(&self, round: u64, upload: &[u8]) -> anyhow::Result<()> {
-        if let Some((_, earlier)) = self.read_slot(Slot::Outbox)?.filter(|(number, _)| *number == round) {
-            let hashes = [&self.read_replaced_hashes(round)?[..], &Hash::digest_bytes(&earlier).0].concat();
-            self.write_slot(Slot::ReplacedUploads, round, &hashes)?;
-        }
-        self.write_slot(Slot::Outbox, round, upload)
-    }
-
-    /// Whether [`Self::write_outbox`] has overwritten the upload of `receipt` with another one of its round.
-    pub(crate) fn is_upload_replaced(&self, receipt: &Receipt) -> anyhow::Result<bool> {
-        Ok(self.read_replaced_hashes(receipt.round)?.chunks(size_of::<Hash>()).any(|hash| hash == receipt.hash.0))
-    }
-
-    fn read_replaced_hashes(&self, round: u64) -> anyhow::Result<Bytes> {
-        let slot = self.read_slot(Slot::ReplacedUploads)?.filter(|(number, _)| *number == round);
-        Ok(slot.map(|(_, hashes)| hashes).unwrap_or_default())
     }
 
     /// A list that is signed during a restore can lack decisions of the lost history, so it replaces no other epoch's.
@@ -159,10 +137,6 @@ impl Storage {
     pub(crate) fn read_restore_revocations(&self) -> anyhow::Result<BTreeMap<u64, String>> {
         let Some((_, json)) = self.read_slot(Slot::RestoreRevocations)? else { return Ok(BTreeMap::new()) };
         Ok(serde_json::from_slice(&json)?)
-    }
-
-    pub(crate) fn has_slot_file(&self, slot: Slot) -> bool {
-        self.get_path(slot).exists()
     }
 
     pub(crate) fn remove_slot(&self, slot: Slot) -> io::Result<()> {

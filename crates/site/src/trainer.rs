@@ -17,7 +17,6 @@ use crate::background::{Problem, run_in_background};
 use crate::log_source::{LogAnalysis, LogSource};
 use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
 use crate::storage::{Slot, Storage};
-use crate::uploaded_effects::{compute_task_key, record_uploaded_effects};
 
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;
@@ -28,8 +27,7 @@ pub(crate) struct Trainer {
     spec: RunSpec,
     pub(crate) analysis: Arc<LogAnalysis>,
     source: Arc<LogSource>,
-    task_key: String,
-    first_upload_round: Option<u64>,
+    has_uploaded: bool,
     storage: Storage,
     learner: Arc<Mutex<SiteLearner>>,
     unsaved_training_time: Duration,
@@ -87,8 +85,7 @@ impl Trainer {
             spec,
             analysis,
             source,
-            task_key: compute_task_key(&task),
-            first_upload_round: None,
+            has_uploaded: false,
             storage,
             learner,
             unsaved_training_time: Duration::ZERO,
@@ -135,11 +132,7 @@ impl Trainer {
         self.unsaved_training_time += start.elapsed();
         let upload = tensors.to_bytes();
         let directory = &self.source.config.data_directory;
-        let rounds = [self.first_upload_round.unwrap_or(round.round), round.round];
-        let result =
-            record_uploaded_effects(directory, rounds, &self.task_key, self.analysis.evaluator.list_mean_effects());
-        if self.first_upload_round.is_none() {
-            result.map_err(Problem::from_storage_error)?;
+        if !self.has_uploaded {
             release_freed_memory();
             let shapes = tensors.get_tensors().iter().map(|(name, tensor)| (name.clone(), tensor.get_shape().to_vec()));
             let record = UploadRecord {
@@ -150,10 +143,7 @@ impl Trainer {
             };
             write_record(&directory.join(SENT_UPLOAD_FILE), &record, PUBLIC_MODE)
                 .map_err(Problem::from_storage_error)?;
-            self.first_upload_round = Some(round.round);
-        } else if let Err(error) = result {
-            // The release's signs apply to a round without a record, so a full disk need not end the run.
-            tracing::warn!("cannot record the effects of round {}: {error:#}", round.round);
+            self.has_uploaded = true;
         }
         Ok(upload.into())
     }

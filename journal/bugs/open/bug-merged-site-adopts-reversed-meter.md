@@ -36,4 +36,4 @@ An honest plant whose mean effect changes sign between two merges counts as oppo
 opposite sides of an optimum, so a rule that refuses the reversed meter refuses those too. Refusing both while a third site is absent was rejected, since enrolling a third
 plant would stop two that adopt. The expected failure is `test_merged_site_with_a_reversed_meter_adopts_no_release[False]`.
 
-**Still open: [a restored backup from before the site's first upload](bug-site-restore-uses-stale-uploaded-effects.md).** The current log then counts as the judged one.
+**Still open: [a restored backup from before the site's first upload](../fixed/site/bug-site-restore-uses-stale-uploaded-effects.md).** The current log then counts as the judged one.

@@ -8,8 +8,8 @@ use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
-    NodeRole, Queries, ReadStore, RefusalReason, RejectionReason, Release, Site, SiteId, SiteStatus, StoreResult,
-    list_undone_releases,
+    Command, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
+    SiteStatus, StoreResult, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
@@ -21,8 +21,8 @@ use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::state::{Coordinator, wait_for_change};
 
-/// Bounds the cost of a poll. After this many unused uploads in a row, a site counts as not judged.
-const MAX_SEARCHED_UPLOAD_COUNT: usize = 256;
+/// Bounds the cost of a poll. A site stores an installed and a latest release.
+const MAX_STORED_RELEASE_COUNT: usize = 4;
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(poll_cluster))
@@ -74,7 +74,13 @@ async fn poll_cluster(
         instance_id,
         revocations_epoch,
         is_from_command,
+        mut stored_releases,
+        hold,
     } = request;
+    stored_releases.truncate(MAX_STORED_RELEASE_COUNT);
+    if let Some(hold) = hold {
+        store_hold(&coordinator, &caller.id, hold).await?;
+    }
     let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
     if !is_from_command {
         let heartbeat = Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id };
@@ -83,12 +89,13 @@ async fn poll_cluster(
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
     let seen_epoch = highest_seen.map_or(0, |seen| seen.epoch);
-    let mut view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+    let read_view = || read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch, &stored_releases);
+    let mut view = read_view()?;
     let has_lost_version =
         highest_seen.is_some_and(|seen| seen.epoch < view.epoch && Some(seen.version) > view.latest_version);
     if !view.is_restoring && (has_lost_version || revocations_epoch.is_some_and(|epoch| epoch < view.epoch)) {
         coordinator.await_site(&caller.id).await?;
-        view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+        view = read_view()?;
     }
     let addresses = view.node_addresses.clone();
     while revision.as_ref() == Some(&view.revision) && view.node_addresses == addresses && Instant::now() < deadline {
@@ -102,7 +109,7 @@ async fn poll_cluster(
                 "this node was removed from the cluster, or its certificate is refused",
             ));
         }
-        view = read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch)?;
+        view = read_view()?;
     }
     if view.is_restoring {
         view.latest_hash = view.latest_hash.filter(|_| highest_seen.is_some());
@@ -131,6 +138,17 @@ async fn poll_cluster(
         }
         _ => Ok(Json(view)),
     }
+}
+
+/// A failed commit must not keep a withdrawal from the site. The lease shows it, and the next poll repeats the hold.
+async fn store_hold(coordinator: &Coordinator, site: &SiteId, hold: SiteHold) -> Result<()> {
+    if hold.sequence > coordinator.read_ledger(|ledger| ledger.get_site_hold(site))?.sequence {
+        let command = Command::SiteLease(SiteLeaseCommand::SetHold { site: site.clone(), hold });
+        if let Err(error) = coordinator.propose_command(command).await {
+            tracing::debug!(%site, %error, "cannot store the site's hold");
+        }
+    }
+    Ok(())
 }
 
 /// An agent of an earlier learner would derive a worse policy from a new model than the one that it has installed.
@@ -168,6 +186,7 @@ fn read_site_view(
     caller: &SiteCaller,
     known_revision: Option<&String>,
     seen_epoch: u64,
+    stored_releases: &[Release],
 ) -> Result<SiteView> {
     let Site { status: site_status, statistics, .. } = find_authorized_site(coordinator, &caller.certificate)?;
     coordinator.read_ledger(|ledger| {
@@ -175,7 +194,6 @@ fn read_site_view(
         let revision = SiteView::compute_revision(&state, site_status);
         let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
         let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
-        let diagnosed_upload = find_diagnosed_upload(ledger, &caller.id, statistics.last_upload_round)?;
         // A list from before the epoch of the site's last version may be of a history that a restore abandoned.
         let releases = ledger.list_known_releases(seen_epoch)?;
         let (release, withdrawal) = (ledger.get_release()?, ledger.get_withdrawal()?);
@@ -192,6 +210,7 @@ fn read_site_view(
             latest_hash: ledger.get_latest_version()?.map(|version| version.hash),
             latest_manifest: None,
             release,
+            lease: Some(ledger.create_lease(&caller.id, &releases, stored_releases)?),
             is_release_withheld: ledger.is_release_withheld()?,
             withdrawal,
             returned_release: releases.first().copied().filter(|&last| Some(last) != release.or(withdrawal)),
@@ -200,39 +219,11 @@ fn read_site_view(
             restored_releases: ledger.list_restored_releases(&releases)?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
-            diagnosis_version: diagnosed_upload.map(|(_, version)| version),
-            diagnosis_round: diagnosed_upload.map(|(round, _)| round),
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger)?,
         })
     })
-}
-
-/// Returns the round of the site's last upload that a candidate used, and that candidate's version, or its parent's if
-/// the gate refused it. The search starts at `last_upload_round`.
-fn find_diagnosed_upload(
-    ledger: &impl ReadStore,
-    site: &SiteId,
-    last_upload_round: Option<u64>,
-) -> StoreResult<Option<(u64, u64)>> {
-    use RefusalReason::{BelowBest, BelowPrevious, CheckFailed};
-    let mut next_round = last_upload_round;
-    for _ in 0..MAX_SEARCHED_UPLOAD_COUNT {
-        let Some(upload) = next_round.map_or(Ok(None), |round| ledger.get_upload(site, round))? else { break };
-        let version = if upload.reason == Some(RejectionReason::RoundRefused) {
-            (ledger.get_round(upload.receipt.target_round)?)
-                .filter(|round| matches!(round.reason, Some(BelowPrevious | BelowBest | CheckFailed)))
-                .map(|round| round.base_version)
-        } else {
-            upload.version
-        };
-        if let Some(version) = version {
-            return Ok(Some((upload.receipt.round, version)));
-        }
-        next_round = upload.previous_round;
-    }
-    Ok(None)
 }
 
 /// Returns the sorted API addresses that sites may use. A node that is rejoining is a member twice, under one address.

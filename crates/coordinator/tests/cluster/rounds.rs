@@ -84,29 +84,25 @@ async fn low_failed_and_hanging_checks_refuse_the_round() {
 }
 
 #[tokio::test]
-async fn diagnosis_version_advances_only_with_a_candidate_that_used_the_site() {
+async fn lease_has_the_judgement_of_a_refused_candidate_once_its_run_has_ended() {
     let cluster = Cluster::start_with_sites(3).await;
-    let poll_diagnosis = async || {
-        let view = cluster.sites[2].poll_cluster(&PollRequest::default()).await.unwrap();
-        view.diagnosis_round.zip(view.diagnosis_version)
+    let poll_judged_rounds = async |index: usize| {
+        let lease = cluster.sites[index].poll_cluster(&PollRequest::default()).await.unwrap().lease.unwrap();
+        Vec::from_iter(lease.judgements.iter().map(|judgement| judgement.round))
     };
-    cluster.start_run(5).await;
-    let cases = [
-        ("echo 100", [0, 1], None),
-        ("echo 50", [0, 2], Some((2, 1))),
-        ("echo 100", [0, 1], Some((2, 1))),
-        ("echo 100", [0, 2], Some((4, 3))),
-        ("echo 100", [0, 1], Some((4, 3))),
-    ];
-    for (number, (script, site_indices, expected)) in (1..).zip(cases) {
+    cluster.start_run(4).await;
+    for (number, (script, site_indices)) in (1..).zip([("echo 100", [0, 1]), ("echo 50", [0, 2]), ("echo 100", [0, 1])])
+    {
         let round = cluster.wait_until_opened(number).await;
         cluster.set_check_behavior(script);
         for index in site_indices {
             cluster.send_upload(index, &round).await;
         }
         cluster.wait_until_closed(number).await;
-        assert_eq!(poll_diagnosis().await, expected, "round {number}");
+        assert!(poll_judged_rounds(2).await.is_empty(), "round {number}");
     }
+    cluster.operator.cancel_run(1).await.unwrap();
+    assert_eq!([poll_judged_rounds(1).await, poll_judged_rounds(2).await], [[1], [2]]);
 }
 
 #[tokio::test]

@@ -63,6 +63,7 @@ impl Ledger<'_> {
                 now_ms,
             };
             let version = self.save_publication(round, run, baselines, publication, submission.is_trained)?;
+            self.save_judgements(submission.round, &used, submission.effect_signs.as_deref())?;
             self.save_diagnostics(used, false)?;
             return Ok(Response::Version(version));
         };
@@ -80,6 +81,7 @@ impl Ledger<'_> {
             run.step_scale = update_step_scale(step_scale, true);
         }
         RUNS.put_record(self.store, &run.run, &run)?;
+        self.save_judgements(submission.round, &used, submission.effect_signs.as_deref())?;
         self.save_diagnostics(used, true)?;
         Ok(Response::Round(round))
     }

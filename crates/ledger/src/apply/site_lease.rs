@@ -1,10 +1,49 @@
 //! The rules for what a site's lease depends on.
 
-use super::{Ledger, Outcome};
-use crate::{Response, SiteLeaseCommand};
+use super::{Ledger, Outcome, truncate_detail};
+use crate::records::{JUDGEMENTS, SITE_HOLDS, load_judgements, remove_replaced_judgements};
+use crate::tables::RUNS;
+use crate::{CommandError, Judgement, Queries, Response, SiteLeaseCommand, SiteLeaseQueries, UsedUpload};
 
 impl Ledger<'_> {
     pub(super) fn apply_site_lease_command(&mut self, command: SiteLeaseCommand) -> Outcome<Response> {
-        match command {}
+        let SiteLeaseCommand::SetHold { site, hold } = command;
+        self.store.get_site(&site)?.ok_or_else(|| CommandError::UnknownSite(site.clone()))?;
+        if hold.sequence > self.store.get_site_hold(&site)?.sequence {
+            SITE_HOLDS.put_record(self.store, &site, &hold)?;
+        }
+        Ok(Response::Done)
+    }
+
+    /// Records what the merge of `round` found. It has `effect_signs` only if it had at least three voters.
+    ///
+    /// A smaller merge keeps an earlier clearance, and can end a flag, but clears no site.
+    pub(super) fn save_judgements(
+        &mut self,
+        round: u64,
+        used: &[UsedUpload],
+        effect_signs: Option<&[i8]>,
+    ) -> Outcome<()> {
+        if !self.has_version_5_rules() {
+            return Ok(());
+        }
+        let run = RUNS.get_existing(self.store, &self.load_round(round)?.run)?;
+        for UsedUpload { site, evidence, diagnosis } in used {
+            let mut judgements = load_judgements(self.store, site)?;
+            let earlier = judgements.iter().rfind(|judgement| judgement.task_hash == run.task_hash);
+            let is_suspect = evidence.flagged || diagnosis.as_deref() == Some(Judgement::OPPOSITE_EFFECT);
+            let signs = effect_signs.or_else(|| earlier?.effect_signs.as_deref()).filter(|_| !is_suspect);
+            let (finding, effect_signs) = (truncate_detail(diagnosis.clone()), signs.map(Vec::from));
+            let judgement = Judgement { task_hash: run.task_hash, run: run.run, round, finding, effect_signs };
+            if earlier.is_some_and(|earlier| *earlier == Judgement { round: earlier.round, ..judgement.clone() }) {
+                continue;
+            }
+            judgements.retain(|earlier| earlier.run != run.run);
+            remove_replaced_judgements(&mut judgements);
+            judgements.drain(..judgements.len().saturating_sub(Judgement::MAX_COUNT - 1));
+            judgements.push(judgement);
+            JUDGEMENTS.put_record(self.store, site, &judgements)?;
+        }
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
-use crate::{MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
+use crate::{Judgement, MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
 
 /// The most rounds that one cycle can span.
 const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;
@@ -145,8 +145,11 @@ pub(super) fn compute_seal_time(
     let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
     let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
+    // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.
+    let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
     for straggler in stragglers {
         let wait_end_ms = match straggler.remaining_round_count {
+            _ if needs_voter && straggler.arrival_ms <= cap_ms => cap_ms,
             1 if straggler.arrival_ms <= cap_ms => cap_ms,
             1 => 0,
             _ if straggler.arrival_ms <= grace_end_ms => grace_end_ms,

@@ -1,6 +1,133 @@
 //! What a site's lease depends on. Its tables have the prefixes 70 to 79.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::tables::Table;
+use crate::{Hash, Queries, ReadStore, Release, SiteId, StoreResult, list_undone_releases};
+
+pub(crate) const SITE_HOLDS: Table<SiteId, SiteHold> = Table::new(70);
+/// Oldest first. A task has a second entry only if the last run that judged the site was under that task.
+pub(crate) const JUDGEMENTS: Table<SiteId, Vec<Judgement>> = Table::new(71);
+
+/// A site can install a release while its poll waits. So the lease also covers the newest ones, which it did not name.
+const RECENT_RELEASE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum SiteLeaseCommand {}
+pub enum SiteLeaseCommand {
+    /// Does nothing unless `hold` has a higher sequence number than the stored one.
+    SetHold { site: SiteId, hold: SiteHold },
+}
+
+/// The plant's own decision about releases.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteHold {
+    /// 0 until the site has reported a state.
+    pub sequence: u64,
+    pub is_held: bool,
+    /// Present while the plant has withdrawn its policy.
+    pub withdrawn_at_ms: Option<u64>,
+}
+
+/// What the merges of a run found out about one site.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Judgement {
+    /// Zero for a finding from before ledger version 5, which applies to every task that was judged until then.
+    pub task_hash: Hash,
+    pub run: u64,
+    /// The first round of the run with this result.
+    pub round: u64,
+    /// Such as `wrong_unit`.
+    pub finding: Option<String>,
+    /// The clearance: for each action, the sign of its effect at most of at least three voters, or else 0.
+    pub effect_signs: Option<Vec<i8>>,
+}
+
+impl Judgement {
+    /// Bounds a site's record. A task whose judgement was dropped has no clearance.
+    pub const MAX_COUNT: usize = 8;
+    /// Two sites with opposite effects cannot show which meter is reversed.
+    pub const MIN_VOTER_COUNT: usize = 3;
+    /// The finding for a site whose effects oppose `effect_signs`.
+    pub const OPPOSITE_EFFECT: &str = "opposite_effect";
+}
+
+/// What may act at a site.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Lease {
+    /// The manifest hashes of the versions that may act, among the newest releases and the site's `stored_releases`.
+    pub versions: Vec<Hash>,
+    pub hold: SiteHold,
+    /// The last one under each task, from the runs that have ended, oldest first.
+    pub judgements: Vec<Judgement>,
+}
+
+pub(crate) fn load_judgements(store: &(impl ReadStore + ?Sized), site: &SiteId) -> StoreResult<Vec<Judgement>> {
+    if let Some(judgements) = JUDGEMENTS.get_record(store, site)? {
+        return Ok(judgements);
+    }
+    let finding = store.get_site(site)?.and_then(|site| site.statistics.last_diagnosis);
+    Ok(Vec::from_iter(finding.map(|finding| Judgement { finding: Some(finding), ..Judgement::default() })))
+}
+
+/// Keeps the last entry of each task.
+pub(crate) fn remove_replaced_judgements(judgements: &mut Vec<Judgement>) {
+    for judgement in std::mem::take(judgements) {
+        judgements.retain(|earlier| earlier.task_hash != judgement.task_hash);
+        judgements.push(judgement);
+    }
+}
+
+/// Returns the versions that may act. `releases` are the ledger's, newest first.
+fn list_permitted_versions(releases: &[Release], lost_reversals: &[Release], stored_releases: &[Release]) -> Vec<Hash> {
+    let undone_ranges = list_undone_releases(releases);
+    let is_listed = |number| undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&number));
+    // A restore lost the release's record, and may have used its number again. So only times order it.
+    let undoes_lost_release = |later: &Release, lost: &Release| {
+        let target = releases.iter().find(|release| Some(release.release) == later.restored_release);
+        let skips_lost = later.is_withdrawal || target.is_none_or(|target| target.released_at_ms < lost.released_at_ms);
+        let is_reversal = later.is_reversal() && skips_lost && (later.is_withdrawal || later.hash != lost.hash);
+        later.released_at_ms >= lost.released_at_ms && is_reversal
+            || later.hash == lost.hash && is_listed(later.release)
+    };
+    let is_permitted = |release: &&Release| {
+        let is_undone = match releases.contains(release) {
+            true => is_listed(release.release),
+            false => releases.iter().any(|later| undoes_lost_release(later, release)),
+        };
+        !(is_undone
+            || release.is_withdrawal
+            || releases.first().is_some_and(|current| current.is_withdrawal)
+            || lost_reversals.iter().any(|later| later.undoes_earlier_release(release)))
+    };
+    let candidates = releases.iter().take(RECENT_RELEASE_COUNT).chain(stored_releases);
+    let mut versions: Vec<_> = candidates.filter(is_permitted).map(|release| release.hash).collect();
+    versions.sort();
+    versions.dedup();
+    versions
+}
+
+pub trait SiteLeaseQueries: ReadStore {
+    fn get_site_hold(&self, site: &SiteId) -> StoreResult<SiteHold> {
+        Ok(SITE_HOLDS.get_record(self, site)?.unwrap_or_default())
+    }
+
+    /// A run's early rounds can flag a site that its last one clears, so the active run does not count.
+    fn list_judgements(&self, site: &SiteId) -> StoreResult<Vec<Judgement>> {
+        let (mut judgements, active_run) = (load_judgements(self, site)?, self.get_state()?.active_run);
+        judgements.retain(|judgement| Some(judgement.run) != active_run);
+        remove_replaced_judgements(&mut judgements);
+        Ok(judgements)
+    }
+
+    /// `releases` are all releases, newest first.
+    fn create_lease(&self, site: &SiteId, releases: &[Release], stored_releases: &[Release]) -> StoreResult<Lease> {
+        Ok(Lease {
+            versions: list_permitted_versions(releases, &self.list_lost_reversals()?, stored_releases),
+            hold: self.get_site_hold(site)?,
+            judgements: self.list_judgements(site)?,
+        })
+    }
+}
+
+impl<T: ReadStore + ?Sized> SiteLeaseQueries for T {}

@@ -250,6 +250,7 @@ impl<S: Store> Harness<S> {
             score: Ok(score),
             run_best_score: None,
             unpaired_previous_score: None,
+            effect_signs: None,
             compared_scores: compared
                 .map(|Version { manifest, .. }| ScoredVersion { version: manifest.version, score: manifest.score })
                 .collect(),

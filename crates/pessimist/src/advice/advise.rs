@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{bail, ensure};
 use pessimist_advice::{AdvicePolicy, Advisor, Decision, FALLBACK_STEP_COUNT, LiveAdvisor};
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_site::LimitsWatcher;
+use pessimist_site::{LeaseCheck, LimitsWatcher};
 use pessimist_task::{Row, RowReader};
 use rayon::prelude::*;
 
@@ -109,8 +109,9 @@ fn fill_previous_step(mut row: Row) -> Row {
 
 fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
     let mut advisor = Advisor::new(&plant.task, reader, None)?;
-    let is_withdrawn = plant.site.create_withdrawal_check(&plant.policy_path);
-    ensure!(!is_withdrawn(), "the policy {} was withdrawn or rolled back", plant.policy_path.display());
+    if let Some(problem) = LeaseCheck::new(&plant.site, &plant.policy_path).find_replay_problem() {
+        bail!("{} must not act: {problem}", plant.policy_path.display());
+    }
     let policy = AdvicePolicy::load_file(&plant.policy_path, &plant.task)?;
     reader.set_untrained_columns(policy.get_absent_columns());
     advisor.set_policy(Ok(policy));

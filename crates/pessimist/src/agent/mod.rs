@@ -10,7 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_site::{RestartRequired, SiteConfig, SiteRevoked, lock_credentials, run_agent};
+use pessimist_site::{
+    PolicyStore, RestartRequired, SiteConfig, SiteRevoked, create_client, list_task_columns, lock_credentials,
+    run_agent, upgrade_shared_columns, write_shared_columns,
+};
+use pessimist_task::Task;
 pub use policy::format_percent_interval;
 use serde_json::json;
 
@@ -19,9 +23,6 @@ use crate::output::Output;
 
 /// `EX_NOPERM`. A service manager should not restart the agent after it.
 pub const REVOKED_EXIT_STATUS: i32 = 77;
-/// Carries `shared_columns`, as JSON, through the agent's own restart. A partly written config can be valid without
-/// that key, whose default may share more.
-const SHARED_COLUMNS_VARIABLE: &str = "PESSIMIST_RESTART_SHARED_COLUMNS";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -49,8 +50,7 @@ pub enum Command {
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Enrol { config, token_file, output } => {
-            let config = SiteConfig::load_file(&config)?;
-            run_to_completion(enrol_site(config, read_token(token_file)?, output))
+            run_to_completion(enrol_site(&config, SiteConfig::load_file(&config)?, read_token(token_file)?, output))
         }
         Command::Policy(arguments) => policy::run_command(arguments),
         Command::Site { config } => match run_to_completion(run_agent_process(&config)) {
@@ -66,20 +66,15 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 /// Replaces the process if the agent must start again, so that it needs no service manager for that.
 async fn run_agent_process(config_path: &Path) -> anyhow::Result<()> {
     let mut config = SiteConfig::load_file(config_path)?;
-    if let (None, Ok(text)) = (&config.shared_columns, std::env::var(SHARED_COLUMNS_VARIABLE)) {
-        config.shared_columns = serde_json::from_str(&text).context(SHARED_COLUMNS_VARIABLE)?;
-    }
-    let shared_columns = serde_json::to_string(&config.shared_columns)?;
+    // A full disk must not keep the agent from applying a withdrawal.
+    upgrade_shared_columns(config_path, &mut config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     match run_agent(config).await {
         Err(cause) if cause.is::<RestartRequired>() => {
             tracing::warn!("{cause}, so the agent restarts");
             wait_for_valid_config(config_path).await;
             let mut arguments = std::env::args_os();
             let program = arguments.next().context("the command line is empty")?;
-            let error = std::process::Command::new(&program)
-                .args(arguments)
-                .env(SHARED_COLUMNS_VARIABLE, shared_columns)
-                .exec();
+            let error = std::process::Command::new(&program).args(arguments).exec();
             Err(error).with_context(|| format!("{cause}, but {} cannot be executed again", program.display()))
         }
         result => result,
@@ -115,9 +110,32 @@ fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
     Ok(EnrolmentToken::decode_text(&text)?)
 }
 
-async fn enrol_site(config: SiteConfig, token: EnrolmentToken, output: Output) -> anyhow::Result<()> {
+/// Lists the columns of the `task.toml` beside the config, or else of the cluster's task, unless the site has a list.
+async fn write_first_columns(config_path: &Path, config: &mut SiteConfig) -> anyhow::Result<()> {
+    upgrade_shared_columns(config_path, config)?;
+    if config.shared_columns.is_some() {
+        return Ok(());
+    }
+    let task_path = config_path.with_file_name("task.toml");
+    let task = match task_path.exists() {
+        true => Task::load_file(task_path)?,
+        false => Task::parse_toml(&create_client(config)?.get_next_task().await?)?,
+    };
+    let columns = list_task_columns(config, &task)?;
+    write_shared_columns(config_path, &columns)?;
+    eprintln!("Added shared_columns to {}: {}", config_path.display(), columns.join(", "));
+    Ok(())
+}
+
+async fn enrol_site(
+    config_path: &Path,
+    mut config: SiteConfig,
+    token: EnrolmentToken,
+    output: Output,
+) -> anyhow::Result<()> {
     let directory = &config.credentials_directory;
     let site = token.get_certificate_info()?.identity.name;
+    let was_enrolled = config.is_enrolled();
     if let Ok(existing) = Credentials::load_directory(directory) {
         let identity = existing.get_identity();
         ensure!(
@@ -143,6 +161,13 @@ async fn enrol_site(config: SiteConfig, token: EnrolmentToken, output: Output) -
         Credentials::create_in_directory(directory, &token.authority_pem, &certificate, &token.replica_addresses)?;
     std::fs::remove_dir_all(pending_directory)?;
     drop(lock);
+    // A site that enrols again after losing its state must still confirm that loss.
+    if !was_enrolled && let Err(error) = PolicyStore::new(&config).initialize_site() {
+        eprintln!("warning: cannot create the site's state file: {error:#}");
+    }
+    if let Err(error) = write_first_columns(config_path, &mut config).await {
+        eprintln!("warning: the site shares no column until site.toml has shared_columns: {error:#}");
+    }
     if let Err(error) = pessimist_site::announce_history(&config).await {
         eprintln!("warning: cannot announce this site's history, so start its agent before the next run: {error:#}");
     }

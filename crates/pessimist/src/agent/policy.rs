@@ -1,12 +1,13 @@
-//! `pessimist policy`: a plant's own control over releases. It needs no cluster and no running agent.
+//! `pessimist policy`: a plant's own control over releases. It needs no running agent, and takes effect without the cluster.
 
 use std::path::PathBuf;
 
 use pessimist_protocol::wire::GainInterval;
 use pessimist_site::records::PolicyRecord;
-use pessimist_site::{PolicyStatus, PolicyStore, SiteConfig};
+use pessimist_site::{PolicyCommand, PolicyStatus, PolicyStore, SiteConfig, run_policy_command};
 
 use crate::local::find_unlinked_output_directory;
+use crate::operator::run_to_completion;
 use crate::output::{Output, format_time};
 
 #[derive(clap::Args)]
@@ -40,14 +41,22 @@ enum Command {
 pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::Result<()> {
     let config = SiteConfig::load_file(&config)?;
     let store = PolicyStore::new(&config);
-    let output_store = find_unlinked_output_directory(&config).map(|path| store.clone().with_released_directory(path));
-    for store in std::iter::once(&store).chain(&output_store) {
-        match command {
-            Command::Show => {}
-            Command::Hold => store.hold_releases()?,
-            Command::Approve { release } => store.approve_release(release)?,
-            Command::Withdraw => store.withdraw_policy()?,
-            Command::Resume => store.resume_releases()?,
+    let command = match command {
+        Command::Show => None,
+        Command::Hold => Some(PolicyCommand::Hold),
+        Command::Approve { release } => Some(PolicyCommand::Approve(release)),
+        Command::Withdraw => Some(PolicyCommand::Withdraw),
+        Command::Resume => Some(PolicyCommand::Resume),
+    };
+    if let Some(command) = command {
+        run_to_completion(async {
+            if let Some(warning) = run_policy_command(&config, &store, command).await? {
+                eprintln!("warning: {warning:#}");
+            }
+            Ok(())
+        })?;
+        if let Some(path) = find_unlinked_output_directory(&config) {
+            store.clone().with_released_directory(path).apply_command(command)?;
         }
     }
     let status = store.read_status()?;
@@ -69,6 +78,11 @@ fn format_status(status: &PolicyStatus) -> String {
                 agent runs and can write to data_directory.\n"
                 .into();
     }
+    if status.is_revoked {
+        text += "The cluster refuses this site, which was revoked or enrolled elsewhere. No policy acts.\n";
+    } else if let Some(problem) = status.lease_problem.as_ref().filter(|_| !status.is_removal_pending) {
+        text += &format!("`advise` and `control` ignore this policy: {problem}.\n");
+    }
     if let Some(latest) = status.get_uninstalled_record() {
         text += &format_record("Latest", latest);
     }
@@ -77,7 +91,9 @@ fn format_status(status: &PolicyStatus) -> String {
         text += &format!("Saving measured in {:.0} days of trial: {percent}\n", savings.trial_days);
     }
     if status.is_held_after_data_loss {
-        text += "The data directory was lost or outdated, so it may lack a hold or a withdrawal at this plant.\n";
+        text += "The data directory has no state file, so its disk is unmounted or it was lost.\n";
+    } else if status.is_held && !status.is_hold_confirmed {
+        text += "The cluster has not confirmed the following, so an earlier copy of this site could undo it.\n";
     }
     if let Some(time) = status.withdrawn_at_ms.map(format_time) {
         text += &format!("Withdrawn at this plant on {time}. `pessimist policy resume` undoes that.");

@@ -13,8 +13,7 @@ use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomical
 use pessimist_ledger::SiteId;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site::{PolicyStore, SiteConfig, SiteLog, share_task_columns};
-use pessimist_task::RowReader;
+use pessimist_site::{PolicyStore, SiteConfig, SiteLog, list_task_columns, record_cost_columns};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +128,13 @@ impl LayoutWriter<'_> {
 
     fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(ProcessSpec, (SiteId, PolicyStore))> {
         let directory = self.state_directory.join("sites").join(site.as_str());
+        // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
+        let shared_columns = match site_log.config.shared_columns.clone() {
+            Some(columns) => columns,
+            None => list_task_columns(&site_log.config, &self.task_directory.task)?,
+        };
         let config = SiteConfig {
+            shared_columns: Some(shared_columns),
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
             data_directory: directory.join(DATA_DIRECTORY),
             logs: site_log.list_paths(),
@@ -168,13 +173,8 @@ impl LayoutWriter<'_> {
                 .or_else(|_| fs::rename(&link, link.with_extension(format!("replaced-{}", get_now_ms()))))?;
             std::os::unix::fs::symlink(Path::new("../../../../sites").join(site.as_str()), link)?;
         }
-        let task = &self.task_directory.task;
-        // The agent reports a config that does not fit the task, and the other sites train without it.
-        if RowReader::new(task, &config.get_plant()).is_err() {
-            return Ok(());
-        }
-        // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
-        share_task_columns(config, task)
+        PolicyStore::new(config).initialize_site()?;
+        record_cost_columns(config, &self.task_directory.task)
     }
 }
 

@@ -49,7 +49,9 @@ pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     if site.get_released_directory().is_dir() && !site.data_directory.as_os_str().is_empty() {
         pessimist_site::record_task(&site.data_directory, &pessimist_task::read_text_file(&arguments.task)?, None);
     }
-    let plant = site.get_plant();
+    // An enrolled site's agent would refuse a column that the site does not share.
+    let plant =
+        if site.is_enrolled() { pessimist_site::create_training_config(&site, &task)? } else { site.get_plant() };
     let mut result = import_log(&task, &select_log_paths(&arguments.logs, &site), &plant);
     if let Ok((_, report)) = &mut result {
         plant.report_ignored_entries(&task, report);

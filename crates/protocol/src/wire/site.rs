@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use pessimist_ledger::{
-    Hash, LedgerState, Release, RestoredReleases, Round, RunSpec, SiteProgress, SiteStatus, Upload, UploadHeader,
+    Hash, Lease, LedgerState, Release, RestoredReleases, Round, RunSpec, SiteHold, SiteProgress, SiteStatus, Upload,
+    UploadHeader,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -32,6 +33,12 @@ pub struct PollRequest {
     pub revocations_epoch: Option<u64>,
     /// The sender is a command and not the site's agent, so the poll is no heartbeat.
     pub is_from_command: bool,
+    /// The releases whose policies the site has stored, at most 4. The lease decides on each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stored_releases: Vec<Release>,
+    /// The plant's own hold. The ledger stores it if its `sequence` is higher than the stored one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold: Option<SiteHold>,
 }
 
 /// A position in the history. Positions are ordered by epoch, then by version.
@@ -63,6 +70,9 @@ pub struct SiteView {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest_manifest: Option<String>,
     pub release: Option<Release>,
+    /// What may act at this site. During a restore it can only narrow an earlier lease.
+    #[serde(default)]
+    pub lease: Option<Lease>,
     /// A restore may have lost the withdrawal of `release`, so a site that lacks it must not install it.
     #[serde(default)]
     pub is_release_withheld: bool,
@@ -88,15 +98,9 @@ pub struct SiteView {
     /// A signed text that the site keeps and returns in a restore. It is omitted while the revision is unchanged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revocations: Option<String>,
-    /// The fault that the last merge found in this site's data, such as `wrong_unit`.
+    /// The fault that the last merge found in this site's data, such as `wrong_unit`. Agents of 0.3.0 read it.
     #[serde(default)]
     pub diagnosis: Option<String>,
-    /// `diagnosis` replaces the effect signs of the versions up to this one. Absent if no merge has judged the site.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub diagnosis_version: Option<u64>,
-    /// The round of this site's upload that `diagnosis` is about.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub diagnosis_round: Option<u64>,
     /// No version has merged this site since a restore, which may have lost a later `diagnosis`.
     #[serde(default)]
     pub is_diagnosis_outdated: bool,

@@ -46,7 +46,7 @@ pub fn render_policy_answer(
     let is_adopted = policy.is_some_and(|policy| policy.verdict.is_adopted());
     let has_trial = config.trial.as_ref().is_some_and(|trial| is_adopted || trial.has_dither());
     let may_act = is_adopted || has_trial && policy.is_some_and(|policy| policy.verdict.allows_trial());
-    let pause_reason = pause_reason.filter(|_| may_act);
+    let pause_reason = status.lease_problem.clone().or(pause_reason).filter(|_| may_act);
     let installed = status.installed.as_ref().filter(|_| status.has_policy);
     let latest = status.get_uninstalled_record();
     let name = installed.map_or("An unknown release".into(), |record| format!("Release {}", record.release.release));
@@ -57,10 +57,15 @@ pub fn render_policy_answer(
         Some(VerdictKind::InsufficientEvidence) => {
             (Severity::Neutral, format!("Its own controller. {name} is declined"))
         }
+        Some(VerdictKind::Uncleared) if has_trial => {
+            (Severity::Neutral, format!("Its own controller, with a dither. {name} has no clearance"))
+        }
+        Some(VerdictKind::Uncleared) => (Severity::Neutral, format!("Its own controller. {name} has no clearance")),
         Some(VerdictKind::Vetoed) => (Severity::Warning, format!("Its own controller. {name} is vetoed")),
         None if status.is_removal_pending => {
             (Severity::Warning, format!("Its own controller. {name} was withdrawn or rolled back"))
         }
+        None if status.is_revoked => (Severity::Warning, "Its own controller. The site is revoked".into()),
         None if status.has_policy => (Severity::Error, "The policy file is no usable site policy".into()),
         None if status.withdrawn_at_ms.is_some() => (Severity::Warning, "Withdrawn at this plant".into()),
         None if latest.is_some_and(|record| record.release.is_withdrawal) => {
@@ -94,6 +99,7 @@ pub fn render_policy_answer(
 fn describe_operation(verdict: VerdictKind, has_trial: bool) -> &'static str {
     match (verdict, has_trial) {
         (VerdictKind::Vetoed, _) => "a vetoed policy never acts, not even in a trial",
+        (VerdictKind::Uncleared, _) => "without a clearance no offset acts, and a trial only dithers",
         (_, true) => {
             "while `advise --live` or `control` runs, random blocks of hours go to the policy, within the supervisor's \
              bounds, or to the plant's own controller"
@@ -111,7 +117,7 @@ fn render_hold(status: &PolicyStatus, waiting: Option<&PolicyRecord>) -> Markup 
     let hold = match status {
         PolicyStatus { withdrawn_at_ms: Some(_), .. } => "`pessimist policy resume` undoes the withdrawal",
         PolicyStatus { is_held_after_data_loss: true, .. } => {
-            "releases are held, because the agent's data was lost, and any earlier hold with it; `pessimist policy \
+            "releases are held, because the site's state file is missing; `pessimist policy \
              resume` ends the hold"
         }
         _ => "this plant holds releases; `pessimist policy resume` ends the hold",

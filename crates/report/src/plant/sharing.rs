@@ -22,7 +22,7 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
     let directory = &config.data_directory;
     let layout: Option<UploadRecord> = read_record(&directory.join(SENT_UPLOAD_FILE))?;
     let health: Option<HealthRecord> = read_record(&directory.join(SENT_HEALTH_FILE))?;
-    let columns = list_shared_columns(config)?;
+    let columns = list_shared_columns(config);
     // An upload is recorded with its receipt, and again with its outcome.
     let mut uploads = BTreeMap::new();
     read_history(directory, credentials, |record| {
@@ -52,7 +52,7 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
                 "in percent and as amounts, since " code { "share_costs" } " is set."
             } @else { "in percent only." }
         }
-        @if let Some(columns) = columns {
+        @if !columns.is_empty() {
             details {
                 summary {
                     "The " (format_quantity(columns.len(), "column")) " that a task may read"

@@ -11,13 +11,16 @@ pub struct GainEstimate {
     pub upper: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Ordered from the most to the least permissive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VerdictKind {
     /// The policy file may act by itself, and in a trial.
     Adopted,
     /// The log does not show a gain. Only a supervised trial may act.
     InsufficientEvidence,
+    /// No merge of three sites has confirmed the sign of the meter. A trial may dither, but no offset may act.
+    Uncleared,
     /// The log, a meter or the baseline is wrong. Nothing may act.
     Vetoed,
 }
@@ -44,11 +47,30 @@ impl Verdict {
         self.kind != VerdictKind::Vetoed
     }
 
+    pub fn allows_offsets(&self) -> bool {
+        self.kind < VerdictKind::Uncleared
+    }
+
+    /// `effect_signs` are those of most sites in a merge of at least three voters, if one has cleared this site.
+    pub fn apply_clearance(&mut self, effect_signs: Option<&[i8]>, mean_effects: &[f32]) {
+        let Some(signs) = effect_signs else {
+            if self.allows_offsets() {
+                self.kind = VerdictKind::Uncleared;
+                self.reason = "no merge of at least three plants has checked this plant's meter; if you have \
+                               verified it, set meter_verified = true"
+                    .into();
+            }
+            return;
+        };
+        let agreement: f32 = signs.iter().zip(mean_effects).map(|(sign, effect)| f32::from(*sign) * effect).sum();
+        self.apply_diagnosis((agreement < 0.0).then_some(Self::OPPOSITE_EFFECT));
+    }
+
     /// `diagnosis` is the latest round's finding about this site. A wrong meter, unit or upload vetoes.
     pub fn apply_diagnosis(&mut self, diagnosis: Option<&str>) {
         if diagnosis == Some(Self::OPPOSITE_EFFECT) && self.allows_trial() {
             // The plant may really be beyond its optimum, which a trial's dither lets the merge decide.
-            (self.kind, self.estimated_gain) = (VerdictKind::InsufficientEvidence, None);
+            (self.kind, self.estimated_gain) = (VerdictKind::Uncleared, None);
             self.reason =
                 "the reward responds to the setpoints in the opposite way to most plants'; check the meters".into();
         }

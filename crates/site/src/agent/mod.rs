@@ -1,15 +1,12 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
 mod cluster_recovery;
-mod data_loss;
-mod directory_snapshot;
 mod log_check;
 mod model_download;
 mod policy_updates;
 mod preparation;
 mod release;
 mod restart;
-mod task_findings;
 mod training;
 mod upload;
 
@@ -27,20 +24,19 @@ use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
 pub use self::cluster_recovery::announce_history;
-use self::directory_snapshot::DirectorySnapshot;
 use self::log_check::run_log_checks;
 use self::model_download::Prefetch;
 use self::policy_updates::PolicyUpdater;
 use self::preparation::Preparation;
+use self::restart::OpenHistory;
 pub use self::restart::{RestartRequired, lock_credentials};
-use crate::directory_id::DirectoryIdentity;
 use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
 use crate::history::HistoryWriter;
 use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::policy_store::PolicyStore;
 use crate::report::Report;
-use crate::sharing::{is_consent_narrowed, record_listed_columns};
+use crate::sharing::is_consent_narrowed;
 use crate::site_policy::ReleaseContents;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
@@ -60,18 +56,12 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let mut state = AgentState::default();
     let history =
         HistoryWriter::open_file(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
-    // A full disk must not keep the agent from applying a withdrawal.
-    record_listed_columns(&config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     // Without consent the file still stays, because the cluster may already have this upload.
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
     }
     let store = PolicyStore::new(&config);
-    data_loss::hold_in_replaced_directory(&config, &store)?;
-    let directory_identity =
-        DirectoryIdentity::read_directory(&config.data_directory)?.with_history_length(history.share_length());
-    let directory_snapshot = DirectorySnapshot::open_directory(&config)?;
-    let store = store.with_directory_identity(directory_identity.clone());
+    let open_history = OpenHistory::new(&config.data_directory, history.share_length())?;
     // A directory of release 0.2.0 has only these copies.
     storage.list_task_texts()?.iter().for_each(|text| record_task(&config.data_directory, text, None));
     let policy = store.read_status().ok();
@@ -102,7 +92,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         releases: release_sender.clone(),
         storage: storage.clone(),
         store: store.clone(),
-        directory_identity: &directory_identity,
+        open_history: &open_history,
         history,
         state,
         trainer: None,
@@ -117,14 +107,10 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     tracing::info!(site = %source.site, replicas = ?credentials.get_replica_addresses(), "starting");
     let result = tokio::select! {
         biased;
-        cause = restart::watch_directory(&directory_identity, directory_snapshot, credentials) => {
-            // The next process may not reach the cluster. The call always reports the replaced directory as an error.
-            release::apply_reversals(&store, true).ok();
-            Err(cause.into())
-        }
+        cause = open_history.wait_for_replacement(credentials) => Err(cause.into()),
         cause = restart::watch_credentials(credentials) => Err(cause.into()),
-        result = run_heartbeat(&client, &report, &storage, view_sender) => result,
-        result = release::enforce_release_state(views.clone(), release_sender, store.clone()) => result,
+        result = run_heartbeat(&client, &report, &storage, &store, view_sender) => result,
+        result = release::enforce_site_state(views.clone(), release_sender, store.clone()) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,
@@ -133,8 +119,12 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         result = run_renewal(&client, &report) => result,
     };
     match result {
-        Err(error) if error.is::<SiteRevoked>() && restart::is_key_replaced(credentials).await => {
-            Err(RestartRequired::KeyReplaced.into())
+        Err(error) if error.is::<SiteRevoked>() => {
+            ensure!(!restart::is_key_replaced(credentials).await, RestartRequired::KeyReplaced);
+            // No later withdrawal could reach this site.
+            let results = [store.states.record_revocation(), store.enforce_state(false)];
+            results.into_iter().filter_map(Result::err).for_each(|error| tracing::warn!("{error:#}"));
+            Err(error)
         }
         result => result,
     }
@@ -160,7 +150,7 @@ struct Agent<'a> {
     releases: watch::Sender<Option<ReleaseContents>>,
     storage: Storage,
     store: PolicyStore,
-    directory_identity: &'a DirectoryIdentity,
+    open_history: &'a OpenHistory,
     history: HistoryWriter,
     state: AgentState,
     trainer: Option<BusyTrainer>,
@@ -210,8 +200,10 @@ impl Agent<'_> {
     }
 
     async fn run_step(&mut self, view: &SiteView) -> anyhow::Result<Step> {
-        self.directory_identity.ensure_current()?;
-        self.recover_from_data_loss(view).await?;
+        self.open_history.ensure_current()?;
+        if let Some(upload) = view.last_upload.as_ref().filter(|upload| self.state.is_receipt_new(&upload.receipt)) {
+            self.warn_of_foreign_upload(&upload.receipt);
+        }
         if let Some(record) = self.state.observe_view(view).map_err(anyhow::Error::msg)? {
             self.append_records(&[record]).await?;
         }

@@ -1,6 +1,6 @@
 //! Ends the policies that the alliance took back, and passes each release to the task that derives the site's policy.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -14,33 +14,45 @@ use tokio::sync::watch;
 use super::Agent;
 use crate::heartbeat::WarningLimiter;
 use crate::policy_store::PolicyStore;
-use crate::release_state::ReleaseState;
 use crate::site_policy::ReleaseContents;
-use crate::state::Record;
+use crate::state::{Record, get_current_release};
 use crate::storage::Storage;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
+/// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Applies withdrawals and rollbacks as soon as a view shows them. Unlike the main loop, it needs neither the log,
-/// nor a download, nor free space. It applies them again, and the plant's own withdrawal, if earlier files return.
-pub(super) async fn enforce_release_state(
+/// Makes the policy files follow the lease and the plant's hold. Unlike the main loop, it needs neither the log, nor a
+/// download, nor free space.
+pub(super) async fn enforce_site_state(
     mut views: watch::Receiver<Option<SiteView>>,
     releases: watch::Sender<Option<ReleaseContents>>,
     store: PolicyStore,
 ) -> anyhow::Result<()> {
-    let (mut warnings, mut is_applied) = (WarningLimiter::default(), false);
+    let (mut warnings, mut current, mut received_at) = (WarningLimiter::default(), None, Instant::now());
     loop {
-        let state = views.borrow_and_update().as_ref().and_then(ReleaseState::from_view);
-        if let Some(state) = state {
-            let release = state.current;
-            is_applied &= !store.update_release_state(state);
-            if release.is_withdrawal && is_newer_than_published(&releases, &release) {
-                releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
-            }
+        let (release, is_new_site) = match &*views.borrow_and_update() {
+            Some(view) => (get_current_release(view), is_site_new(view)),
+            None => (None, false),
+        };
+        if release != current {
+            (current, received_at) = (release, Instant::now());
         }
+        if let Some(release) =
+            release.filter(|release| release.is_withdrawal && is_newer_than_published(&releases, release))
+        {
+            releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
+        }
+        let awaits_replacement = release.is_some_and(is_rollback) && received_at.elapsed() < REPLACEMENT_TIMEOUT;
         let store = store.clone();
-        let result = run_blocking(move || apply_reversals(&store, is_applied)).await;
-        is_applied = result.map_err(|error| warnings.log_warning(error)) == Ok(true);
+        let result = run_blocking(move || {
+            if is_new_site && store.states.read_state().is_missing {
+                store.create_state_file()?;
+            }
+            store.enforce_state(awaits_replacement)
+        });
+        result.await.unwrap_or_else(|error| warnings.log_warning(error));
         tokio::select! {
             result = views.changed() => result?,
             () = tokio::time::sleep(RETRY_DELAY) => {}
@@ -48,10 +60,15 @@ pub(super) async fn enforce_release_state(
     }
 }
 
-/// Returns the value of `is_applied` for the next call.
-pub(super) fn apply_reversals(store: &PolicyStore, is_applied: bool) -> anyhow::Result<bool> {
-    let result = store.remove_withdrawn_policy();
-    result.and(if is_applied && !store.has_reverted_files() { Ok(true) } else { store.remove_undone_policies() })
+/// Whether the site has had no state that it could have lost. It then has a certificate that this `enrol` did not issue.
+fn is_site_new(view: &SiteView) -> bool {
+    !view.is_restoring
+        && view.last_upload.is_none()
+        && view.lease.as_ref().is_some_and(|lease| lease.hold.sequence == 0)
+}
+
+fn is_rollback(release: Release) -> bool {
+    release.restored_release.is_some() && !release.is_withdrawal
 }
 
 fn is_newer_than_published(releases: &watch::Sender<Option<ReleaseContents>>, release: &Release) -> bool {
@@ -99,14 +116,9 @@ impl<'a> Agent<'a> {
             run_blocking(move || storage.write_release(release.version, &model, &task_text)).await?;
         }
         // A download can outlast the withdrawal of its release. A lower number can also follow a restore.
-        let state = self.store.get_release_state();
+        let is_current = self.views.borrow().as_ref().and_then(get_current_release) == Some(release);
         let is_redundant = self.releases.borrow().as_ref().is_some_and(|published| {
-            let later = &published.release;
-            let is_lost = state
-                .as_ref()
-                .is_some_and(|state| state.current != *later && state.find_losing_restore(later).is_some());
-            *published == contents
-                || (later.release > release.release && later.released_at_ms >= release.released_at_ms && !is_lost)
+            *published == contents || !is_current && published.release.release > release.release
         });
         if !is_redundant {
             self.releases.send_replace(Some(contents));
@@ -118,29 +130,27 @@ impl<'a> Agent<'a> {
     pub(super) fn forward_rollbacks(&self) -> impl Future<Output = anyhow::Error> + use<'a> {
         let (client, mut views, releases) = (self.client, self.views.clone(), self.releases.clone());
         let (store, storage, head) = (self.store.clone(), self.storage.clone(), self.state.get_highest_seen());
-        let is_due = move |state: &ReleaseState, releases: &watch::Sender<_>| {
-            let release = &state.current;
-            release.restored_release.is_some()
-                && !release.is_withdrawal
+        let is_due = move |release: &Release, releases: &watch::Sender<_>| {
+            is_rollback(*release)
                 && head.is_some_and(|head| release.version <= head.version)
                 && is_newer_than_published(releases, release)
-                && !store.is_release_undone(release)
+                && !store.states.read_state().is_version_refused(release.hash)
         };
         async move {
             loop {
-                let state = (views.borrow_and_update().as_ref())
+                let release = (views.borrow_and_update().as_ref())
                     .filter(|view| !view.is_restoring && !view.is_release_withheld)
-                    .and_then(ReleaseState::from_view);
-                let Some(state) = state.filter(|state| is_due(state, &releases)) else {
+                    .and_then(get_current_release);
+                let Some(release) = release.filter(|release| is_due(release, &releases)) else {
                     match views.changed().await {
                         Ok(()) => continue,
                         Err(error) => return error.into(),
                     }
                 };
-                match download_release(client, &storage, state.current).await {
-                    Ok((model, task_text)) if is_due(&state, &releases) => {
+                match download_release(client, &storage, release).await {
+                    Ok((model, task_text)) if is_due(&release, &releases) => {
                         let (model, task_text) = (Some(model), Some(task_text));
-                        releases.send_replace(Some(ReleaseContents { release: state.current, model, task_text }));
+                        releases.send_replace(Some(ReleaseContents { release, model, task_text }));
                     }
                     // The main loop repeats the download after its step, and reports a failure.
                     _ => tokio::time::sleep(RETRY_DELAY).await,

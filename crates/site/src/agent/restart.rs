@@ -1,18 +1,21 @@
 //! Ends the agent when the files that it read at its start are replaced, since its state describes those files.
 
 use std::fs::File;
-use std::path::Path;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::run_blocking;
 
-use super::directory_snapshot::DirectorySnapshot;
-use crate::directory_id::{DirectoryIdentity, DirectoryState};
+use crate::history::HISTORY_FILE;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A restart initializes a new directory, so it waits for a disk to return or a removal to end. Meanwhile the agent
+/// A restart begins a new history, so it waits for a disk to return or a removal to end. Meanwhile the agent
 /// runs no step and installs nothing.
 const INCOMPLETE_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -59,29 +62,49 @@ pub(super) async fn watch_credentials(credentials: &Credentials) -> RestartRequi
     RestartRequired::KeyReplaced
 }
 
-pub(super) async fn watch_directory(
-    identity: &DirectoryIdentity,
-    mut snapshot: DirectorySnapshot,
-    credentials: &Credentials,
-) -> RestartRequired {
-    let mut incomplete_since = None;
-    loop {
-        let state = identity.read_state();
-        snapshot.update_contents(matches!(state, Ok(DirectoryState::Current)));
-        match state {
-            Ok(DirectoryState::Current) => incomplete_since = None,
-            // No new process could start, and only this one can keep a withdrawal until the disk returns.
-            Ok(DirectoryState::Incomplete) if load_stored_credentials(credentials).is_none() => incomplete_since = None,
-            Ok(DirectoryState::Incomplete)
-                if incomplete_since.get_or_insert_with(Instant::now).elapsed() < INCOMPLETE_DIRECTORY_TIMEOUT => {}
-            Ok(_) => {
-                let result = snapshot.rebuild_deleted_directory();
-                result.unwrap_or_else(|error| tracing::warn!("cannot rebuild data_directory: {error:#}"));
-                return RestartRequired::DirectoryReplaced;
+/// The history that the agent has opened. The agent keeps it open, so its inode is not reused.
+pub(super) struct OpenHistory {
+    path: PathBuf,
+    inode: (u64, u64),
+    /// An earlier copy that was written in place has the same inode, but is shorter.
+    length: Arc<AtomicU64>,
+}
+
+impl OpenHistory {
+    pub(super) fn new(data_directory: &Path, length: Arc<AtomicU64>) -> anyhow::Result<Self> {
+        let path = data_directory.join(HISTORY_FILE);
+        let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { path, inode: (metadata.dev(), metadata.ino()), length })
+    }
+
+    fn is_current(&self) -> std::io::Result<bool> {
+        // It is read before the file, which the agent may extend meanwhile.
+        let expected_length = self.length.load(Ordering::SeqCst);
+        let metadata = self.path.metadata()?;
+        Ok((metadata.dev(), metadata.ino()) == self.inode && metadata.len() >= expected_length)
+    }
+
+    pub(super) fn ensure_current(&self) -> anyhow::Result<()> {
+        let is_current = self.is_current().with_context(|| format!("cannot read {}", self.path.display()))?;
+        ensure!(is_current, RestartRequired::DirectoryReplaced);
+        Ok(())
+    }
+
+    pub(super) async fn wait_for_replacement(&self, credentials: &Credentials) -> RestartRequired {
+        let mut missing_since = None;
+        loop {
+            match self.is_current() {
+                Ok(false) => return RestartRequired::DirectoryReplaced,
+                // Without credentials no new process could start.
+                Err(error) if error.kind() == ErrorKind::NotFound && load_stored_credentials(credentials).is_some() => {
+                    if missing_since.get_or_insert_with(Instant::now).elapsed() >= INCOMPLETE_DIRECTORY_TIMEOUT {
+                        return RestartRequired::DirectoryReplaced;
+                    }
+                }
+                // An unreadable directory is not a replaced one, and the tasks that need it report it.
+                _ => missing_since = None,
             }
-            // An unreadable directory is not a replaced one, and the tasks that need it report it.
-            Err(_) => {}
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
-        tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }

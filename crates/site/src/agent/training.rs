@@ -3,13 +3,17 @@
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::Round;
+use pessimist_protocol::wire::ErrorCode;
+use pessimist_task::Task;
 
+use super::release::fetch_task_text;
 use super::{Agent, get_first_round};
 use crate::background::{Problem, run_in_background};
 use crate::known_tasks::record_task;
 use crate::progress::{TrainingTimer, compute_training_budget};
-use crate::sharing::{record_columns_of_last_upload, record_outbox_consent};
+use crate::sharing::{read_cost_columns, record_cost_columns, record_outbox_consent};
 use crate::state::is_work_obsolete;
+use crate::storage::Slot;
 use crate::trainer::Trainer;
 
 const MIN_ROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -50,7 +54,7 @@ impl Agent<'_> {
             if timer.should_discard(views.borrow().as_ref()) {
                 return Ok((trainer, None));
             }
-            storage.write_outbox(job_round.round, &upload).map_err(Problem::from_storage_error)?;
+            storage.write_slot(Slot::Outbox, job_round.round, &upload).map_err(Problem::from_storage_error)?;
             record_outbox_consent(&source.config).map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))
         });
@@ -77,11 +81,23 @@ impl Agent<'_> {
         self.send_upload(round.round, upload, false).await.map(Ok)
     }
 
+    /// After a loss of `data_directory`, takes the cost columns from the task of the site's last upload.
+    async fn recover_cost_columns(&self) -> anyhow::Result<()> {
+        let base_version =
+            self.views.borrow().as_ref().and_then(|view| Some(view.last_upload.as_ref()?.receipt.base_version));
+        let (None, Some(base_version)) = (read_cost_columns(&self.source.config)?, base_version) else { return Ok(()) };
+        let version = match self.client.get_version(base_version).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => return Ok(()),
+            result => result?,
+        };
+        let Some(text) = fetch_task_text(self.client, &self.storage, &version).await? else { return Ok(()) };
+        record_cost_columns(&self.source.config, &Task::parse_toml(&text)?)
+    }
+
     async fn create_trainer(&mut self, round: &Round) -> anyhow::Result<Result<Trainer, Problem>> {
         let (run, first_round) = (round.run, get_first_round(round));
         let spec = self.client.get_run_description(run).await?.spec;
-        // The task file is the evidence for that record, so it is replaced afterwards.
-        record_columns_of_last_upload(&self.source.config)?;
+        self.recover_cost_columns().await?;
         self.storage.write_task(&spec.task_text)?;
         record_task(&self.source.config.data_directory, &spec.task_text, Some(round.base_version));
         self.report.borrow_mut().timing = spec.timing;

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pessimist_ledger::Hash;
+use pessimist_ledger::{Hash, Receipt};
 use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::Agent;
 use crate::state::{Record, get_current_release, is_work_obsolete};
+use crate::storage::Slot;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -31,11 +32,6 @@ impl Agent<'_> {
         match result {
             Ok(upload) => {
                 tracing::debug!(round, duration_ms = start.elapsed().as_millis(), "upload sent");
-                if upload.receipt.hash != Hash::digest_bytes(&contents)
-                    && !self.storage.is_upload_replaced(&upload.receipt)?
-                {
-                    self.hold_after_foreign_upload(&upload.receipt).await?;
-                }
                 self.append_records(&[Record::Upload(upload)]).await?;
             }
             Err(ClientError::Refused(error)) => {
@@ -68,6 +64,18 @@ impl Agent<'_> {
             if get_release() != initial_release {
                 return false;
             }
+        }
+    }
+
+    /// Call it for a receipt that the history lacks.
+    pub(super) fn warn_of_foreign_upload(&self, receipt: &Receipt) {
+        let outbox = self.storage.read_slot(Slot::Outbox).ok().flatten();
+        if !outbox.is_some_and(|(round, upload)| round > receipt.round || Hash::digest_bytes(&upload) == receipt.hash) {
+            tracing::warn!(
+                round = receipt.round,
+                "the cluster has an upload that this agent did not send: data_directory was lost or is outdated, or \
+                 two agents use one identity"
+            );
         }
     }
 

@@ -24,4 +24,4 @@ without `listed-columns.json`, and uploaded a model that was trained on the omit
 effect, since the default then comes from the task of the last upload. So the file also has a copy in `credentials_directory`, if that is writable. The tests are
 `rebuilt_directory_keeps_the_last_value_of_shared_columns` and the end of `default_of_shared_columns_is_within_both_the_first_task_and_the_last_list`.
 
-**Remainder.** [A read-only credentials directory has no current copy](../../open/bug-read-only-credentials-lose-listed-columns.md).
+**Remainder.** [A read-only credentials directory has no current copy](../site/bug-read-only-credentials-lose-listed-columns.md).

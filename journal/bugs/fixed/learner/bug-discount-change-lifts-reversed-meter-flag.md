@@ -8,6 +8,6 @@
 
 **Fix.** Only a run with the hash of the release's task ends that task's flag or replaces its effect signs.
 
-**Test.** `test_merge_under_another_discount_keeps_the_refusal_of_a_reversed_meter` in tests/operations/test_late_site.py.
+**Test.** `test_merge_of_two_sites_clears_no_reversed_meter_and_keeps_a_clearance` in tests/operations/test_clearance.py.
 
 **Cost.** A run under another `discount` no longer ends a flag that the release's task raised, even after a repair.

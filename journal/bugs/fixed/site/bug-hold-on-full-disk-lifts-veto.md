@@ -1,7 +1,7 @@
-# `policy hold` on a full disk, then `resume`, lifts a veto (open)
+# `policy hold` on a full disk, then `resume`, lifts a veto
 
-**Known issue (harm to a plant).** If a merge's flag reaches a plant whose disk is full, `policy hold` followed by `resume` can
-lift the veto. Free space while the agent runs, before `resume` or `approve`.
+**Fixed** by the [site lease](../../../decisions/site/site-lease.md): a flag is in the lease and in `state.json`, and every installation applies it.
+`hold_keeps_a_fault_while_latest_is_not_writable` and `no_command_lifts_a_flag_that_arrived_on_a_full_disk` show it. The rest of this entry describes release 0.3.0.
 
 **Found by** the tester of the fix that applies a merge's flag at once. The bug is older than that fix.
 

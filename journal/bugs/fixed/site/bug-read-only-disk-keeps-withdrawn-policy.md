@@ -1,8 +1,7 @@
-# On a read-only disk, a withdrawn policy still shows as adopted (partly open)
+# On a read-only disk, a withdrawn policy still shows as adopted
 
-**Known issue (wrong rows or no advice).** If both the data and the credentials directory are read-only when the alliance
-withdraws a policy, and the agent then stops, `policy show` says "Adopted" again and a replay gives setpoints. Live advice stops
-at its first failed save.
+**Fixed** by the [site lease](../../../decisions/site/site-lease.md), which is not on a disk.
+All cases of `test_alliances_withdrawal_applies_while_the_data_directory_is_read_only` pass, also the one with a killed agent. The rest of this entry describes release 0.3.0.
 
 **Found by** a tester of the site agent and connectors, once.
 

@@ -1,8 +1,7 @@
-# A withdrawn policy returns with earlier files (partly open)
+# A withdrawn policy returns with earlier files
 
-**Known issue (harm to a plant).** Earlier copies of both the data and the credentials directory undo `policy withdraw`. If the
-agent is stopped meanwhile, a policy that the alliance withdrew acts until the agent reaches the cluster. If the credentials were
-read-only at the withdrawal, an earlier data directory alone undoes it, unless `restore` writes it while they still are.
+**Fixed** by the [site lease](../../../decisions/site/site-lease.md): copied files carry no lease, and the ledger stores the plant's withdrawal.
+The former expected failure `test_earlier_copies_of_both_directories_do_not_undo_the_plants_withdrawal` passes, also with a reboot. The rest of this entry describes release 0.3.0.
 
 Cases: `copy-in-place-restores-withdrawn-policy`, `withdrawal-lost-while-disk-is-unmounted`. **Found by** a tester. Release 0.2.0 has both.
 The tester's scripts were lost, so the cases were reconstructed from their descriptions.

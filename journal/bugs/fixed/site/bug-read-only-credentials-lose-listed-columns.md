@@ -1,10 +1,9 @@
-# Beside read-only credentials, a lost data directory shared an omitted column (partly open)
+# Beside read-only credentials, a lost data directory shared an omitted column
 
-**Known issue (leaks and access).** A column that was removed from `shared_columns` while the credentials were read-only can be
-shared again if both that key and the data directory are lost, and the credentials have become writable since the agent's last
-start.
+**Fixed** with the [site lease](../../../decisions/site/site-lease.md): only site.toml lists the shared columns, and without the key there are none.
+Both cases of `test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentials` pass. The rest of this entry describes release 0.3.0.
 
-**Found by** a tester of the [copy of `listed-columns.json`](../fixed/import/bug-restart-widens-shared-columns.md) as a lead, and reproduced by a developer.
+**Found by** a tester of the [copy of `listed-columns.json`](../import/bug-restart-widens-shared-columns.md) as a lead, and reproduced by a developer.
 
 **Symptom.** `credentials_directory` was read-only when the site removed `level` from `shared_columns`. Then the data directory was lost under a stopped agent, and site.toml
 lacked the key. The agent uploaded a model that was trained on `level`.

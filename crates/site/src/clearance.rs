@@ -1,0 +1,112 @@
+//! What the merges' judgements of this site permit under one task.
+
+use pessimist_ledger::{Hash, Judgement};
+use pessimist_safety::{Verdict, VerdictKind};
+
+/// The policy file's metadata has this key if the plant's own statement replaced a clearance.
+pub(crate) const METER_VERIFIED_KEY: &str = "meter_verified";
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Clearance {
+    /// Such as `wrong_unit`.
+    pub(crate) finding: Option<String>,
+    /// Whether a merge under the task has used the site.
+    is_judged: bool,
+    effect_signs: Option<Vec<i8>>,
+    is_meter_verified: bool,
+}
+
+fn create_adopted_verdict() -> Verdict {
+    Verdict { kind: VerdictKind::Adopted, reason: String::new(), estimated_gain: None, reward_scale: 1.0 }
+}
+
+impl Clearance {
+    /// `judgements` are oldest first. Those of later tasks count too, since tasks may share a faulty column.
+    pub(crate) fn new(judgements: &[Judgement], task_hash: Option<Hash>, is_meter_verified: bool) -> Self {
+        let index = judgements.iter().position(|judgement| Some(judgement.task_hash) == task_hash);
+        let findings = judgements[index.unwrap_or(0)..].iter().filter_map(|judgement| judgement.finding.as_deref());
+        let rank_finding = |finding: &&str| {
+            let mut verdict = create_adopted_verdict();
+            verdict.apply_diagnosis(Some(finding));
+            verdict.kind
+        };
+        let findings = findings.filter(|finding| !(is_meter_verified && *finding == Verdict::OPPOSITE_EFFECT));
+        Self {
+            finding: findings.max_by_key(rank_finding).map(Into::into),
+            is_judged: index.is_some(),
+            effect_signs: index.and_then(|index| judgements[index].effect_signs.clone()),
+            is_meter_verified,
+        }
+    }
+
+    /// Applies what holds for any log. `verdict` may be from an earlier derivation.
+    pub(crate) fn restrict_verdict(&self, verdict: &mut Verdict) {
+        if self.is_judged && self.effect_signs.is_none() && !self.is_meter_verified {
+            verdict.apply_clearance(None, &[]);
+        }
+        verdict.apply_diagnosis(self.finding.as_deref());
+    }
+
+    /// Returns the most permissive verdict that [`Self::restrict_verdict`] leaves, unless that is an adoption.
+    pub(crate) fn find_restriction(&self) -> Option<Verdict> {
+        let mut verdict = create_adopted_verdict();
+        self.restrict_verdict(&mut verdict);
+        (!verdict.is_adopted()).then_some(verdict)
+    }
+
+    /// Applies the clearance to the verdict on a log whose setpoints have `mean_effects`.
+    pub(crate) fn judge_verdict(&self, verdict: &mut Verdict, mean_effects: &[f32]) {
+        if !self.is_meter_verified {
+            verdict.apply_clearance(self.effect_signs.as_deref(), mean_effects);
+        }
+        verdict.apply_diagnosis(self.finding.as_deref());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use VerdictKind::{Adopted, Uncleared, Vetoed};
+
+    use super::*;
+
+    fn create_judgement(task: u8, finding: Option<&str>, effect_signs: Option<i8>) -> Judgement {
+        let (finding, effect_signs) = (finding.map(Into::into), effect_signs.map(|sign| vec![sign]));
+        Judgement { task_hash: Hash([task; 32]), finding, effect_signs, ..Judgement::default() }
+    }
+
+    fn judge_effect(judgements: &[Judgement], task: u8, effect: f32, is_meter_verified: bool) -> VerdictKind {
+        let mut verdict = create_adopted_verdict();
+        Clearance::new(judgements, Some(Hash([task; 32])), is_meter_verified).judge_verdict(&mut verdict, &[effect]);
+        verdict.kind
+    }
+
+    #[test]
+    fn offsets_need_a_clearance_for_the_task_and_the_present_effects_or_a_verified_meter() {
+        let opposite = Some(Verdict::OPPOSITE_EFFECT);
+        for (judgement, effect, expected, expected_if_verified) in [
+            (create_judgement(1, None, Some(-1)), -2.0, Adopted, Adopted),
+            (create_judgement(1, None, Some(-1)), 2.0, Uncleared, Adopted),
+            (create_judgement(1, None, None), -2.0, Uncleared, Adopted),
+            (create_judgement(2, None, Some(-1)), -2.0, Uncleared, Adopted),
+            (create_judgement(1, opposite, None), 2.0, Uncleared, Adopted),
+            (create_judgement(1, Some("wrong_unit"), None), -2.0, Vetoed, Vetoed),
+        ] {
+            let judgements = [judgement];
+            let actual = [false, true].map(|is_verified| judge_effect(&judgements, 1, effect, is_verified));
+            assert_eq!(actual, [expected, expected_if_verified], "{judgements:?} {effect}");
+        }
+        assert_eq!(judge_effect(&[], 1, -2.0, false), Uncleared);
+    }
+
+    #[test]
+    fn flag_applies_to_its_task_and_to_those_that_were_judged_before() {
+        let judgements = [
+            create_judgement(1, None, Some(1)),
+            create_judgement(2, Some("wrong_unit"), None),
+            create_judgement(3, Some(Verdict::OPPOSITE_EFFECT), None),
+            create_judgement(4, Some("low_variation"), Some(1)),
+        ];
+        let actual = [1, 2, 3, 4, 5].map(|task| judge_effect(&judgements, task, 1.0, false));
+        assert_eq!(actual, [Vetoed, Vetoed, Uncleared, Adopted, Vetoed]);
+    }
+}

@@ -1,0 +1,103 @@
+"""A policy acts only under a lease that the site obtained since boot."""
+
+import json
+import shutil
+import subprocess
+import tomllib
+
+from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK
+from test_agent_recovery import install_next_version, show_policy
+
+from tools.harness.cluster import wait_until
+
+
+def replay_advice(cluster, *options):
+    """Returns the error, or None if the policy was applied."""
+    result = cluster.run_process("advise", *(options or ["--config", "site.toml"]), machine="north")
+    return result.stderr if result.returncode else None
+
+
+def test_rebooted_site_keeps_its_policy_and_uses_it_only_after_contact(cluster):
+    cluster.add_site("north")
+    install_next_version(cluster)
+    for name in [*"abc", "north"]:
+        cluster.kill_process(name)
+    assert replay_advice(cluster) is None
+
+    cluster.reboot_site("north")
+    cluster.start_agent("north")
+    files = "--policy", "data/released/policy.onnx", "--task", "data/released/task.toml", "logs"
+    assert "has no lease" in replay_advice(cluster) and "has no lease" in replay_advice(cluster, *files)
+    assert show_policy(cluster)["has_policy"]
+    assert "has no lease" in cluster.run_process("policy", "show", machine="north").stdout
+    for name in "abc":
+        cluster.start_node(name)
+    wait_until(lambda: replay_advice(cluster) is None, "the lease")
+
+
+def test_revoked_site_ends_its_policy_also_after_an_earlier_copy_returns(cluster):
+    cluster.add_site("north")
+    install_next_version(cluster)
+    cluster.stop_process("north")
+    shutil.copytree(cluster.root / "north/data", cluster.root / "copy")
+    cluster.start_agent("north")
+    cluster.run_command("sites", "revoke", "north")
+    assert cluster.processes["north"].wait(60) == 77
+    assert show_policy(cluster).items() >= {"is_revoked": True, "has_policy": False}.items()
+    shutil.copytree(cluster.root / "copy", cluster.root / "north/data", dirs_exist_ok=True)
+    assert "revoked" in replay_advice(cluster)
+    cluster.reboot_site("north")
+    assert "has no lease" in replay_advice(cluster)
+
+    cluster.invite_site("north", SITE_CONFIG)
+    cluster.enrol_site("north").check_returncode()
+    cluster.start_agent("north")
+    wait_until(lambda: replay_advice(cluster) is None, "the policy")
+
+
+def test_cluster_keeps_a_withdrawal_that_no_disk_of_the_site_could_store(cluster):
+    directory = cluster.root / "north"
+    cluster.add_site("north")
+    install_next_version(cluster)
+    cluster.stop_process("north")
+    subprocess.run(["chmod", "-R", "a-w", directory], check=True)
+    try:
+        command = [*DROP_CAPABILITIES, cluster.binary, "policy", "withdraw", "--json"]
+        status = json.loads(subprocess.check_output(command, cwd=directory))
+    finally:
+        subprocess.run(["chmod", "-R", "u+w", directory], check=True)
+    assert status.items() >= {"is_hold_confirmed": True, "is_removal_pending": True}.items()
+    assert "withdrawn at this plant" in replay_advice(cluster)
+    cluster.reboot_site("north")
+    cluster.start_agent("north")
+    wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
+    assert cluster.run_command("policy", "resume", machine="north")["has_policy"]
+    assert replay_advice(cluster) is None
+
+
+def test_withdrawal_during_an_outage_is_reported_as_unconfirmed_until_the_agent_has_sent_it(cluster):
+    cluster.add_site("north")
+    install_next_version(cluster)
+    for name in "abc":
+        cluster.kill_process(name)
+    result = cluster.run_process("policy", "withdraw", machine="north")
+    assert result.returncode == 0 and "has not confirmed" in result.stdout, result
+    assert not show_policy(cluster)["has_policy"]
+    for name in "abc":
+        cluster.start_node(name)
+    wait_until(lambda: show_policy(cluster)["is_hold_confirmed"], "the confirmation")
+    assert show_policy(cluster)["withdrawn_at_ms"]
+
+
+def test_enrol_lists_the_tasks_columns_and_check_log_names_any_other(cluster):
+    path, text = cluster.root / "north/site.toml", SITE_CONFIG.partition("shared_columns")[0] + "[limits]\n"
+    cluster.prepare_site("north")
+    path.write_text(text)
+    cluster.enrol_site("north").check_returncode()
+    assert path.read_text().endswith(text)
+    columns = tomllib.loads(path.read_text())["shared_columns"]
+    assert sorted(columns) == ["inflow", "level", "reward", "series", "timestamp"]
+    (cluster.root / "wider.toml").write_text(TASK + NEW_SENSOR)
+    result = cluster.run_process("check-log", "../wider.toml", "--config", "site.toml", machine="north")
+    assert result.returncode != 0 and '"outflow"; to allow that, add it to shared_columns' in result.stderr
+    cluster.run_command("check-log", "../task/task.toml", "--config", "site.toml", machine="north")
