@@ -157,7 +157,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
 - [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
 - [piped-history-spends-budgets](bugs/open/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets (open)
-- [policy-file-ignores-compound-constraint](bugs/open/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36, partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-file-rows-count-as-own](bugs/open/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32, open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
@@ -594,6 +593,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
+- [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks

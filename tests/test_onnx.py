@@ -64,7 +64,7 @@ def test_shared_policy_is_invalid_and_finite_for_unusable_input(policy_directory
 
 
 @pytest.mark.parametrize("run_model", [run_onnxruntime, run_tract])
-@pytest.mark.parametrize("name", ["adopted", "vetoed", "stepped", "constrained"])
+@pytest.mark.parametrize("name", ["adopted", "vetoed", "stepped", "limited", "constrained"])
 def test_site_policy_agrees_for_any_input(policy_directory, name, run_model):
     path = policy_directory / f"{name}.onnx"
     onnx.checker.check_model(path, full_check=True)

@@ -1,21 +1,26 @@
 //! A site's limits on all of its actions.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use pessimist_nn::Matrix;
-use pessimist_stats::compute_quantile;
+use pessimist_stats::{compute_covariance, compute_quantile};
 use pessimist_task::formula::{Formula, Instruction};
-use pessimist_task::{Log, Role, Task};
+use pessimist_task::{Constraint, Log, Role, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::effects::{Outcome, SiteEffects, is_logarithmic};
+use crate::effects::{Outcome, SiteEffects, is_logarithmic, read_sensor};
 use crate::fleet::{FleetEffects, MergedEffect};
 use crate::limit::{Limit, Side};
 use crate::margin::{Bound, Margin, SoftSensor, list_measured_margins};
 use crate::sample::Sample;
 
-/// An action is relevant to an outcome if its range has this fraction of the strongest action's effect.
-const MIN_EFFECT_FRACTION: f32 = 0.15;
+/// An action is relevant to an outcome if its usual variation has this fraction of the strongest action's effect.
+const MIN_EFFECT_FRACTION: f32 = 0.05;
+/// Feedback with this loop gain corrects two thirds of an error.
+const STRONG_LOOP_GAIN: f32 = 2.0;
+/// A sensor that follows the action would predict the demand well in the log, and run away in closed loop.
+const MAX_LOAD_LOOP_GAIN: f32 = 0.4;
 /// The quantile of a load sensor that counts as its logged peak.
 const PEAK_LEVEL: f32 = 0.998;
 
@@ -26,6 +31,8 @@ pub struct ConstraintCritic {
     pub(crate) limits: Vec<Limit>,
     /// The actions and sides that may harm a constraint that has no limit.
     unguarded: Vec<(usize, Side)>,
+    /// For each action, the change of the reward per unit, in multiples of its magnitude. It is 0 unless it is clear.
+    reward_gains: Vec<f32>,
 }
 
 /// The effects that one site assumes.
@@ -40,36 +47,73 @@ impl Effects<'_> {
         self.fleet.find_effect(self.site, action_index, outcome)
     }
 
-    /// Returns the relevant effects of the site's actions, the one that moves `outcome` fastest first.
+    /// Returns the effect through which a margin with `sign` is best kept: the fastest, and if possible one that does
+    /// not oppose an immediate constraint.
+    fn select_effect(&self, outcome: Outcome, sign: f32) -> Option<MergedEffect> {
+        let is_opposed = |effect: &MergedEffect| {
+            self.sample.task.constraints.iter().enumerate().any(|(index, declared)| {
+                let other = self.find_effect(effect.action_index, Outcome::Constraint(index));
+                other.filter(|other| other.lag.is_immediate() && other.outcome != outcome).is_some_and(|other| {
+                    list_signs(declared).any(|other_sign| other_sign * other.gain * sign * effect.gain < 0.0)
+                })
+            })
+        };
+        let rank_effect = |effect: &MergedEffect| {
+            (!is_opposed(effect), effect.measure_size() / (effect.lag.count_steps() as f32).sqrt())
+        };
+        self.list_effects(outcome)
+            .into_iter()
+            .max_by(|left, right| rank_effect(left).partial_cmp(&rank_effect(right)).unwrap_or(Ordering::Equal))
+    }
+
+    /// Returns the relevant effects of the site's actions, the largest first.
     fn list_effects(&self, outcome: Outcome) -> Vec<MergedEffect> {
         let mut effects: Vec<_> =
             (0..self.sample.log.action_count).filter_map(|index| self.find_effect(index, outcome)).collect();
-        let measure_size =
-            |effect: &MergedEffect| effect.gain.abs() * self.sample.get_action_range(effect.action_index);
-        let min_size = MIN_EFFECT_FRACTION * effects.iter().map(measure_size).fold(0.0, f32::max);
-        effects
-            .retain(|effect| measure_size(effect) > min_size && !self.sample.log.is_action_absent[effect.action_index]);
-        let measure_speed = |effect: &MergedEffect| measure_size(effect) / (effect.lag.count_steps() as f32).sqrt();
-        effects.sort_by(|left, right| measure_speed(right).total_cmp(&measure_speed(left)));
+        let min_size = MIN_EFFECT_FRACTION * effects.iter().map(MergedEffect::measure_size).fold(0.0, f32::max);
+        effects.retain(|effect| {
+            effect.measure_size() > min_size && !self.sample.log.is_action_absent[effect.action_index]
+        });
+        effects.sort_by(|left, right| right.measure_size().total_cmp(&left.measure_size()));
         effects
     }
 
-    fn fit_limit(&self, margin: &Margin, outcome: Outcome, may_read_load: bool) -> Option<Limit> {
-        let effect = *self.list_effects(outcome).first()?;
+    fn fit_limit(&self, margin: &Margin, outcome: Outcome) -> Option<Limit> {
+        let mut effect = self.select_effect(outcome, margin.bound.get_sign())?;
+        let source =
+            margin.constraint_index.and_then(|index| self.find_effect(effect.action_index, Outcome::Source(index)));
+        if margin.is_estimated {
+            effect = source.filter(|source| source.max_gain / effect.max_gain > 0.0)?;
+        } else {
+            // A constraint follows the source less a loss, so the source's gain is the larger and the clearer one.
+            let factor = source.map_or(1.0, |source| source.gain / effect.max_gain).max(1.0);
+            (effect.max_gain, effect.lag) = (factor * effect.max_gain, effect.lag.stretch_response(factor));
+        }
+        let is_disturbance = |&index: &usize| match self.sample.task.observations[index].role {
+            Some(role) => role == Role::Disturbance,
+            None => self.list_effects(Outcome::Observation(index)).is_empty(),
+        };
         let (disturbances, mut loads): (Vec<_>, Vec<_>) =
-            self.sample.list_varying_observations().into_iter().partition(|&index| {
-                let role = self.sample.task.observations[index].role;
-                role.map_or_else(
-                    || self.list_effects(Outcome::Observation(index)).is_empty(),
-                    |role| role == Role::Disturbance,
-                )
-            });
-        // A sensor that follows the action would predict the demand well in the log, and run away in closed loop.
-        loads.retain(|&index| {
-            let effects = self.list_effects(Outcome::Observation(index));
-            may_read_load && effects.first().is_some_and(|main| main.action_index != effect.action_index)
-        });
+            self.sample.list_varying_observations().into_iter().partition(is_disturbance);
+        // Only a controlled sensor can show what another action does to an immediate constraint.
+        let is_coupled = effect.lag.is_immediate() && self.sample.log.action_count > 1;
+        loads.retain(|&index| is_coupled && self.measure_load_loop_gain(margin, &effect, index) < MAX_LOAD_LOOP_GAIN);
         Limit::fit_margin(self.sample, margin, &effect, &disturbances, &loads)
+    }
+
+    /// Returns how much of a change of the action would return through a curve that reads the observation `index`.
+    fn measure_load_loop_gain(&self, margin: &Margin, effect: &MergedEffect, index: usize) -> f32 {
+        let (log, sensor) = (&self.sample.log, read_sensor(self.sample, index));
+        let compute_demand = |row: usize| {
+            log.get_action(row - 1)[effect.action_index]
+                - margin.values[row] / (margin.bound.get_sign() * effect.max_gain)
+        };
+        let pairs = self.sample.spread_rows(4000, 1).into_iter().map(|row| (sensor[row], compute_demand(row)));
+        let (readings, demands): (Vec<f32>, Vec<f32>) = pairs.filter(|(_, demand)| demand.is_finite()).unzip();
+        let slope = compute_covariance(&readings, &demands) / compute_covariance(&readings, &readings);
+        (slope as f32
+            * self.find_effect(effect.action_index, Outcome::Observation(index)).map_or(0.0, |effect| effect.gain))
+        .abs()
     }
 
     /// Returns the sides of the actions that may reduce a margin with `sign`. An unknown effect may reduce any.
@@ -83,6 +127,11 @@ impl Effects<'_> {
     }
 }
 
+/// Returns the signs of a constraint's margins.
+fn list_signs(declared: &Constraint) -> impl Iterator<Item = f32> {
+    declared.min.map(|_| 1.0).into_iter().chain(declared.max.map(|_| -1.0))
+}
+
 impl ConstraintCritic {
     pub fn from_log(task: &Task, log: &Log, site: &SiteEffects, fleet: &FleetEffects) -> Self {
         let mut critic = Self { action_count: log.action_count, ..Self::default() };
@@ -91,19 +140,21 @@ impl ConstraintCritic {
         }
         let sample = &Sample::from_log(task, log);
         let effects = Effects { sample, site, fleet };
+        let find_reward_gain = |index| effects.find_effect(index, Outcome::Reward).map_or(0.0, |effect| effect.gain);
+        critic.reward_gains = (0..log.action_count).map(find_reward_gain).collect();
         for (index, declared) in task.constraints.iter().enumerate() {
             let outcome = Outcome::Constraint(index);
             let estimate_margin = || {
                 SoftSensor::from_sample(sample, index)?.estimate_margin(sample, *fleet.envelope_factors.get(&index)?)
             };
             let Some(margins) = list_measured_margins(sample, index).or_else(|| Some(vec![estimate_margin()?])) else {
-                for sign in declared.min.map(|_| 1.0).into_iter().chain(declared.max.map(|_| -1.0)) {
+                for sign in list_signs(declared) {
                     critic.unguarded.extend(effects.list_harmful_sides(outcome, sign));
                 }
                 continue;
             };
             for margin in margins {
-                match effects.fit_limit(&margin, outcome, true) {
+                match effects.fit_limit(&margin, outcome) {
                     Some(limit) => critic.limits.push(limit),
                     None => critic.unguarded.extend(effects.list_harmful_sides(outcome, margin.bound.get_sign())),
                 }
@@ -114,19 +165,52 @@ impl ConstraintCritic {
             let values = sample.copy_observation(index);
             let peak = Bound::Capacity(compute_quantile(values.iter().copied(), PEAK_LEVEL));
             let margin = Margin::new(None, peak, &values, Some(Formula(vec![Instruction::Observation(index)])));
-            critic.limits.extend(effects.fit_limit(&margin, Outcome::Observation(index), false));
+            critic.limits.extend(effects.fit_limit(&margin, Outcome::Observation(index)));
         }
         critic
     }
 
     pub fn has_limit(&self, action_index: usize, side: Side) -> bool {
-        self.limits.iter().any(|limit| (limit.action_index, limit.get_side()) == (action_index, side))
+        self.list_limits(action_index, side).next().is_some()
     }
 
-    /// Returns whether the action has a limit on `side`, and every constraint that it may harm there has one too.
+    /// Returns whether the action has a constraint's limit on `side`, and every constraint that it may harm there has one too.
     /// Only then may it leave its logged values.
     pub fn is_guarded(&self, action_index: usize, side: Side) -> bool {
-        self.has_limit(action_index, side) && !self.unguarded.contains(&(action_index, side))
+        self.list_limits(action_index, side).any(|limit| limit.constraint_index.is_some())
+            && !self.unguarded.contains(&(action_index, side))
+    }
+
+    /// Returns whether feedback would correct most of an error in each of the action's limits on `side`.
+    pub fn has_strong_feedback(&self, action_index: usize, side: Side) -> bool {
+        self.list_limits(action_index, side).all(|limit| limit.get_loop_gain() >= STRONG_LOOP_GAIN)
+    }
+
+    /// Returns the change of the reward per unit of the action, as a multiple of the reward's magnitude.
+    pub fn get_reward_gain(&self, action_index: usize) -> f32 {
+        self.reward_gains.get(action_index).copied().unwrap_or(0.0)
+    }
+
+    /// Returns where an action settles that follows its limits on `side`, from a steady state at `value`.
+    pub fn find_steady_limit(&self, action_index: usize, side: Side, observation: &[f32], value: f32) -> f32 {
+        let find_distance = |limit: &Limit| {
+            side.get_sign() * (limit.compute_value(observation) - value) / (1.0 + limit.get_loop_gain())
+        };
+        value + side.get_sign() * self.list_limits(action_index, side).map(find_distance).fold(f32::MAX, f32::min)
+    }
+
+    /// Returns whether a `change` of one observation widens a limit, as a faulty sensor could.
+    pub fn is_loosened_by(&self, observation: &[f32], index: usize, change: f32) -> bool {
+        let mut changed = observation.to_vec();
+        changed[index] += change;
+        let is_loosened = |limit: &Limit| {
+            limit.get_side().get_sign() * (limit.compute_value(&changed) - limit.compute_value(observation)) > 0.0
+        };
+        self.limits.iter().any(is_loosened)
+    }
+
+    pub(crate) fn list_limits(&self, action_index: usize, side: Side) -> impl Iterator<Item = &Limit> {
+        self.limits.iter().filter(move |limit| (limit.action_index, limit.get_side()) == (action_index, side))
     }
 
     /// Returns the controlled observations that the curves read.

@@ -53,6 +53,25 @@ pub struct Curve {
 }
 
 impl Curve {
+    /// Beyond the logged range of each observation, the curve continues only where `sign * curve` rises.
+    pub fn restrict_extrapolation(&mut self, sample: &Sample, sign: f32) {
+        for (linear_term, first_slope) in self.terms.clone().into_iter().filter(|(term, _)| term.knot.is_none()) {
+            let index = linear_term.observation_index;
+            let values = sample.copy_observation(index);
+            let [min, max] = [0.001, 0.999].map(|level| compute_quantile(values.iter().copied(), level));
+            let terms = self.terms.iter_mut().filter(|(term, _)| term.observation_index == index);
+            let mut last_slope = 0.0;
+            for (term, weight) in terms {
+                term.knot = term.knot.or((sign * first_slope > 0.0).then_some(min));
+                last_slope += *weight;
+            }
+            if sign * last_slope < 0.0 {
+                self.terms.push((Term { observation_index: index, knot: Some(max) }, -last_slope));
+                self.intercept += last_slope * max;
+            }
+        }
+    }
+
     pub fn compute_value(&self, observation: &[f32]) -> f32 {
         self.intercept + self.terms.iter().map(|(term, weight)| weight * term.compute_value(observation)).sum::<f32>()
     }

@@ -7,28 +7,35 @@ use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_stats::{compute_mean, compute_quantile, compute_standard_deviation};
 use pessimist_task::{Log, Role, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::curve::list_terms;
 use crate::lag::Lag;
-use crate::margin::{SoftSensor, find_measurement, list_measured_margins};
+use crate::margin::{SoftSensor, list_measured_margins};
 use crate::regression::{Design, select_rows};
 use crate::sample::Sample;
 
 /// An event is larger than this fraction of the action's range.
 const MIN_EVENT_FRACTION: f32 = 0.004;
+/// If there are enough, only changes of this multiple of the 90th percentile are events.
+const OUTLIER_FACTOR: f32 = 4.0;
 /// A change is scheduled if the previous or the next day has the same one, within this fraction.
 const SCHEDULE_TOLERANCE: f32 = 0.3;
 const MIN_EVENT_COUNT: usize = 12;
 const MAX_EVENT_COUNT: usize = 4000;
 const REGRESSION_ROW_COUNT: usize = 12_000;
 const RIDGE: f64 = 1e-4;
-/// Responses are followed for the task's horizon, within these numbers of steps.
-const HORIZON_RANGE: [f64; 2] = [16.0, 256.0];
+/// Responses are followed for the task's horizon, within these numbers of steps, if the log's runs are long enough.
+const HORIZON_RANGE: [f64; 2] = [160.0, 256.0];
+/// The reward is averaged over this many horizons, so that filling or emptying a store counts for little.
+const REWARD_HORIZON_COUNT: usize = 2;
+/// The last offsets, and the fraction of an event that must remain at them to show a lasting response.
+const LATE_OFFSET_COUNT: usize = 3;
+const MIN_PERSISTENCE: f64 = 0.3;
 const RAMP_STEP_COUNT: usize = 4;
-const MAX_DELAY: u16 = 32;
+const MAX_DELAY: u16 = 64;
 /// Errors are summed over this many periods, since the responses to nearby events overlap.
 const PERIOD_COUNT: usize = 32;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
@@ -36,12 +43,14 @@ const DAY_MICROSECONDS: i64 = 86_400_000_000;
 /// A quantity that may respond to the actions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
-    /// In multiples of the site's mean absolute reward, and averaged over the horizon.
+    /// In multiples of the site's mean absolute reward, and averaged over several horizons.
     Reward,
     /// The constraint's value, or its logarithm for a capacity.
     Constraint(usize),
     /// The observation, or its logarithm if the task's range has no negative values.
     Observation(usize),
+    /// The source of the constraint's soft sensor, on the scale of [`Self::Constraint`].
+    Source(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +63,8 @@ pub struct Effect {
     /// The larger magnitude of the gains at the lower and the higher half of the action's values, with its sign.
     pub max_gain: f32,
     pub lag: Lag,
+    /// The standard deviation of the logged action.
+    pub action_scale: f32,
 }
 
 impl Effect {
@@ -76,12 +87,6 @@ impl SiteEffects {
             return Self::default();
         }
         let sample = &Sample::from_log(task, log);
-        let measure_factor = |index: usize| {
-            let factor =
-                SoftSensor::from_sample(sample, index)?.measure_envelope_factor(find_measurement(sample, index)?)?;
-            factor.is_finite().then_some((index, factor))
-        };
-        let envelope_factors = (0..task.constraints.len()).filter_map(measure_factor).collect();
         let (outcomes, series): (Vec<_>, Vec<_>) = list_outcomes(sample).into_iter().unzip();
         let actions = (0..log.action_count).map(|index| sample.copy_action(index));
         let mut actions = remove_disturbances(sample, actions.chain(series).collect());
@@ -95,7 +100,15 @@ impl SiteEffects {
                 effects.extend((effect.gain + effect.standard_error + effect.max_gain).is_finite().then_some(effect));
             }
         }
-        Self { effects, envelope_factors }
+        let measure_factor = |index: usize| {
+            let responses = effects.iter().filter(|effect| effect.outcome == Outcome::Constraint(index));
+            let clearest =
+                responses.max_by(|left, right| left.compute_statistic().total_cmp(&right.compute_statistic()));
+            let lag = clearest.map(|effect| effect.lag).filter(|lag| !lag.is_immediate());
+            let factor = SoftSensor::from_sample(sample, index)?.measure_envelope_factor(sample, lag)?;
+            factor.is_finite().then_some((index, factor))
+        };
+        Self { envelope_factors: (0..task.constraints.len()).filter_map(measure_factor).collect(), effects }
     }
 }
 
@@ -103,11 +116,24 @@ pub fn is_logarithmic(task: &Task, observation_index: usize) -> bool {
     task.observations[observation_index].min >= 0.0
 }
 
+/// Returns the series of [`Outcome::Observation`].
+pub fn read_sensor(sample: &Sample, index: usize) -> Vec<f32> {
+    let mut values = sample.copy_observation(index);
+    if is_logarithmic(sample.task, index) {
+        let floor = 0.05 * compute_mean(values.iter().copied());
+        values.iter_mut().for_each(|value| *value = value.max(floor).ln());
+    }
+    values
+}
+
 fn list_outcomes(sample: &Sample) -> Vec<(Outcome, Vec<f32>)> {
     let Sample { task, log } = sample;
     let reward_scale = compute_mean(log.rewards.iter().map(|reward| reward.abs())).max(f32::MIN_POSITIVE);
     let mut outcomes = vec![(Outcome::Reward, log.rewards.iter().map(|reward| reward / reward_scale).collect())];
     for index in 0..task.constraints.len() {
+        outcomes.extend(
+            SoftSensor::from_sample(sample, index).map(|sensor| (Outcome::Source(index), sensor.list_scaled_sources())),
+        );
         let Some(margin) = list_measured_margins(sample, index).into_iter().flatten().next() else { continue };
         outcomes.push((
             Outcome::Constraint(index),
@@ -116,12 +142,7 @@ fn list_outcomes(sample: &Sample) -> Vec<(Outcome, Vec<f32>)> {
     }
     for index in sample.list_varying_observations() {
         if task.observations[index].role != Some(Role::Disturbance) {
-            let mut values = sample.copy_observation(index);
-            if is_logarithmic(task, index) {
-                let floor = 0.05 * compute_mean(values.iter().copied());
-                values.iter_mut().for_each(|value| *value = value.max(floor).ln());
-            }
-            outcomes.push((Outcome::Observation(index), values));
+            outcomes.push((Outcome::Observation(index), read_sensor(sample, index)));
         }
     }
     outcomes
@@ -191,8 +212,8 @@ fn compute_innovations(sample: &Sample) -> Vec<Vec<f32>> {
     let changes: Vec<_> =
         (0..sample.log.action_count).map(|index| compute_differences(sample, &sample.copy_action(index))).collect();
     let (observations, mut innovations) = (sample.list_varying_observations(), changes.clone());
-    let list_features =
-        || observations.iter().map(|&index| compute_differences(sample, &sample.copy_observation(index)));
+    let terms = list_terms(sample, &observations);
+    let list_features = || terms.iter().map(|term| compute_differences(sample, &term.compute_series(sample)));
     subtract_fits(&sample.spread_rows(2 * REGRESSION_ROW_COUNT, 1), list_features, &mut innovations);
     for (innovation, change) in innovations.iter_mut().flatten().zip(changes.iter().flatten()) {
         *innovation = innovation.clamp(change.min(0.0), change.max(0.0));
@@ -203,13 +224,16 @@ fn compute_innovations(sample: &Sample) -> Vec<Vec<f32>> {
 /// One action's events, and its own course after them.
 struct Events<'a> {
     action_index: usize,
+    action_scale: f32,
     rows: Vec<usize>,
+    /// The end of each event's run.
+    end_rows: Vec<usize>,
     /// 1 for the events at the higher half of the action's values, and otherwise 0.
     is_high: DVector<f64>,
     sizes: DMatrix<f64>,
     /// What the instrument must not correlate with, apart from the outcome's own level.
     controls: Vec<Vec<f32>>,
-    /// Responses are measured between these numbers of steps after an event.
+    /// Responses are measured these numbers of steps after an event.
     offsets: Vec<usize>,
     action: &'a [f32],
     /// For each time constant, the action's response without a delay.
@@ -219,7 +243,9 @@ struct Events<'a> {
 impl<'a> Events<'a> {
     fn new(sample: &Sample, sizes: &[f32], action_index: usize, actions: &'a [Vec<f32>]) -> Option<Self> {
         let (action, timestamps) = (&actions[action_index], &sample.log.timestamps);
+        let longest_run = sample.list_runs().map(|run| run.len()).max().unwrap_or(0);
         let horizon = (1.0 - sample.task.discount).recip().clamp(HORIZON_RANGE[0], HORIZON_RANGE[1]) as usize;
+        let horizon = horizon.min(longest_run / 3).max(2 * RAMP_STEP_COUNT);
         let day_step_count = (DAY_MICROSECONDS as f64 * 1e-6 / sample.task.step_seconds).round() as usize;
         let is_scheduled = |row: usize| {
             [row.wrapping_sub(day_step_count), row + day_step_count].into_iter().any(|other| {
@@ -228,8 +254,13 @@ impl<'a> Events<'a> {
                     && (sizes[other] - sizes[row]).abs() < SCHEDULE_TOLERANCE * sizes[row].abs()
             })
         };
+        // The rare large changes are the manual ones, and the others a fit's errors. A dither has no such outliers.
         let min_size = MIN_EVENT_FRACTION * sample.get_action_range(action_index);
-        let max_delay = MAX_DELAY.min(horizon as u16 / 4);
+        let outlier_size = OUTLIER_FACTOR * compute_quantile(sizes.iter().map(|size| size.abs()), 0.9);
+        let outlier_count =
+            (0..sizes.len()).filter(|&row| sizes[row].abs() > outlier_size.max(min_size) && !is_scheduled(row)).count();
+        let min_size = if outlier_count >= MIN_EVENT_COUNT { outlier_size.max(min_size) } else { min_size };
+        let max_delay = MAX_DELAY.min(horizon as u16 / 2);
         let rows =
             sample.list_runs().flat_map(|run| run.start + 1 + usize::from(max_delay)..run.end.saturating_sub(horizon));
         let mut rows: Vec<usize> = rows.filter(|&row| sizes[row].abs() > min_size && !is_scheduled(row)).collect();
@@ -252,10 +283,12 @@ impl<'a> Events<'a> {
         Some(Self {
             sizes: DMatrix::from_iterator(rows.len(), 1, rows.iter().map(|&row| sizes[row].into())),
             action_index,
+            action_scale: compute_standard_deviation(&sample.copy_action(action_index)),
             is_high: DVector::from_iterator(rows.len(), levels.iter().map(|&level| f64::from(level > median_level))),
             controls,
-            offsets: list_powers_of_two(horizon as u16 - 1).map(usize::from).chain([horizon]).collect(),
-            responses: list_powers_of_two(2 * horizon as u16).map(simulate_response).collect(),
+            end_rows: rows.iter().map(|&row| sample.log.find_segment(row).end_row).collect(),
+            offsets: list_powers_of_two(horizon as u16 - 1).skip(1).map(usize::from).chain([horizon]).collect(),
+            responses: list_powers_of_two(horizon as u16 / 2).map(simulate_response).collect(),
             rows,
             action,
         })
@@ -276,39 +309,58 @@ impl<'a> Events<'a> {
             // A half counts only as far as it exceeds the whole by more than half of its error.
             let factor = halves.iter().map(|(half, error)| half / gain - 0.5 * error / gain.abs()).fold(1.0, f64::max);
             let [gain, standard_error, max_gain] = [gain, standard_error, factor * gain].map(|value| value as f32);
-            Effect { action_index: self.action_index, outcome, gain, standard_error, max_gain, lag }
+            Effect {
+                action_index: self.action_index,
+                outcome,
+                gain,
+                standard_error,
+                max_gain,
+                lag,
+                action_scale: self.action_scale,
+            }
         };
         if is_averaged {
             let [inputs, outputs] = [self.action, values].map(|values| {
-                let compute_change =
-                    |&row: &usize| compute_mean(values[row..row + horizon].iter().copied()) - values[row - 1];
-                DMatrix::from_iterator(self.rows.len(), 1, self.rows.iter().map(|row| compute_change(row).into()))
+                let compute_change = |event: usize, _| {
+                    let (row, end_row) = (self.rows[event], self.end_rows[event]);
+                    let later_values = values[row..end_row].iter().take(REWARD_HORIZON_COUNT * horizon);
+                    f64::from(compute_mean(later_values.copied()) - values[row - 1])
+                };
+                DMatrix::from_fn(self.rows.len(), 1, compute_change)
             });
             let [inputs, outputs] = [inputs, outputs].map(|changes| design.compute_residuals(changes, RIDGE));
             return create_effect(&inputs, &outputs, &DVector::repeat(1, 1.0), Lag::default());
         }
-        // Unlike the levels, the increments between the offsets have almost independent errors.
-        let list_increments = |values: &[f32], delay: u16| {
-            DMatrix::from_fn(self.rows.len(), self.offsets.len() - 1, |event, index| {
+        let list_changes = |values: &[f32], delay: u16| {
+            DMatrix::from_fn(self.rows.len(), self.offsets.len(), |event, index| {
                 let row = self.rows[event] - usize::from(delay);
-                f64::from(values[row + self.offsets[index + 1]] - values[row + self.offsets[index]])
+                f64::from(values[row + self.offsets[index]] - values[row])
             })
         };
-        let outputs = design.compute_residuals(list_increments(values, 0), RIDGE);
+        let outputs = design.compute_residuals(list_changes(values, 0), RIDGE);
         let weights = outputs.row_variance_tr().map(|variance| (variance + f64::MIN_POSITIVE.sqrt()).recip());
         let output_responses = outputs.tr_mul(&instrument).component_mul(&weights);
+        // A response may start in the other direction, so its end decides the sign, if the action's change lasts.
+        let sum_late_changes =
+            |changes: &DMatrix<f64>| changes.tr_mul(&instrument).iter().rev().take(LATE_OFFSET_COUNT).sum::<f64>();
+        let late_actions = DMatrix::from_fn(self.rows.len(), self.offsets.len(), |event, index| {
+            f64::from(self.action[self.rows[event] + self.offsets[index] - 1] - self.action[self.rows[event] - 1])
+        });
+        let is_lasting =
+            sum_late_changes(&late_actions) > MIN_PERSISTENCE * LATE_OFFSET_COUNT as f64 * instrument.norm_squared();
+        let late_response = f64::from(is_lasting) * sum_late_changes(&outputs);
         let mut best = (f64::MIN, Lag::default(), &self.responses[0].1);
         for (time_constant, response) in &self.responses {
-            for delay in list_powers_of_two(MAX_DELAY.min(horizon as u16 / 4)) {
-                let responses = list_increments(response, delay).tr_mul(&instrument);
+            for delay in list_powers_of_two(MAX_DELAY.min(horizon as u16 / 2)) {
+                let responses = list_changes(response, delay).tr_mul(&instrument);
                 let explained =
                     responses.dot(&output_responses).powi(2) / responses.map(|value| value * value).dot(&weights);
-                if explained > best.0 {
+                if explained > best.0 && responses.dot(&output_responses) * late_response >= 0.0 {
                     best = (explained, Lag { delay, time_constant: *time_constant }, response);
                 }
             }
         }
-        let inputs = design.compute_residuals(list_increments(best.2, best.1.delay), RIDGE);
+        let inputs = design.compute_residuals(list_changes(best.2, best.1.delay), RIDGE);
         create_effect(&inputs, &outputs, &weights, best.1)
     }
 }

@@ -13,13 +13,12 @@ const METADATA_KEY: &str = "pessimist.fleet_effects";
 const MAX_EFFECT_COUNT: usize = 1024;
 /// With fewer sites, one wrong site could decide.
 const MIN_SITE_COUNT: usize = 3;
-/// The t-statistic from which a site votes on an effect's sign. It allows for the search over lags.
-const MIN_STATISTIC: f32 = 3.0;
-/// The same for an effect that only one site has measured.
+/// A site's vote on an effect's sign is its t-statistic, up to this magnitude.
+const MAX_VOTE: f32 = 3.0;
+/// An effect is clear if the votes sum to this many of their standard deviations without one.
+const MIN_SCORE: f32 = 4.0;
+/// The t-statistic from which a site relies on its own measurement. It allows for the search over lags.
 const MIN_OWN_STATISTIC: f32 = 5.0;
-/// An effect is clear if its sign has this fraction of the votes, and of all sites that varied the action.
-const MIN_VOTE_FRACTION: f32 = 0.66;
-const MIN_SITE_FRACTION: f32 = 0.2;
 /// The quantile of the sites' gains that limits assume. A wrong quarter cannot lower it below the others' upper quartile.
 const GAIN_LEVEL: f32 = 0.85;
 /// A soft sensor is used once this many sites have measured its error. It then assumes this quantile of their factors.
@@ -35,6 +34,15 @@ pub struct MergedEffect {
     /// An upper bound on the gain's magnitude, with its sign.
     pub max_gain: f32,
     pub lag: Lag,
+    /// The typical standard deviation of the logged action.
+    pub action_scale: f32,
+}
+
+impl MergedEffect {
+    /// Returns the effect of the action's usual variation, by which actions in different units are compared.
+    pub fn measure_size(&self) -> f32 {
+        self.gain.abs() * self.action_scale
+    }
 }
 
 /// The effects that a version carries to every site. The default stands for no fleet.
@@ -49,7 +57,8 @@ impl FleetEffects {
     pub fn merge_sites(sites: &[&SiteEffects]) -> Self {
         let (mut groups, mut factors) = (BTreeMap::<_, Vec<Effect>>::new(), BTreeMap::<_, Vec<f32>>::new());
         for site in sites {
-            let effects = site.effects.iter().filter(|effect| (effect.gain + effect.max_gain).is_finite());
+            let effects =
+                site.effects.iter().filter(|effect| (effect.gain + effect.max_gain + effect.action_scale).is_finite());
             let effects: BTreeMap<_, _> =
                 effects.map(|effect| ((effect.action_index, effect.outcome), *effect)).collect();
             effects.into_iter().for_each(|(key, effect)| groups.entry(key).or_default().push(effect));
@@ -89,16 +98,32 @@ impl FleetEffects {
         let fleet = self.effects.iter().find(|effect| (effect.action_index, effect.outcome) == (action_index, outcome));
         let own = site.effects.iter().find(|effect| (effect.action_index, effect.outcome) == (action_index, outcome));
         let Some(own) = own else { return fleet.copied() };
-        let max_gain = own.max_gain + own.standard_error.copysign(own.gain);
-        let merged = MergedEffect { action_index, outcome, gain: own.gain, max_gain, lag: own.lag };
+        // Beside the fleet's bound, only a clearly larger gain counts.
+        let max_gain = own.max_gain + own.standard_error.copysign(own.gain) * if fleet.is_some() { -1.0 } else { 1.0 };
+        let merged = MergedEffect {
+            action_index,
+            outcome,
+            gain: own.gain,
+            max_gain,
+            lag: own.lag,
+            action_scale: own.action_scale,
+        };
         match fleet {
             _ if own.compute_statistic() < MIN_OWN_STATISTIC => fleet.copied(),
-            Some(fleet) if fleet.max_gain / max_gain > 0.0 => Some(MergedEffect {
-                max_gain: max_gain * (fleet.max_gain / max_gain).max(1.0),
-                lag: Lag { delay: own.lag.delay.max(fleet.lag.delay), ..fleet.lag },
-                ..merged
-            }),
-            _ => Some(merged),
+            Some(fleet) if fleet.max_gain / max_gain > 0.0 => {
+                let factor = (max_gain / fleet.max_gain).max(1.0);
+                // One site's delay is too noisy to be taken much beyond the fleet's.
+                let delay = own.lag.delay.clamp(fleet.lag.delay, fleet.lag.delay.saturating_mul(2));
+                Some(MergedEffect {
+                    max_gain: factor * fleet.max_gain,
+                    lag: Lag { delay, ..fleet.lag.stretch_response(factor) },
+                    action_scale: fleet.action_scale,
+                    ..merged
+                })
+            }
+            // The site contradicts the fleet.
+            Some(_) => None,
+            None => Some(merged),
         }
     }
 
@@ -116,21 +141,28 @@ fn round_up(value: f32) -> f32 {
 }
 
 fn merge_effects(group: &[Effect]) -> MergedEffect {
-    let votes: Vec<_> = group.iter().filter(|effect| effect.compute_statistic() >= MIN_STATISTIC).collect();
-    let sign = compute_quantile(votes.iter().map(|effect| effect.gain), 0.5).signum();
-    let majority: Vec<_> = votes.iter().filter(|effect| sign * effect.gain > 0.0).collect();
-    let min_count = (MIN_VOTE_FRACTION * votes.len() as f32).max(MIN_SITE_FRACTION * group.len() as f32).max(2.0);
-    let sign = if majority.len() as f32 >= min_count { sign } else { 0.0 };
-    let find_steps = |get_steps: fn(Lag) -> u16| {
-        compute_quantile(majority.iter().map(|effect| f32::from(get_steps(effect.lag))), 0.5) as u16
-    };
+    let score: f32 = group.iter().map(|effect| effect.compute_statistic().min(MAX_VOTE).copysign(effect.gain)).sum();
+    let sign = if score.abs() >= MIN_SCORE * (group.len() as f32).sqrt() { score.signum() } else { 0.0 };
+    // The lag and the bound come from the more precise half of the sites that agree.
+    let mut majority: Vec<_> = group.iter().filter(|effect| sign * effect.gain > 0.0).collect();
+    let min_statistic = compute_quantile(majority.iter().map(|effect| effect.compute_statistic()), 0.5).min(MAX_VOTE);
+    majority.retain(|effect| effect.compute_statistic() >= min_statistic);
+    let find_median =
+        |get_value: fn(&Effect) -> f32| compute_quantile(majority.iter().map(|effect| get_value(effect)), 0.5);
+    let time_constant = find_median(|effect| effect.lag.time_constant.into()) as u16;
+    let lag = Lag { delay: find_median(|effect| effect.lag.delay.into()) as u16, time_constant };
     // Only large estimates are significant at a noisy site, so the typical gain counts all sites.
-    let gain = sign * compute_quantile(group.iter().map(|effect| sign * effect.gain), 0.5).max(0.0);
+    let gain = sign * round_up(compute_quantile(group.iter().map(|effect| sign * effect.gain), 0.5).max(0.0));
+    // The sites' errors widen the spread of their estimates, so half of each is subtracted.
+    let max_gains = majority.iter().map(|effect| effect.max_gain.abs() - 0.5 * effect.standard_error.abs());
+    let max_gain = round_up(compute_quantile(max_gains, GAIN_LEVEL).max(find_median(|effect| effect.max_gain.abs())));
+    let initial_slope = round_up(find_median(|effect| effect.gain.abs() * effect.lag.get_rate()));
     MergedEffect {
         action_index: group[0].action_index,
         outcome: group[0].outcome,
-        gain: round_up(gain),
-        max_gain: sign * round_up(compute_quantile(majority.iter().map(|effect| effect.max_gain.abs()), GAIN_LEVEL)),
-        lag: Lag { delay: find_steps(|lag| lag.delay), time_constant: find_steps(|lag| lag.time_constant) },
+        gain,
+        max_gain: sign * max_gain,
+        action_scale: round_up(compute_quantile(group.iter().map(|effect| effect.action_scale.abs()), 0.5)),
+        lag: lag.stretch_response(max_gain * lag.get_rate() / initial_slope),
     }
 }

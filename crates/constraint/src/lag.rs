@@ -18,6 +18,17 @@ impl Lag {
         (1.0 + f32::from(self.time_constant)).recip()
     }
 
+    /// Returns the lag with which a gain `factor` times as large has the same initial slope. A log shows that slope
+    /// better than either the gain or the time constant.
+    pub fn stretch_response(self, factor: f32) -> Self {
+        let time_constant = (factor / self.get_rate() - 1.0).round() as u16;
+        Self { time_constant: if self.time_constant > 0 { time_constant } else { 0 }, ..self }
+    }
+
+    pub fn is_immediate(self) -> bool {
+        self.count_steps() == 1
+    }
+
     pub fn count_steps(self) -> usize {
         1 + usize::from(self.delay) + usize::from(self.time_constant)
     }

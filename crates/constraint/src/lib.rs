@@ -32,3 +32,4 @@ pub use effects::SiteEffects;
 pub use fleet::FleetEffects;
 pub use graph::apply_formula;
 pub use limit::Side;
+pub use sample::sample_log;

@@ -21,11 +21,17 @@ use crate::sample::Sample;
 
 /// The replay violates the constraint in this fraction of the own controller's violating rows, within the range.
 const OWN_MISS_FRACTION: f32 = 0.5;
-const MISS_RATE_RANGE: [f32; 2] = [0.002, 0.05];
-/// The loop gain is this fraction of the time constant over the delay, about a sixth of where the loop is unstable.
-const LOOP_GAIN_FRACTION: f32 = 0.25;
+const MISS_RATE_RANGE: [f32; 2] = [0.002, 0.005];
+/// The loop gain is this fraction of the time constant over the delay, about a quarter of where the loop is unstable.
+const LOOP_GAIN_FRACTION: f32 = 0.4;
+/// Up to this time constant over the delay, the delay dominates. A transport delay may be several times its usual length.
+const MIN_SLOW_RATIO: f32 = 5.0;
 /// A loop gain below 1 is stable with any delay.
-const LOOP_GAIN_RANGE: [f32; 2] = [0.5, 4.0];
+const LOOP_GAIN_RANGE: [f32; 2] = [0.5, 12.0];
+/// The factor on the gain and the time constant of a response that is not immediate. It is largest for a slow one.
+const EXTENSION_RANGE: [f32; 2] = [1.2, 2.0];
+/// The errors of an immediate margin are independent between steps, so each miss is a separate violation.
+const IMMEDIATE_BUFFER_FACTOR: f64 = 2.0;
 /// The margin's noise may move the action by this fraction of its range per step.
 const MAX_NOISE_FRACTION: f32 = 0.02;
 /// The weight of a row in which the curve exceeds the demand, against 1 for the others.
@@ -34,7 +40,7 @@ const REWEIGHTING_COUNT: usize = 5;
 /// The ridge penalties of a slope and of a change of slope.
 const RIDGES: [f64; 2] = [1e-4, 3e-3];
 /// The curve reads a load sensor if its error is then below this multiple of that with the disturbances.
-const MAX_LOAD_ERROR_FACTOR: f64 = 1.3;
+const MAX_LOAD_ERROR_FACTOR: f64 = 3.0;
 const ROW_COUNT: usize = 16_000;
 const SELECTION_ROW_COUNT: usize = 3000;
 /// The log needs this many rows, and this many times the lag.
@@ -50,6 +56,13 @@ pub enum Side {
 }
 
 impl Side {
+    pub const ALL: [Self; 2] = [Self::Lower, Self::Upper];
+
+    /// Returns the direction in which an action approaches its limit.
+    pub fn get_sign(self) -> f32 {
+        if self == Self::Lower { -1.0 } else { 1.0 }
+    }
+
     /// Returns the side on which an action's limit protects a margin with this `gain`.
     pub(crate) fn from_gain(gain: f32) -> Self {
         if gain > 0.0 { Self::Lower } else { Self::Upper }
@@ -86,14 +99,13 @@ impl Limit {
         disturbances: &[usize],
         load_candidates: &[usize],
     ) -> Option<Self> {
-        let MergedEffect { action_index, lag, .. } = *effect;
-        let (loop_gain, gain) = select_gains(sample, margin, effect);
+        let (action_index, (loop_gain, gain, lag)) = (effect.action_index, select_gains(sample, margin, effect));
         let is_known = |row: &usize| margin.values[*row].is_finite();
         let list_rows = |count: usize| -> Vec<usize> {
             sample.spread_rows(count, 1 + usize::from(lag.delay)).into_iter().filter(is_known).collect()
         };
         let (rows, selection_rows) = (list_rows(ROW_COUNT), list_rows(SELECTION_ROW_COUNT));
-        if rows.len() < MIN_ROW_COUNT || sample.count_rows() < MIN_LAG_COUNT * lag.count_steps() {
+        if rows.len() < MIN_ROW_COUNT || sample.count_rows() < MIN_LAG_COUNT * effect.lag.count_steps() {
             return None;
         }
         // The demand and the curve are multiplied by `sign`, so that a larger value is always safer.
@@ -128,14 +140,20 @@ impl Limit {
 
         let violation_rate = compute_mean(rows.iter().map(|&row| f32::from(margin.values[row] < 0.0)));
         let miss_rate = (OWN_MISS_FRACTION * violation_rate).clamp(MISS_RATE_RANGE[0], MISS_RATE_RANGE[1]);
-        let (weights, intercept) =
-            fit_upper_bound(&create_design(&terms, &rows), &terms, &select_rows(&targets, &rows), miss_rate);
+        let (weights, intercept) = fit_upper_bound(
+            &create_design(&terms, &rows),
+            &terms,
+            &select_rows(&targets, &rows),
+            miss_rate,
+            if lag.is_immediate() { IMMEDIATE_BUFFER_FACTOR } else { 1.0 },
+        );
         // Rounding to the action's step must not cross the limit.
         let half_step = 0.5 * sample.log.action_limits[action_index].step.unwrap_or(0.0) as f32;
-        let curve = Curve {
+        let mut curve = Curve {
             intercept: sign * (intercept as f32 * (1.0 + loop_gain) + half_step),
             terms: terms.into_iter().zip(weights).map(|(term, weight)| (term, sign * weight as f32)).collect(),
         };
+        curve.restrict_extrapolation(sample, sign);
         let feedback = margin
             .formula
             .clone()
@@ -158,6 +176,10 @@ impl Limit {
         Side::from_gain(self.gain)
     }
 
+    pub fn get_loop_gain(&self) -> f32 {
+        self.feedback.as_ref().map_or(0.0, |feedback| feedback.gain * self.gain)
+    }
+
     pub fn compute_value(&self, observation: &[f32]) -> f32 {
         let correction =
             self.feedback.as_ref().map(|feedback| feedback.gain * feedback.margin.compute_value(observation));
@@ -165,28 +187,42 @@ impl Limit {
     }
 }
 
-/// Returns the loop gain and the margin's assumed gain.
+/// Returns the loop gain, and the gain and the lag that the limit assumes.
 ///
 /// Whatever the true gain is, a steady margin then falls below 0 by at most the logged margin over the loop gain. So if
 /// noise restricts the feedback, the assumed gain rises and the loop gain stays.
-fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32, f32) {
-    let gain = margin.bound.get_sign() * effect.max_gain;
-    let loop_gain = LOOP_GAIN_FRACTION * f32::from(effect.lag.time_constant) / (1.0 + f32::from(effect.lag.delay));
+fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32, f32, Lag) {
     // On an immediate response, feedback would only add the noise of the previous step.
-    if effect.lag.count_steps() == 1 || margin.formula.is_none() {
-        return (0.0, gain);
+    if effect.lag.is_immediate() {
+        return (0.0, margin.bound.get_sign() * effect.max_gain, effect.lag);
     }
-    let loop_gain = loop_gain.clamp(LOOP_GAIN_RANGE[0], LOOP_GAIN_RANGE[1]);
+    let (delay, time_constant) = (1.0 + f32::from(effect.lag.delay), f32::from(effect.lag.time_constant));
+    // A log shows how fast a slow response starts, but not where it ends. So it is assumed to go on for longer.
+    let extension = (time_constant / delay / MIN_SLOW_RATIO).clamp(EXTENSION_RANGE[0], EXTENSION_RANGE[1]);
+    let gain = extension * margin.bound.get_sign() * effect.max_gain;
+    let lag = effect.lag.stretch_response(extension);
+    if margin.formula.is_none() {
+        return (0.0, gain, lag);
+    }
+    let loop_gain = (LOOP_GAIN_FRACTION * (extension * time_constant / delay - MIN_SLOW_RATIO))
+        .clamp(LOOP_GAIN_RANGE[0], LOOP_GAIN_RANGE[1]);
     let changes = sample.spread_rows(ROW_COUNT, 1).into_iter().map(|row| margin.values[row] - margin.values[row - 1]);
     let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
     let min_gain = loop_gain * noise / (MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index));
-    (loop_gain, gain.abs().max(min_gain).copysign(gain))
+    (loop_gain, gain.abs().max(min_gain).copysign(gain), lag)
 }
 
-/// Returns the weights and the intercept of a function that `miss_rate` of `targets` exceed out of sample.
+/// Returns the weights and the intercept of a function that `miss_rate` of `targets` exceed out of sample, with its
+/// distance from the median target multiplied by `buffer_factor`.
 ///
 /// An expectile regression gives the shape, so that the buffer is wide only where the errors are large.
-fn fit_upper_bound(design: &Design, terms: &[Term], targets: &[f32], miss_rate: f32) -> (Vec<f64>, f64) {
+fn fit_upper_bound(
+    design: &Design,
+    terms: &[Term],
+    targets: &[f32],
+    miss_rate: f32,
+    buffer_factor: f64,
+) -> (Vec<f64>, f64) {
     let (row_count, targets) = (targets.len(), create_column(targets));
     let find_fold = |row: usize| row * PERIOD_COUNT / row_count % 2;
     let fit_fold = |held_out_fold: usize| {
@@ -202,7 +238,9 @@ fn fit_upper_bound(design: &Design, terms: &[Term], targets: &[f32], miss_rate: 
         (coefficients, errors)
     };
     let folds = [0, 1].map(fit_fold);
-    let buffer = compute_quantile((0..row_count).map(|row| folds[find_fold(row)].1[row]), f64::from(1.0 - miss_rate));
+    let find_error =
+        |level: f32| compute_quantile((0..row_count).map(|row| folds[find_fold(row)].1[row]), level.into());
+    let buffer = find_error(0.5) + buffer_factor * (find_error(1.0 - miss_rate) - find_error(0.5));
     let (weights, intercept) = design.convert_coefficients((0.5 * (&folds[0].0 + &folds[1].0)).as_slice());
     (weights, intercept + buffer)
 }

@@ -5,12 +5,13 @@ use pessimist_task::formula::{Formula, Operation};
 use pessimist_task::{Constraint, LoggedConstraint};
 use serde::{Deserialize, Serialize};
 
+use crate::lag::Lag;
 use crate::sample::Sample;
 
 /// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
 const ENVELOPE_LEVEL: f32 = 0.03;
 /// The constant of a site with the sensor covers the true loss in this fraction of the rows.
-const COVERAGE_LEVEL: f32 = 0.9;
+const COVERAGE_LEVEL: f32 = 0.995;
 /// On a logarithmic scale, a reading counts as at least this fraction of the bound, since it may be 0.
 const MIN_BOUND_FRACTION: f32 = 1e-3;
 
@@ -75,6 +76,8 @@ pub struct Margin {
     pub values: Vec<f32>,
     /// The margin as a function of one row's observations.
     pub formula: Option<Formula>,
+    /// Whether a soft sensor gives it, so that it responds like that sensor's source.
+    pub is_estimated: bool,
 }
 
 impl Margin {
@@ -84,11 +87,12 @@ impl Margin {
             bound,
             values: values.iter().map(|&value| bound.compute_margin(value)).collect(),
             formula: formula.map(|formula| bound.build_formula(formula)),
+            is_estimated: false,
         }
     }
 }
 
-pub fn find_measurement<'a>(sample: &'a Sample, constraint_index: usize) -> Option<&'a LoggedConstraint> {
+fn find_measurement<'a>(sample: &'a Sample, constraint_index: usize) -> Option<&'a LoggedConstraint> {
     sample.log.constraints.iter().find(|logged| logged.name == sample.task.constraints[constraint_index].name)
 }
 
@@ -128,6 +132,11 @@ impl SoftSensor {
         })
     }
 
+    /// Returns the sources on the scale of the margin, with the sign of the value.
+    pub fn list_scaled_sources(&self) -> Vec<f32> {
+        self.sources.iter().map(|&source| self.bound.get_sign() * self.bound.compute_margin(source)).collect()
+    }
+
     /// Returns a quantile of the constants with which the estimate would equal `get_value(row)`.
     fn find_constant(&self, get_value: impl Fn(usize) -> f32, level: f32) -> Option<f32> {
         let compute_constant = |row: usize| {
@@ -143,8 +152,14 @@ impl SoftSensor {
     }
 
     /// Returns the true constant as a multiple of the envelope, which a site without the sensor can compute too.
-    pub fn measure_envelope_factor(&self, logged: &LoggedConstraint) -> Option<f32> {
-        Some(self.find_constant(|row| logged.values[row], COVERAGE_LEVEL).unwrap_or(0.0) / self.find_envelope()?)
+    /// The true value follows the source with `lag`.
+    pub fn measure_envelope_factor(mut self, sample: &Sample, lag: Option<Lag>) -> Option<f32> {
+        let (logged, envelope) = (find_measurement(sample, self.constraint_index)?, self.find_envelope()?);
+        if let Some(lag) = lag {
+            self.sources = lag.simulate_response(sample, &self.sources, 0.0);
+            self.losses = lag.simulate_response(sample, &self.losses, 0.0);
+        }
+        Some(self.find_constant(|row| logged.values[row], COVERAGE_LEVEL)? / envelope)
     }
 
     pub fn estimate_margin(&self, sample: &Sample, envelope_factor: f32) -> Option<Margin> {
@@ -153,6 +168,9 @@ impl SoftSensor {
         let loss = Formula::apply_operation(Operation::Mul, [loss, Formula::from_constant(sign * constant)]);
         let source = Formula::apply_operation(Operation::Sub, [source, Formula::from_constant(sign * self.reserve)]);
         let formula = Formula::apply_operation(Operation::Sub, [source, loss]);
-        Some(Margin::new(Some(self.constraint_index), self.bound, &sample.evaluate_formula(&formula), Some(formula)))
+        Some(Margin {
+            is_estimated: true,
+            ..Margin::new(Some(self.constraint_index), self.bound, &sample.evaluate_formula(&formula), Some(formula))
+        })
     }
 }

@@ -9,35 +9,41 @@ const MAX_ROW_COUNT: usize = 130_000;
 /// A longer log is sampled in windows of this length, which is long compared with any lag.
 const WINDOW_ROW_COUNT: usize = 4096;
 
+/// Returns the part of `log` that effects and limits are fitted to: evenly spaced windows, the newest included.
+pub fn sample_log(log: &Log) -> Log {
+    // The tolerance makes a second sampling keep everything.
+    let is_long = log.count_rows() > MAX_ROW_COUNT + 2 * WINDOW_ROW_COUNT;
+    let fraction = if is_long { MAX_ROW_COUNT as f64 / log.count_rows() as f64 } else { 1.0 };
+    let length = if is_long { WINDOW_ROW_COUNT } else { 2 * MAX_ROW_COUNT };
+    let mut windows = Vec::new();
+    for segment in &log.segments {
+        windows.extend(segment.get_rows().step_by(length).map(|start_row| Segment {
+            start_microseconds: log.timestamps[start_row],
+            start_row,
+            end_row: segment.end_row.min(start_row + length),
+            ..*segment
+        }));
+    }
+    windows.sort_by_key(|window| std::cmp::Reverse(window.start_microseconds));
+    let (mut seen_count, mut kept_count) = (0, 0);
+    windows.retain(|window| {
+        let is_kept = kept_count as f64 <= fraction * seen_count as f64;
+        seen_count += window.get_rows().len();
+        kept_count += usize::from(is_kept) * window.get_rows().len();
+        is_kept
+    });
+    windows.reverse();
+    log.copy_segments(&windows)
+}
+
 pub struct Sample<'a> {
     pub task: &'a Task,
     pub log: Log,
 }
 
 impl<'a> Sample<'a> {
-    /// Keeps evenly spaced windows, the newest included.
     pub fn from_log(task: &'a Task, log: &Log) -> Self {
-        let fraction = MAX_ROW_COUNT as f64 / log.count_rows() as f64;
-        let length = if fraction < 1.0 { WINDOW_ROW_COUNT } else { MAX_ROW_COUNT };
-        let mut windows = Vec::new();
-        for segment in &log.segments {
-            windows.extend(segment.get_rows().step_by(length).map(|start_row| Segment {
-                start_microseconds: log.timestamps[start_row],
-                start_row,
-                end_row: segment.end_row.min(start_row + length),
-                ..*segment
-            }));
-        }
-        windows.sort_by_key(|window| std::cmp::Reverse(window.start_microseconds));
-        let (mut seen_count, mut kept_count) = (0, 0);
-        windows.retain(|window| {
-            let is_kept = kept_count as f64 <= fraction * seen_count as f64;
-            seen_count += window.get_rows().len();
-            kept_count += usize::from(is_kept) * window.get_rows().len();
-            is_kept
-        });
-        windows.reverse();
-        Self { task, log: log.copy_segments(&windows).average_meter_intervals() }
+        Self { task, log: sample_log(log).average_meter_intervals() }
     }
 
     pub fn count_rows(&self) -> usize {

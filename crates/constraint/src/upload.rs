@@ -5,34 +5,37 @@ use pessimist_task::Task;
 use crate::effects::{Effect, Outcome, SiteEffects};
 use crate::lag::Lag;
 
-/// A row holds its kind, the outcome's index, the action's index, three gains and the lag. Kind 0 is padding.
-const ROW_LENGTH: usize = 8;
+/// A row holds its kind, the outcome's index, the action's index, three gains, the lag and a scale.
+/// Kind 0 is padding.
+const ROW_LENGTH: usize = 9;
 const REWARD_KIND: u8 = 1;
 const CONSTRAINT_KIND: u8 = 2;
 const OBSERVATION_KIND: u8 = 3;
 const FACTOR_KIND: u8 = 4;
+const SOURCE_KIND: u8 = 5;
 
 impl SiteEffects {
     /// It is 0 for a task without constraints.
     pub fn count_values(task: &Task) -> usize {
-        let outcome_count = (1 + task.constraints.len() + task.observations.len()) * task.constraints.len().min(1);
+        let outcome_count = (1 + 2 * task.constraints.len() + task.observations.len()) * task.constraints.len().min(1);
         ROW_LENGTH * (task.actions.len() * outcome_count + task.constraints.len())
     }
 
     /// Returns [`Self::count_values`] finite values.
     pub fn to_values(&self, task: &Task) -> Vec<f32> {
         let mut values = Vec::new();
-        for &Effect { action_index, outcome, gain, standard_error, max_gain, lag } in &self.effects {
+        for &Effect { action_index, outcome, gain, standard_error, max_gain, lag, action_scale } in &self.effects {
             let (kind, index) = match outcome {
                 Outcome::Reward => (REWARD_KIND, 0),
                 Outcome::Constraint(index) => (CONSTRAINT_KIND, index),
+                Outcome::Source(index) => (SOURCE_KIND, index),
                 Outcome::Observation(index) => (OBSERVATION_KIND, index),
             };
             values.extend([kind.into(), index as f32, action_index as f32, gain, standard_error, max_gain]);
-            values.extend([lag.delay, lag.time_constant].map(f32::from));
+            values.extend([lag.delay.into(), lag.time_constant.into(), action_scale]);
         }
         for (&index, &factor) in &self.envelope_factors {
-            values.extend([FACTOR_KIND.into(), index as f32, 0.0, factor, 0.0, 0.0, 0.0, 0.0]);
+            values.extend([FACTOR_KIND.into(), index as f32, 0.0, factor, 0.0, 0.0, 0.0, 0.0, 0.0]);
         }
         values.resize(Self::count_values(task), 0.0);
         values
@@ -41,13 +44,14 @@ impl SiteEffects {
     /// Accepts any values, and ignores the rows of an unknown kind.
     pub fn from_values(values: &[f32]) -> Self {
         let mut site = Self::default();
-        for &[kind, index, action_index, gain, standard_error, max_gain, delay, time_constant] in
+        for &[kind, index, action_index, gain, standard_error, max_gain, delay, time_constant, action_scale] in
             values.as_chunks::<ROW_LENGTH>().0
         {
             let outcome = match kind as u8 {
                 REWARD_KIND => Outcome::Reward,
                 CONSTRAINT_KIND => Outcome::Constraint(index as usize),
                 OBSERVATION_KIND => Outcome::Observation(index as usize),
+                SOURCE_KIND => Outcome::Source(index as usize),
                 FACTOR_KIND => {
                     site.envelope_factors.insert(index as usize, gain);
                     continue;
@@ -62,6 +66,7 @@ impl SiteEffects {
                 standard_error,
                 max_gain,
                 lag,
+                action_scale,
             });
         }
         site

@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use pessimist_nn::{Matrix, TensorMap};
 use pessimist_safety::{SiteModel, VerdictKind};
-use pessimist_task::ConstraintFormulas;
 use pessimist_task::formula::{Formula, Instruction, Operation};
+use pessimist_task::{ConstraintFormulas, Log, Task};
 
 const ROW_COUNT: usize = 600;
 const BAD_VALUES: [f32; 6] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 300.0, 0.0];
@@ -28,6 +28,14 @@ fn create_constraint() -> ConstraintFormulas {
     ConstraintFormulas { value: Some(Formula(terms.concat())), min: 0.1, max: 3.0, ..Default::default() }
 }
 
+/// Adds a constraint whose limit has feedback.
+fn add_limited_constraint(log: &Log) -> (Task, Log) {
+    let (task, mut log) = fixture::add_constraint(log.clone(), |row| row[1], 65.0);
+    let value = Some(Formula(vec![Instruction::Observation(1)]));
+    log.constraint_formulas.push(ConstraintFormulas { value, min: 65.0, max: f32::MAX, ..Default::default() });
+    (task, log)
+}
+
 fn main() -> anyhow::Result<()> {
     let output_directory =
         PathBuf::from(std::env::args_os().nth(1).context("usage: export_site_policies OUTPUT_DIRECTORY")?);
@@ -37,12 +45,20 @@ fn main() -> anyhow::Result<()> {
         Some(&value) if row % count == column => value,
         _ => log.get_observation(7 * row)[column],
     });
-    for (name, step, is_adopted) in
-        [("adopted", None, true), ("vetoed", None, false), ("stepped", Some(2.0), true), ("constrained", None, true)]
-    {
+    for (name, step, is_adopted) in [
+        ("adopted", None, true),
+        ("vetoed", None, false),
+        ("stepped", Some(2.0), true),
+        ("limited", None, true),
+        ("constrained", None, true),
+    ] {
         log.constraint_formulas.extend((name == "constrained").then(create_constraint));
         log.action_limits[0].step = step;
-        let mut policy = fixture::derive_policy(&SiteModel::from_log(&fixture::TASK, &log)?, -4.0);
+        let (task, log) =
+            if name == "limited" { add_limited_constraint(&log) } else { (fixture::TASK.clone(), log.clone()) };
+        let mut policy =
+            fixture::derive_policy(&SiteModel::from_log(&task, &log)?, if name == "limited" { -20.0 } else { -4.0 });
+        assert_eq!(policy.has_open_side(0), name == "limited");
         policy.verdict.kind = if is_adopted { VerdictKind::Adopted } else { VerdictKind::Vetoed };
         let (actions, is_valid) = policy.compute_actions(&observations);
         let mut tensors = TensorMap::default();

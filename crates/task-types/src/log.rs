@@ -65,6 +65,8 @@ pub struct LoggedMeter {
 /// The values of an observation that satisfy a constraint which it determines. There are none if `min > max`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SafeRange {
+    /// Index into [`Task::constraints`].
+    pub constraint_index: usize,
     pub observation_index: usize,
     pub min: f32,
     pub max: f32,

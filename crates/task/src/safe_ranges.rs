@@ -14,7 +14,9 @@ const GRID_POINT_COUNT: usize = 4096;
 /// `table` holds the log's rows, with all expressions evaluated.
 pub(crate) fn find_safe_ranges(table: &Table, is_absent: &[bool], settings: &Settings) -> Vec<SafeRange> {
     let (schema, mut ranges) = (&settings.schema, Vec::new());
-    for (&slot, &(min, max)) in schema.constraint_slots.iter().zip(&settings.constraint_bounds) {
+    for (constraint_index, (&slot, &(min, max))) in
+        schema.constraint_slots.iter().zip(&settings.constraint_bounds).enumerate()
+    {
         let is_needed = schema.mark_dependencies(|other| other == slot);
         for index in (0..is_needed.len()).filter(|&index| is_needed[index] && !is_absent[index]) {
             let source = &schema.fields[index];
@@ -28,7 +30,10 @@ pub(crate) fn find_safe_ranges(table: &Table, is_absent: &[bool], settings: &Set
                 let is_safe: Vec<_> =
                     values.iter().map(|value| value.is_finite() && (min..=max).contains(value)).collect();
                 let observations = 0..table.observation_count;
-                ranges.extend(observations.filter_map(|index| select_range(&grid, index, &is_safe, &row_counts)));
+                ranges.extend(observations.filter_map(|observation_index| {
+                    let (min, max) = select_range(&grid, observation_index, &is_safe, &row_counts)?;
+                    Some(SafeRange { constraint_index, observation_index, min, max })
+                }));
             }
         }
     }
@@ -64,7 +69,7 @@ fn create_grid(table: &Table, source: &Field, settings: &Settings) -> Option<(Ta
 }
 
 /// Returns the safe range with the most logged rows, if the observation determines `is_safe` on the grid.
-fn select_range(grid: &Table, observation_index: usize, is_safe: &[bool], row_counts: &[usize]) -> Option<SafeRange> {
+fn select_range(grid: &Table, observation_index: usize, is_safe: &[bool], row_counts: &[usize]) -> Option<(f32, f32)> {
     let get_value = |row: usize| grid.get_observation(row)[observation_index];
     let mut rows: Vec<_> = (0..GRID_POINT_COUNT).filter(|&row| get_value(row).is_finite()).collect();
     if get_value(*rows.first()?) > get_value(*rows.last()?) {
@@ -79,12 +84,11 @@ fn select_range(grid: &Table, observation_index: usize, is_safe: &[bool], row_co
         return None;
     }
     let safe_runs = rows.chunk_by(|&row, &next| is_safe[row] == is_safe[next]).filter(|run| is_safe[run[0]]);
-    let (min, max) = match safe_runs.max_by_key(|run| run.iter().map(|&row| row_counts[row]).sum::<usize>()) {
+    Some(match safe_runs.max_by_key(|run| run.iter().map(|&row| row_counts[row]).sum::<usize>()) {
         Some(run) => (
             if run[0] == first_row { f32::NEG_INFINITY } else { get_value(run[0]) },
             if run[run.len() - 1] == last_row { f32::INFINITY } else { get_value(run[run.len() - 1]) },
         ),
         None => (get_value(last_row), get_value(first_row)),
-    };
-    Some(SafeRange { observation_index, min, max })
+    })
 }

@@ -9,8 +9,8 @@ use crate::random::sample_uniform;
 
 /// The room temperature at which radiators are rated.
 const RATING_TEMPERATURE: f32 = 20.0;
-/// The part of the internal gains, in W/m2, that a design curve relies on.
-const ASSURED_GAIN: f32 = 2.0;
+/// The fraction of the mean internal gain that a design curve relies on.
+const ASSURED_GAIN_FRACTION: f32 = 0.9;
 pub(super) const MIN_SUPPLY_TEMPERATURE: f32 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,7 +103,9 @@ impl Design {
     /// Returns the supply temperature that holds the coldest rooms 0.5 K above the comfort bound, without sun.
     pub(super) fn compute_design_curve(&self, outdoor_temperature: f32) -> f32 {
         let room_temperature = self.comfort_temperature + 0.5;
-        let load = (room_temperature - outdoor_temperature - ASSURED_GAIN / self.heat_loss).max(0.0);
+        let load =
+            (room_temperature - outdoor_temperature - ASSURED_GAIN_FRACTION * self.internal_gain / self.heat_loss)
+                .max(0.0);
         let load_fraction = load / (self.oversizing[0] * (RATING_TEMPERATURE - DESIGN_OUTDOOR_TEMPERATURE));
         room_temperature + (self.supply_temperature - RATING_TEMPERATURE) * load_fraction.powf(0.83)
     }

@@ -38,7 +38,7 @@ impl BuildingOperator {
         let mut sample_range = |ranges: [(f32, f32); 3]| sample_uniform(rng, ranges[quality as usize]);
         Self {
             quality,
-            supply_margin: sample_range([(0.0, 1.5), (1.0, 4.5), (3.0, 7.0)]),
+            supply_margin: sample_range([(0.0, 1.5), (1.0, 4.0), (2.5, 6.0)]),
             slope_factor: sample_range([(0.98, 1.04), (0.98, 1.12), (1.0, 1.2)]),
             outdoor_weight: sample_range([(0.2, 0.6), (0.2, 1.0), (0.5, 1.0)]),
             night_setback: f32::from(has_setback) * sample_range([(1.0, 3.0), (2.0, 6.0), (2.0, 6.0)]),

@@ -29,8 +29,6 @@ const HOLD_DURATION: f32 = 0.25;
 const MIN_RESPONSE_STATISTIC: f32 = 2.0;
 /// A sensor may always move by this many of its standard deviations, so that a negligible response blocks nothing.
 const MIN_MARGIN: f32 = 0.03;
-/// Where constraints guard a plant, a sensor may leave its logged range by this many standard deviations.
-const RANGE_EXTENSION: f32 = 2.0;
 /// The least `Margin::constraint_distance`, in standard deviations.
 const MIN_DISTANCE: f32 = 0.3;
 
@@ -91,7 +89,6 @@ pub fn summarize_conditions(
     let support_row_count =
         SUPPORT_HORIZON_COUNT * sample.horizon * (MAX_ROW_COUNT as f32 / log.count_rows() as f32).min(1.0);
     let bounds = list_sensor_bounds(sample, logged_outcomes, outcomes, &rows);
-    let tolerance = f32::from(sample.may_extrapolate()) * RANGE_EXTENSION;
 
     let summarize_cluster = |cluster: usize| {
         let is_member = |&index: &usize| memberships[(index, cluster)] >= MIN_MEMBERSHIP * largest[index];
@@ -131,8 +128,7 @@ pub fn summarize_conditions(
             Margin {
                 sensor: bound.sensor,
                 sign: bound.sign,
-                distance: ((bound.logged.max(peak) + tolerance * bound.scale).min(bound.declared) - peak)
-                    .max(MIN_MARGIN * bound.scale),
+                distance: (bound.logged.max(peak).min(bound.declared) - peak).max(MIN_MARGIN * bound.scale),
                 constraint_distance: (bound.declared - find_peak(0.5)).max(MIN_DISTANCE * bound.scale),
             }
         };

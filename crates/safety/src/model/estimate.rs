@@ -38,3 +38,11 @@ pub fn create_interval(conditions: &[Condition], mean: f32, standard_error: f32)
     let radius = INTERVAL_QUANTILE * standard_error.hypot(baseline_error).hypot(MODEL_ERROR * mean);
     GainEstimate { mean: mean.into(), lower: (mean - radius).into(), upper: (mean + radius).into() }
 }
+
+/// Adds an independent gain to `estimate`. An estimate of 0 stands for actions that keep their baseline, without an error.
+pub fn add_gain(estimate: GainEstimate, gain: f32, standard_error: f32) -> GainEstimate {
+    let own_radius = if estimate.mean > 0.0 { estimate.upper - estimate.mean } else { 0.0 };
+    let (mean, radius) =
+        (estimate.mean + f64::from(gain), own_radius.hypot((INTERVAL_QUANTILE * standard_error).into()));
+    GainEstimate { mean, lower: mean - radius, upper: mean + radius }
+}

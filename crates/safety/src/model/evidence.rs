@@ -64,8 +64,8 @@ pub fn screen_effects(
     log_defect
 }
 
-/// Returns why a policy file must not act by itself, although a trial may.
-pub fn find_missing_evidence(sample: &Sample, baseline: &Baseline, effects: &Effects) -> Option<String> {
+/// Returns why the log's own effects support no offset, although a trial may try some.
+pub fn find_missing_evidence(sample: &Sample, effects: &Effects) -> Option<String> {
     let mut usable_filters = effects.filters.iter().filter(|filter| filter.is_usable()).peekable();
     if usable_filters.peek().is_none() {
         return Some("the log has no usable variation in the setpoints".into());
@@ -76,17 +76,12 @@ pub fn find_missing_evidence(sample: &Sample, baseline: &Baseline, effects: &Eff
         .iter()
         .map(|&index| &sample.task.observations[index])
         .find(|variable| variable.role.is_none());
-    if let Some(variable) = inferred.filter(|_| usable_filters.any(|filter| !filter.is_dithered)) {
-        return Some(format!(
-            "the setpoints change too rarely to infer the role of {}; declare it in the task",
-            variable.name
-        ));
-    }
-    find_recent_change(sample, baseline)
+    let variable = inferred.filter(|_| usable_filters.any(|filter| !filter.is_dithered))?;
+    Some(format!("the setpoints change too rarely to infer the role of {}; declare it in the task", variable.name))
 }
 
 /// A policy file has no state, so only the next derivation can react to a change such as a weaker pump.
-fn find_recent_change(sample: &Sample, baseline: &Baseline) -> Option<String> {
+pub fn find_recent_change(sample: &Sample, baseline: &Baseline) -> Option<String> {
     let Sample { task, log, horizon, .. } = sample;
     let own_rows = sample.list_own_rows().into_iter().rev();
     let has_moved = |&action: &usize| {
@@ -94,9 +89,13 @@ fn find_recent_change(sample: &Sample, baseline: &Baseline) -> Option<String> {
             own_rows.clone().take((MIN_HORIZON_COUNT * horizon) as usize).map(|row| baseline.offsets[(row, action)]);
         compute_quantile(offsets, 0.5).abs() > LARGE_OFFSET * sample.get_action_range(action)
     };
-    if let Some(action) = (0..log.action_count).find(has_moved) {
-        return Some(format!("the plant's own {} has recently left its usual values", task.actions[action].name));
-    }
+    let action = (0..log.action_count).find(has_moved)?;
+    Some(format!("the plant's own {} has recently left its usual values", task.actions[action].name))
+}
+
+/// The logged offsets are then no longer known to be safe. The critic's limits are fitted to the new rows too.
+pub fn find_recent_violations(sample: &Sample) -> Option<String> {
+    let Sample { log, horizon, .. } = sample;
     let period_length = ((VIOLATION_HORIZON_COUNT * horizon) as usize).min(log.count_rows() / 2);
     let violated = log.constraints.iter().find(|constraint| {
         let flags: Vec<f32> = (0..log.count_rows()).map(|row| f32::from(constraint.get_violation(row) > 0.0)).collect();

@@ -8,6 +8,7 @@ mod estimate;
 mod evidence;
 mod features;
 mod feedback;
+mod guard;
 mod limits;
 mod network;
 mod region;
@@ -21,6 +22,7 @@ mod windows;
 
 use std::collections::BTreeMap;
 
+use pessimist_constraint::{FleetEffects, Side};
 use pessimist_learn::SiteProfile;
 use pessimist_nn::{Matrix, Policy};
 use pessimist_task::{Log, Task};
@@ -28,8 +30,9 @@ use pessimist_task::{Log, Task};
 use self::baseline::Baseline;
 use self::conditions::{Condition, summarize_conditions};
 use self::effects::Effects;
-use self::estimate::{create_interval, estimate_action_gain};
-use self::evidence::{find_missing_evidence, screen_effects};
+use self::estimate::{add_gain, create_interval, estimate_action_gain};
+use self::evidence::{find_missing_evidence, find_recent_change, find_recent_violations, screen_effects};
+use self::guard::{Guard, estimate_limited_gain};
 use self::region::TrustRegion;
 use self::sample::Sample;
 pub use self::variation::{Variation, measure_variation};
@@ -42,6 +45,8 @@ use crate::{Error, check_shape};
 const MIN_GAIN: f32 = 1e-4;
 /// The relative error of an integrator's gain, since a steady state does not show when it is full or empty.
 const INTEGRATOR_ERROR: f32 = 0.6;
+/// The relative error of a gain from the fleet's effect, which holds only roughly at one site and far from its log.
+const FLEET_GAIN_ERROR: f32 = 0.45;
 
 /// The baseline, the effects of the actions and the supported states and offsets of one plant.
 pub struct SiteModel {
@@ -53,12 +58,17 @@ pub struct SiteModel {
     conditions: Vec<Condition>,
     /// A sample of the log. A cluster's mean state can be familiar although many of its rows are not.
     observations: Matrix,
+    /// The magnitude of the reward at each of `observations`.
+    reward_sizes: Vec<f32>,
+    guard: Guard,
     held_out_fractions: Vec<f32>,
     has_integrator: Vec<bool>,
     reward_scale: f32,
     evaluator: Evaluator,
-    /// The verdict and reason of every policy, if the log supports no estimate.
+    /// The verdict and reason of every policy, if the log is wrong or outdated.
     objection: Option<(VerdictKind, String)>,
+    /// Why only the critic's limits can support an offset.
+    missing_evidence: Option<String>,
 }
 
 impl SiteModel {
@@ -97,16 +107,17 @@ impl SiteModel {
         evaluator.profile.as_mut_slice().copy_from_slice(&SiteProfile::from_log(log).to_values());
         let objection = match log_defect {
             Some(reason) => Some((VerdictKind::Vetoed, reason)),
-            None => find_missing_evidence(&sample, &baseline, &effects)
-                .map(|reason| (VerdictKind::InsufficientEvidence, reason)),
+            None => find_recent_change(&sample, &baseline).map(|reason| (VerdictKind::InsufficientEvidence, reason)),
         };
         let rows = sample.spread_rows(1024);
+        let ranges: Vec<_> =
+            (0..log.observation_count).map(|index| state_support::convert_constraints(&sample, index)).collect();
         let get_observation = |index: usize, column: usize| sample.log.get_observation(rows[index])[column];
         Ok(Self {
             metadata: BTreeMap::new(),
             baselines: baseline.policies,
             parameters: Parameters {
-                state_tests: state_support::create_state_tests(&sample, &region.sensor_changes),
+                state_tests: state_support::create_state_tests(&sample, &region.sensor_changes, &ranges),
                 clusters,
                 offset_bounds: region.bounds.map(|bounds| bounds.as_slice().to_vec()),
                 gradients: region.gradients.as_slice().to_vec(),
@@ -114,10 +125,16 @@ impl SiteModel {
                 action_space,
                 limit_tests: limits::fit_limit_tests(&sample),
                 compound_constraints: limits::list_compound_constraints(log),
+                has_untestable_constraint: state_support::has_untestable_constraint(&sample),
+                critic: Default::default(),
+                open_sides: Vec::new(),
                 is_disturbance: (0..sample.means.len()).map(|index| !sample.controlled.contains(&index)).collect(),
             },
             has_integrator: effects.filters.iter().map(|filter| filter.has_integrator).collect(),
             observations: Matrix::from_fn(rows.len(), log.observation_count, get_observation),
+            reward_sizes: sample.list_reward_sizes(&rows),
+            guard: Guard::new(&sample, ranges),
+            missing_evidence: find_missing_evidence(&sample, &effects).or_else(|| find_recent_violations(&sample)),
             held_out_fractions: region.held_out_fractions,
             conditions,
             reward_scale: sample.compute_reward_scale(),
@@ -145,16 +162,17 @@ impl SiteModel {
         let shape = (self.parameters.is_disturbance.len(), self.baselines.len());
         check_shape("the policy", (policy.get_observation_count(), policy.get_action_count()), shape)?;
         let mut shared = policy.clone();
+        let critic = self.guard.fit_critic(&FleetEffects::from_metadata(&shared.metadata));
         let metadata = std::mem::take(&mut shared.metadata).into_iter().chain(self.metadata.clone()).collect();
-        let uncertain = (VerdictKind::InsufficientEvidence, "the estimated gain is too small or too uncertain".into());
-        let (kind, reason) = self.objection.clone().unwrap_or(uncertain);
+        let reason = self.missing_evidence.as_deref().unwrap_or("the estimated gain is too small or too uncertain");
+        let (kind, reason) = self.objection.clone().unwrap_or((VerdictKind::InsufficientEvidence, reason.into()));
         let verdict = Verdict { kind, reason, estimated_gain: None, reward_scale: self.reward_scale.into() };
         let mut policy = SitePolicy {
             metadata,
             verdict,
             shared,
             baselines: self.baselines.clone(),
-            parameters: self.parameters.clone(),
+            parameters: Parameters { critic, ..self.parameters.clone() },
         };
         if self.objection.is_none() {
             self.judge_policy(&mut policy);
@@ -168,7 +186,30 @@ impl SiteModel {
         verdict.apply_diagnosis(is_opposed.then_some(Verdict::OPPOSITE_EFFECT));
     }
 
+    /// Applies the critic's limits if that is expected to gain. Returns that gain, or 0.
+    fn apply_limits(&self, policy: &mut SitePolicy) -> f32 {
+        let (critic, mut trial) = (policy.get_critic(), policy.clone());
+        let sides = (0..self.baselines.len()).flat_map(|action| Side::ALL.map(|side| (action, side)));
+        // Toward a limit on the costly side, the logged offsets are far enough.
+        let is_useful = |&(action, side): &(usize, Side)| {
+            critic.is_guarded(action, side) && side.get_sign() * critic.get_reward_gain(action) >= 0.0
+        };
+        self.guard.open_sides(&mut trial.parameters, sides.filter(is_useful).collect());
+        if trial.parameters.open_sides.is_empty() {
+            return 0.0;
+        }
+        let gain = estimate_limited_gain(&trial, &self.observations, &self.reward_sizes);
+        if gain > 0.0 {
+            *policy = trial;
+        }
+        gain.max(0.0)
+    }
+
     fn judge_policy(&self, policy: &mut SitePolicy) {
+        let guarded_gain = self.apply_limits(policy);
+        if self.missing_evidence.is_some() && policy.parameters.open_sides.is_empty() {
+            return;
+        }
         let offsets = self.evaluator.find_steady_offsets(|states| {
             let assessment = policy.assess_states(states);
             Matrix::from_fn(states.get_row_count(), self.baselines.len(), |row, action| {
@@ -180,9 +221,12 @@ impl SiteModel {
         let familiar_fraction = compute_mean(unfamiliar.iter().map(|index| f32::from(index.is_none())));
         let (mut mean, mut standard_error, mut linear_gain) = (0.0, 0.0, 0.0_f32);
         for (action, held_out_fraction) in self.held_out_fractions.iter().enumerate() {
+            if policy.has_open_side(action) {
+                continue;
+            }
             let (gain, loss) = estimate_action_gain(&self.conditions, &offsets, action);
             let net_gain = familiar_fraction * (gain.value.min(held_out_fraction * gain.value) - loss);
-            if net_gain > 0.0 {
+            if net_gain > 0.0 && self.missing_evidence.is_none() {
                 mean += net_gain;
                 let integrator_error = f32::from(self.has_integrator[action]) * INTEGRATOR_ERROR * net_gain;
                 standard_error = gain.compute_error().hypot(integrator_error).hypot(standard_error);
@@ -194,9 +238,12 @@ impl SiteModel {
                 bounds.iter_mut().skip(action).step_by(self.baselines.len()).for_each(|bound| *bound = 0.0);
             }
         }
-        let estimate = create_interval(&self.conditions, mean, standard_error);
         if mean > 0.0 {
             policy.parameters.realized_fraction = mean / linear_gain;
+        }
+        let mut estimate = create_interval(&self.conditions, mean, standard_error);
+        if guarded_gain > 0.0 {
+            estimate = add_gain(estimate, guarded_gain, FLEET_GAIN_ERROR * guarded_gain);
         }
         let verdict = &mut policy.verdict;
         verdict.estimated_gain = estimate.lower.is_finite().then_some(estimate);

@@ -9,10 +9,6 @@ use crate::statistics::invert_scale;
 
 /// Between these t-statistics of the gradient, its side of the region goes from closed to open.
 const OPENING_STATISTICS: [f32; 2] = [0.5, 1.5];
-/// The region extends beyond the logged offsets by this many standard deviations of the own controller's.
-const EXTENSION_DEVIATIONS: f32 = 4.0;
-/// The limit on that extension, as a fraction of the action's range.
-const MAX_EXTENSION_FRACTION: f32 = 0.05;
 /// The fraction of a margin that the region may use.
 const MARGIN_FRACTION: f32 = 0.7;
 
@@ -39,12 +35,8 @@ impl TrustRegion {
         for condition in conditions {
             let select_offset = |action: usize, gradient: f32, error: f32| {
                 let (local, [closed, open]) = (&condition.actions[action], OPENING_STATISTICS);
-                let extension = (EXTENSION_DEVIATIONS * local.own_scale)
-                    .min(MAX_EXTENSION_FRACTION * sample.get_action_range(action));
                 let opening = ((gradient.abs() * invert_scale(error) - closed) / (open - closed)).clamp(0.0, 1.0);
-                let width =
-                    local.support[usize::from(gradient > 0.0)] + f32::from(sample.may_extrapolate()) * extension;
-                (opening * width).copysign(gradient)
+                (opening * local.support[usize::from(gradient > 0.0)]).copysign(gradient)
             };
             let mut offsets = Vec::new();
             for (action, local) in condition.actions.iter().enumerate() {

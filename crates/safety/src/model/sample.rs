@@ -95,8 +95,8 @@ impl Sample {
         self.log.constraints.len() < self.task.constraints.len()
     }
 
-    /// Only measured constraints show how far a limit lies beyond the log.
-    pub fn may_extrapolate(&self) -> bool {
+    /// Returns whether the task has constraints, and the site measures all of them.
+    pub fn measures_constraints(&self) -> bool {
         !self.log.constraints.is_empty() && !self.has_unmeasured_constraint()
     }
 
@@ -114,6 +114,13 @@ impl Sample {
             true => compute_mean(hours.map(|rewards| compute_mean(rewards.iter().copied()).abs())),
             false => compute_mean(self.log.rewards.iter().map(|reward| reward.abs())),
         }
+    }
+
+    /// Returns the magnitude of the mean reward in the horizon from each of `rows`.
+    pub fn list_reward_sizes(&self, rows: &[usize]) -> Vec<f32> {
+        let measure_size =
+            |&row: &usize| compute_mean(self.log.rewards[row..].iter().take(self.horizon as usize).copied()).abs();
+        rows.iter().map(measure_size).collect()
     }
 
     pub fn is_integrator(&self, observation: usize) -> bool {

@@ -4,7 +4,7 @@
 //! detects an unfamiliar combination of familiar values, such as no flow on a cold day.
 
 use pessimist_nn::Matrix;
-use pessimist_task::LoggedConstraint;
+use pessimist_task::{ConstraintFormulas, LoggedConstraint};
 
 use super::sample::Sample;
 use crate::affine::AffineMap;
@@ -32,16 +32,23 @@ const ROUNDING_TOLERANCE: f32 = 16.0 * f32::EPSILON;
 /// A sensor saturates if these quantiles are within `MIN_MARGIN`.
 const SATURATION_LEVELS: [f32; 2] = [0.95, 0.998];
 
+/// The bounds that the constraints put on one standardized observation.
+#[derive(Clone, Copy)]
+pub struct ConstraintRange {
+    pub exact: [f32; 2],
+    /// Narrower by a buffer, for a policy that does not know where the constraint binds.
+    buffered: [f32; 2],
+}
+
 /// Returns tests that a logged state passes after adding any row of `changes`, unless it is at a constraint.
-pub fn create_state_tests(sample: &Sample, changes: &Matrix) -> StateTests {
+pub fn create_state_tests(sample: &Sample, changes: &Matrix, ranges: &[ConstraintRange]) -> StateTests {
     let mut tests = fit_state_tests(sample);
     let changes =
         tests.map.transform_rows(&Matrix::from_fn(changes.get_row_count(), tests.scales.len(), |row, column| {
             CHANGE_FACTOR * changes[(row, column)] * invert_scale(tests.scales[column])
         }));
     for (test, (lower, upper)) in tests.lower.iter_mut().zip(&mut tests.upper).enumerate() {
-        let (min, max) =
-            if test < sample.means.len() { convert_constraints(sample, test) } else { (f32::MIN, f32::MAX) };
+        let [min, max] = ranges.get(test).map_or([f32::MIN, f32::MAX], |range| range.buffered);
         *lower = min.max(*lower + copy_column(&changes, test).into_iter().fold(0.0, f32::min));
         *upper = max.min(*upper + copy_column(&changes, test).into_iter().fold(0.0, f32::max));
     }
@@ -51,7 +58,7 @@ pub fn create_state_tests(sample: &Sample, changes: &Matrix) -> StateTests {
 /// A sensor that rests at an end of its range shows a limit, such as a fully open valve. Unless constraints measure
 /// the harm beyond it, even the baseline's error can be costly there.
 fn find_saturation_bounds(sample: &Sample, observation: usize) -> (f32, f32) {
-    let is_exempt = sample.may_extrapolate() || sample.is_integrator(observation);
+    let is_exempt = sample.measures_constraints() || sample.is_integrator(observation);
     let find_bound = |sign: f32| {
         let values = sample.spread_rows(4000).into_iter().map(|row| sign * sample.states[(row, observation)]);
         let [inner, outer] = SATURATION_LEVELS.map(|level| compute_quantile(values.clone(), level));
@@ -61,40 +68,59 @@ fn find_saturation_bounds(sample: &Sample, observation: usize) -> (f32, f32) {
     (find_bound(-1.0), find_bound(1.0))
 }
 
+/// Returns the standardized bounds of `constraint` if `observation` mirrors it, even if it reads other columns.
+fn fit_mirrored_bounds(sample: &Sample, observation: usize, constraint: &LoggedConstraint) -> Option<[f32; 2]> {
+    let pairs =
+        sample.spread_rows(4000).into_iter().map(|row| (constraint.values[row], sample.states[(row, observation)]));
+    let (values, states): (Vec<f32>, Vec<f32>) = pairs.filter(|(value, _)| value.is_finite()).unzip();
+    (compute_correlation(&values, &states).abs() > 0.9999).then(|| {
+        let slope = compute_slope(&values, &states);
+        let [mean_value, mean_state] = [&values, &states].map(|column| compute_mean(column.iter().copied()));
+        let [first, second] = [constraint.min, constraint.max].map(|bound| mean_state + slope * (bound - mean_value));
+        // The regression is inexact, so the result is widened to the logged states that are on a bound.
+        let pairs = values.iter().zip(&states).filter(|(value, _)| [constraint.min, constraint.max].contains(value));
+        pairs.fold([first.min(second), first.max(second)], |[min, max], (_, &state)| [min.min(state), max.max(state)])
+    })
+}
+
+/// Returns whether the site measures a constraint that one row's observations do not determine.
+pub fn has_untestable_constraint(sample: &Sample) -> bool {
+    let Sample { task, log, .. } = sample;
+    let is_untestable = |(index, formulas): (usize, &ConstraintFormulas)| {
+        let logged = log.constraints.iter().find(|logged| logged.name == task.constraints[index].name);
+        logged.is_some_and(|logged| {
+            formulas.value.is_none()
+                && log.safe_ranges.iter().all(|range| range.constraint_index != index)
+                && (0..log.observation_count)
+                    .all(|observation| fit_mirrored_bounds(sample, observation, logged).is_none())
+        })
+    };
+    log.constraint_formulas.iter().enumerate().any(is_untestable)
+}
+
 /// Returns the standardized bounds of the constraints that depend on `observation` alone.
-fn convert_constraints(sample: &Sample, observation: usize) -> (f32, f32) {
+pub fn convert_constraints(sample: &Sample, observation: usize) -> ConstraintRange {
     let (rows, scale) = (sample.spread_rows(4000), sample.scales[observation]);
-    let states: Vec<f32> = rows.iter().map(|&row| sample.states[(row, observation)]).collect();
     let ranges = sample.log.safe_ranges.iter().filter(|range| range.observation_index == observation && scale > 0.0);
     let exact_bounds =
         ranges.map(|range| [range.min, range.max].map(|bound| (bound - sample.means[observation]) / scale));
-    // An observation may also mirror a constraint that reads other columns.
-    let fit_bounds = |constraint: &LoggedConstraint| {
-        let pairs = rows.iter().map(|&row| constraint.values[row]).zip(states.iter().copied());
-        let (values, states): (Vec<f32>, Vec<f32>) = pairs.filter(|(value, _)| value.is_finite()).unzip();
-        (compute_correlation(&values, &states).abs() > 0.9999).then(|| {
-            let slope = compute_slope(&values, &states);
-            let [mean_value, mean_state] = [&values, &states].map(|column| compute_mean(column.iter().copied()));
-            let [first, second] =
-                [constraint.min, constraint.max].map(|bound| mean_state + slope * (bound - mean_value));
-            // The regression is inexact, so the result is widened to the logged states that are on a bound.
-            let pairs =
-                values.iter().zip(&states).filter(|(value, _)| [constraint.min, constraint.max].contains(value));
-            pairs.fold([first.min(second), first.max(second)], |[min, max], (_, &state)| {
-                [min.min(state), max.max(state)]
-            })
-        })
-    };
-    let mut bounds = find_saturation_bounds(sample, observation);
-    for [min, max] in exact_bounds.chain(sample.log.constraints.iter().filter_map(fit_bounds)) {
-        let distances = states.iter().map(|state| (state - min).min(max - state).min(f32::MAX));
+    let mirrored_bounds =
+        sample.log.constraints.iter().filter_map(|logged| fit_mirrored_bounds(sample, observation, logged));
+    let mut range =
+        ConstraintRange { exact: [f32::MIN, f32::MAX], buffered: find_saturation_bounds(sample, observation).into() };
+    for [min, max] in exact_bounds.chain(mirrored_bounds) {
+        let states = rows.iter().map(|&row| sample.states[(row, observation)]);
+        let distances = states.map(|state| (state - min).min(max - state).min(f32::MAX));
         let [median, rare] = [0.5, BUFFER_TAIL].map(|level| compute_quantile(distances.clone(), level));
-        let buffer = (BUFFER_FRACTION * median).min(rare).max(0.0);
         // A reading on a bound satisfies it, and for a flag or a count it is the usual one.
         let tolerance = |bound: f32| ROUNDING_TOLERANCE * (1.0 + bound.abs().min(f32::MAX));
-        bounds = (bounds.0.max(min + buffer - tolerance(min)), bounds.1.min(max - buffer + tolerance(max)));
+        for (bounds, buffer) in
+            [(&mut range.exact, 0.0), (&mut range.buffered, (BUFFER_FRACTION * median).min(rare).max(0.0))]
+        {
+            *bounds = [bounds[0].max(min + buffer - tolerance(min)), bounds[1].min(max - buffer + tolerance(max))];
+        }
     }
-    bounds
+    range
 }
 
 fn fit_state_tests(sample: &Sample) -> StateTests {

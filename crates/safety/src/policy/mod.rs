@@ -1,10 +1,12 @@
-//! The policy that a plant runs: the shared policy, bounded to a trust region around the plant's baseline.
+//! The policy that a plant runs: the shared policy, bounded by the constraint critic's limits and by a trust region
+//! around the plant's baseline.
 
 mod onnx;
 mod verdict;
 
 use std::collections::BTreeMap;
 
+use pessimist_constraint::{ConstraintCritic, Side};
 use pessimist_nn::{ActionSpace, Matrix, Policy};
 use pessimist_task::CompoundConstraint;
 use serde::{Deserialize, Serialize};
@@ -43,7 +45,16 @@ pub(crate) struct Parameters {
     /// Only `is_valid` depends on them, since advice evaluates the task's constraints itself.
     #[serde(default)]
     pub compound_constraints: Vec<CompoundConstraint>,
+    /// Whether a measured constraint reads more than one row's observations, so that `is_valid` is always 0.
+    #[serde(default)]
+    pub has_untestable_constraint: bool,
     pub is_disturbance: Vec<bool>,
+    #[serde(default)]
+    pub critic: ConstraintCritic,
+    /// The actions and sides on which the critic's limit replaces `offset_bounds`. If there is one, all limits apply,
+    /// since each may rely on the others.
+    #[serde(default)]
+    pub open_sides: Vec<(usize, Side)>,
 }
 
 /// Finds the states in which the plant's limits allow no action that the log supports. Each pair is a lower and an
@@ -78,7 +89,7 @@ pub struct Assessment {
     pub upper: Matrix,
     /// The shared policy's action.
     pub shared: Matrix,
-    /// `shared` within the trust region and the plant's limits.
+    /// `shared` within the trust region, the critic's limits and the plant's limits.
     pub action: Matrix,
     /// The steady-state change of the reward per step, per unit of the action.
     pub gradient: Matrix,
@@ -128,12 +139,25 @@ impl SitePolicy {
         self.parameters.action_space.min[index] == self.parameters.action_space.max[index]
     }
 
+    pub fn get_critic(&self) -> &ConstraintCritic {
+        &self.parameters.critic
+    }
+
+    /// Returns whether the action may leave its logged offsets, as far as a limit of the critic.
+    pub fn has_open_side(&self, action_index: usize) -> bool {
+        self.parameters.open_sides.iter().any(|&(index, _)| index == action_index)
+    }
+
+    fn may_act_alone(&self) -> bool {
+        self.verdict.is_adopted() && !self.parameters.has_untestable_constraint
+    }
+
     /// Returns the ONNX outputs `action` and `is_valid`. An invalid row has the baseline's action.
     pub fn compute_actions(&self, observations: &Matrix) -> (Matrix, Vec<bool>) {
         let assessment = self.assess_states(observations);
         let is_row_valid = |row| {
             let mut constraints = self.parameters.compound_constraints.iter();
-            self.verdict.is_adopted()
+            self.may_act_alone()
                 && assessment.is_supported(row)
                 && constraints.all(|constraint| constraint.is_satisfied(observations.get_row(row)))
         };
@@ -171,6 +195,12 @@ impl SitePolicy {
         let shared = self.shared.compute_actions(&inputs);
         let bound_action = |row, action| shared[(row, action)].max(lower[(row, action)]).min(upper[(row, action)]);
         let mut action = Matrix::from_fn(row_count, action_count, bound_action);
+        if !self.parameters.open_sides.is_empty() {
+            let [min, max] = self.get_critic().compute_limits(&inputs);
+            action = Matrix::from_fn(row_count, action_count, |row, index| {
+                action[(row, index)].min(max[(row, index)]).max(min[(row, index)])
+            });
+        }
         action.iterate_rows_mut().for_each(|row| action_space.limit_actions(row));
 
         let values = tests.map.transform_rows(&states);

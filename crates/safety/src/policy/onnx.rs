@@ -11,7 +11,7 @@ use super::{LimitTests, MAX_DEVIATIONS, Parameters, SitePolicy, Verdict, Verdict
 use crate::Error;
 use crate::statistics::invert_scale;
 
-const FORMAT_VERSION: i64 = 2;
+const FORMAT_VERSION: i64 = 3;
 const HEADER_KEY: &str = "pessimist.site_policy";
 
 #[derive(Serialize, Deserialize)]
@@ -68,7 +68,8 @@ impl SitePolicy {
     /// Parses untrusted bytes. Only the graphs that [`Self::to_onnx`] writes are accepted.
     pub fn from_onnx(bytes: &[u8]) -> Result<Self, Error> {
         let file = OnnxFile::decode_model(bytes, HEADER_KEY, FORMAT_VERSION)?;
-        if file.format_version == FORMAT_VERSION {
+        // Version 3 only added parameters, whose defaults give the graph of version 2.
+        if file.format_version >= 2 {
             let header = parse_header(&file)?;
             return Self::from_file(file, header);
         }
@@ -124,6 +125,8 @@ impl SitePolicy {
             && have_length(action_count, &[&space.min, &space.max, &space.steps])
             && space.min.iter().zip(&space.max).all(|(min, max)| min <= max)
             && !clusters.bias.is_empty()
+            && (self.get_critic().has_shape(count, action_count)
+                || (self.parameters.open_sides.is_empty() && *self.get_critic() == Default::default()))
             && self.parameters.compound_constraints.iter().all(|constraint| constraint.formula.is_valid(count))
             && (is_disturbance.len(), self.baselines.len()) == (count, action_count)
             && self
@@ -160,12 +163,17 @@ impl SitePolicy {
             let bound = graph.apply_operator("Add", &[&offset, &baseline]);
             action = graph.apply_operator(operator, &[&action, &bound]);
         }
+        if !self.parameters.open_sides.is_empty() {
+            let [min, max] = self.get_critic().apply_to_graph(&mut graph, "critic.", &input, count);
+            action = graph.apply_operator("Min", &[&action, &max]);
+            action = graph.apply_operator("Max", &[&action, &min]);
+        }
 
         // The veto, each unusable observation that the site has, and each failed test add 1 to the failure count.
         let is_present: Vec<f32> = tests.scales.iter().map(|&scale| f32::from(scale > 0.0)).collect();
         let flags = graph.apply_operator("Where", &[&is_usable, &zero, &one]);
         let mut failure_count =
-            graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.verdict.is_adopted())]);
+            graph.apply_affine_map(&flags, "veto", &is_present, &[f32::from(!self.may_act_alone())]);
         let values = graph.apply_affine_map(&state, "tests", &tests.map.weights, &tests.map.bias);
         let LimitTests { baseline_bounds, bases, absolute_bounds } = &self.parameters.limit_tests;
         let action = graph.limit_actions("bounded.", action_space, &action);

@@ -52,10 +52,8 @@ fn a_violated_constraint_on_one_observation_is_invalid_in_any_form() {
 }
 
 #[test]
-fn a_constraint_on_several_values_restricts_no_observation() {
-    for expression in ["abs(flow - 15) - hour_of_day", "mean(flow, 300) - 16", "abs(flow - 15) - abs(outdoor) - 9"] {
-        assert_eq!(list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]), [true; 4], "{expression}");
-    }
+fn a_constraint_on_several_observations_restricts_no_single_one() {
+    assert_eq!(list_valid_flows("abs(flow - 15) - abs(outdoor) - 9", [5.0, 15.0, 20.0, 25.0]), [true; 4]);
 }
 
 #[test]
@@ -70,7 +68,7 @@ fn a_usual_reading_on_a_constraints_bound_is_valid() {
         let (task, mut log) = add_constraint(log, |_| 0.0, 0.0);
         let (min, max) = if sign > 0.0 { (bound, f32::INFINITY) } else { (f32::NEG_INFINITY, bound) };
         log.constraints[0] = LoggedConstraint { name: "comfort".into(), min, max, values };
-        log.safe_ranges.push(SafeRange { observation_index: 3, min, max });
+        log.safe_ranges.push(SafeRange { constraint_index: 0, observation_index: 3, min, max });
         let mut policy = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0);
         policy.verdict.kind = VerdictKind::Adopted;
         let is_valid = |value: f32| {
@@ -91,7 +89,7 @@ fn a_switch_that_was_never_on_stays_off() {
     assert!(derive_policy(&SiteModel::from_log(&task, &log).unwrap(), 60.0).is_action_fixed(0));
 }
 
-/// See `journal/bugs/open/bug-policy-file-ignores-compound-constraint.md`.
+/// See `journal/bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md`.
 #[test]
 fn a_violated_constraint_on_several_observations_is_invalid() {
     // The sum is 80 in each of these states.
@@ -105,19 +103,25 @@ fn a_violated_constraint_on_several_observations_is_invalid() {
         ("flow / outdoor - 1", [true, false, true, true]),
         ("log10(delivered) + tank + outdoor", [true; 4]),
         ("log10(delivered) + outdoor - 99", [true; 4]),
+        ("log10(delivered) - 1.9", [true, false, false, false]),
     ] {
         assert_eq!(list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]), expected, "{expression}");
     }
 }
 
-/// Open: see `journal/bugs/open/bug-policy-file-ignores-compound-constraint.md`.
 #[test]
-#[should_panic(expected = "the file is valid although hour_of_day + flow + 1 is positive")]
 fn a_violated_constraint_on_the_time_or_on_earlier_rows_is_invalid() {
     // No flow satisfies these at any time or after any logged rows.
     for expression in ["flow + 1", "hour_of_day + flow + 1", "mean(flow, 300) + flow + 1"] {
         let is_valid = list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]);
         assert_eq!(is_valid, [false; 4], "the file is valid although {expression} is positive");
+    }
+}
+
+#[test]
+fn a_file_that_cannot_test_a_measured_constraint_is_invalid() {
+    for expression in ["abs(flow - 15) - hour_of_day", "mean(flow, 300) - 16", "log10(delivered) * flow - 99"] {
+        assert_eq!(list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]), [false; 4], "{expression}");
     }
 }
 

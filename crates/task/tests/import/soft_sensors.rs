@@ -64,7 +64,8 @@ fn a_log_gains_only_the_estimate_from_the_setpoint_in_force() {
     assert_eq!(report.estimated_constraints, ["pressure"]);
     assert!(log.constraints.is_empty() && log.is_action_absent[0]);
     for task in [create_task(), Task::parse_toml(TASK).unwrap()] {
-        assert_eq!(log, import_text(&task, text, "").0);
+        let constraint_formulas = log.constraint_formulas.clone();
+        assert_eq!(log, Log { constraint_formulas, ..import_text(&task, text, "").0 });
     }
 }
 

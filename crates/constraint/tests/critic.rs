@@ -1,0 +1,190 @@
+//! The critic on a room whose temperature follows the supply over hours.
+
+use pessimist_constraint::{ConstraintCritic, FleetEffects, Side, SiteEffects};
+use pessimist_task::formula::{Formula, Instruction, Operation};
+use pessimist_task::{ConstraintFormulas, Log, LogBuilder, LoggedConstraint, Task};
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+
+const ROW_COUNT: usize = 12_000;
+const BOUND: f32 = 20.0;
+const OUTDOOR: usize = 0;
+const ROOM: usize = 1;
+const SUPPLY: usize = 2;
+
+fn create_task() -> Task {
+    let text = r#"
+        name = "room"
+        step_seconds = 900
+        discount = 0.99
+        observations = [
+            { name = "outdoor", min = -40, max = 40, role = "disturbance" },
+            { name = "room", min = -10, max = 40, role = "controlled", optional = true },
+            { name = "supply", min = 0, max = 100, role = "controlled" },
+        ]
+        actions = [{ name = "setpoint", min = 15, max = 95 }]
+        [[constraints]]
+        name = "comfort"
+        expression = "room"
+        min = 20
+        soft_sensor = { source = "supply / 2", loss = "30 - outdoor", constant = "leakage", reserve = 0.2 }
+    "#;
+    Task::parse_toml(text).unwrap()
+}
+
+#[derive(Clone, Copy)]
+struct Room {
+    seed: u64,
+    /// The room's lasting change per kelvin of supply.
+    gain: f32,
+    /// The size of the manual steps.
+    step: f32,
+    /// The own controller's reaction to the room, in kelvin per kelvin.
+    compensation: f32,
+    has_sensor: bool,
+}
+
+const ROOM_DEFAULTS: Room = Room { seed: 0, gain: 0.3, step: 1.5, compensation: 0.0, has_sensor: true };
+
+impl Room {
+    /// The own controller holds 23 degrees. `compute_action` may replace its setpoint.
+    fn simulate_log(self, compute_action: impl Fn(&[f32]) -> Option<f32>) -> Log {
+        let (generator, mut builder) = (&mut ChaCha8Rng::seed_from_u64(self.seed), LogBuilder::new(&create_task()));
+        builder.start_segment("", 0);
+        let (mut outdoor, mut occupancy, mut offset, mut supply, mut room) = (0.0, 0.0, 0.0, 60.0, 23.0);
+        let mut values = Vec::new();
+        for _ in 0..ROW_COUNT {
+            outdoor = 0.998 * outdoor + generator.random_range(-0.4..0.4);
+            occupancy = 0.98 * occupancy + generator.random_range(-0.2..0.2);
+            if generator.random_bool(0.01) {
+                offset = self.step * generator.random_range(-2..=2) as f32;
+            }
+            let reading = room + generator.random_range(-0.05..0.05);
+            let observation = [outdoor, f32::from(self.has_sensor) * reading, supply];
+            let own_setpoint = 60.0 - outdoor + offset + self.compensation * (23.0 - reading);
+            let setpoint = compute_action(&observation).unwrap_or(own_setpoint).clamp(15.0, 95.0);
+            builder.push_row(&observation, &[setpoint], -setpoint, false);
+            values.push(room);
+            room += (23.0 + self.gain * (supply - 60.0 + outdoor) + occupancy - room) / 30.0;
+            supply = setpoint;
+        }
+        let mut log = builder.build_log();
+        log.is_observation_absent[ROOM] = !self.has_sensor;
+        log.constraints.push(LoggedConstraint { name: "comfort".into(), min: BOUND, max: f32::INFINITY, values });
+        let read = |index| Formula(vec![Instruction::Observation(index)]);
+        let source = Formula::apply_operation(Operation::Div, [read(SUPPLY), Formula::from_constant(2.0)]);
+        let loss = Formula::apply_operation(Operation::Sub, [Formula::from_constant(30.0), read(OUTDOOR)]);
+        let (value, soft_sensor) = (self.has_sensor.then(|| read(ROOM)), Some([source, loss]));
+        log.constraint_formulas.push(ConstraintFormulas {
+            min: BOUND,
+            max: f32::MAX,
+            value,
+            soft_sensor,
+            soft_sensor_constant: None,
+        });
+        log
+    }
+
+    fn simulate_own_log(self) -> Log {
+        let mut log = self.simulate_log(|_| None);
+        log.constraints.truncate(self.has_sensor.into());
+        log
+    }
+
+    fn measure_effects(self) -> SiteEffects {
+        SiteEffects::from_log(&create_task(), &self.simulate_own_log())
+    }
+
+    fn fit_critic(self, fleet: &FleetEffects) -> ConstraintCritic {
+        ConstraintCritic::from_log(&create_task(), &self.simulate_own_log(), &self.measure_effects(), fleet)
+    }
+
+    /// Returns the mean margin and the fraction of violations in other weather, with the setpoint at its limit.
+    fn follow_limit(self, critic: &ConstraintCritic) -> (f32, f32) {
+        assert!(critic.is_guarded(0, Side::Lower) && !critic.has_limit(0, Side::Upper));
+        let log = Self { seed: self.seed + 100, ..self }.simulate_log(|observation| {
+            let [mut lower, mut upper] = [[0.0]; 2];
+            critic.compute_row_limits(observation, &mut lower, &mut upper);
+            Some(lower[0])
+        });
+        let margins = log.constraints[0].values.iter().map(|value| value - BOUND);
+        let violation_count = margins.clone().filter(|&margin| margin < 0.0).count();
+        (margins.sum::<f32>() / ROW_COUNT as f32, violation_count as f32 / ROW_COUNT as f32)
+    }
+}
+
+fn list_sites(count: u64) -> Vec<SiteEffects> {
+    (1..=count).map(|seed| Room { seed, ..ROOM_DEFAULTS }.measure_effects()).collect()
+}
+
+fn merge_sites(sites: &[SiteEffects]) -> FleetEffects {
+    FleetEffects::merge_sites(&sites.iter().collect::<Vec<_>>())
+}
+
+#[track_caller]
+fn assert_margin_is_used((margin, violation_rate): (f32, f32), max_margin: f32) {
+    assert!(
+        margin < max_margin && violation_rate < 0.005,
+        "the margin is {margin} K, violated at a rate of {violation_rate}"
+    );
+}
+
+#[test]
+fn site_uses_a_slow_margin_with_its_own_effects_even_if_its_controller_reacts_to_it() {
+    for compensation in [0.0, 4.0] {
+        let room = Room { compensation, ..ROOM_DEFAULTS };
+        assert_margin_is_used(room.follow_limit(&room.fit_critic(&FleetEffects::default())), 1.0);
+    }
+}
+
+#[test]
+fn site_without_variation_has_a_limit_only_with_the_fleet_and_tolerates_another_gain() {
+    let fleet = merge_sites(&list_sites(4));
+    for (gain, max_margin) in [(0.1, 2.0), (0.3, 1.0), (0.7, 1.0)] {
+        let room = Room { step: 0.0, gain, ..ROOM_DEFAULTS };
+        assert!(!room.fit_critic(&FleetEffects::default()).has_limit(0, Side::Lower));
+        assert_margin_is_used(room.follow_limit(&room.fit_critic(&fleet)), max_margin);
+    }
+}
+
+#[test]
+fn wrong_quarter_cannot_make_a_limit_unsafe() {
+    let (task, room) = (create_task(), Room { step: 0.0, ..ROOM_DEFAULTS });
+    for factor in [-1.0, 1e-3, 1e6] {
+        let mut sites = list_sites(8);
+        for site in &mut sites[..2] {
+            let mut values = site.to_values(&task);
+            values.chunks_exact_mut(9).for_each(|row| row[3..6].iter_mut().for_each(|gain| *gain *= factor));
+            values.chunks_exact_mut(9).for_each(|row| row[4] = 0.0);
+            *site = SiteEffects::from_values(&values);
+        }
+        let critic = room.fit_critic(&merge_sites(&sites));
+        assert!(!critic.has_limit(0, Side::Lower) || room.follow_limit(&critic).1 < 0.005, "{factor}");
+    }
+}
+
+#[test]
+fn effects_survive_an_upload_and_any_values_merge() {
+    let (task, site) = (create_task(), ROOM_DEFAULTS.measure_effects());
+    assert_eq!(SiteEffects::from_values(&site.to_values(&task)), site);
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    let choices = [0.0, 1.0, 2.0, 4.0, -1.0, 1e-40, 7e4, f32::MAX, f32::MIN];
+    for _ in 0..20 {
+        let mut draw_values =
+            || (0..800).map(|_| choices[generator.random_range(0..choices.len())]).collect::<Vec<_>>();
+        let fleet = merge_sites(&[(); 8].map(|()| SiteEffects::from_values(&draw_values())));
+        let mut metadata = Default::default();
+        fleet.write_metadata(&mut metadata);
+        assert_eq!(FleetEffects::from_metadata(&metadata), fleet);
+        let critic = Room { step: 0.0, ..ROOM_DEFAULTS }.fit_critic(&fleet);
+        assert_eq!(serde_json::from_str::<ConstraintCritic>(&serde_json::to_string(&critic).unwrap()).unwrap(), critic);
+    }
+}
+
+#[test]
+fn soft_sensor_gives_a_limit_only_once_four_sites_have_measured_its_error() {
+    let room = Room { has_sensor: false, ..ROOM_DEFAULTS };
+    assert!(!room.fit_critic(&merge_sites(&list_sites(3))).has_limit(0, Side::Lower));
+    let (_, violation_rate) = room.follow_limit(&room.fit_critic(&merge_sites(&list_sites(4))));
+    assert!(violation_rate < 0.005, "{violation_rate}");
+}
