@@ -29,7 +29,7 @@ def released_directory(binary, tmp_path_factory):
     for name in "ac":
         rows = [row | {"remote": row["supply"] - 10} for row in HeatingPlant(name).generate_log(120)]
         write_log(directory / f"sites/{name}.csv", rows)
-    (directory / "sites/c.toml").write_text(CONFIG)
+    (directory / "sites/c.toml").write_text(CONFIG + "meter_verified = true\n")
     arguments = ["local", directory, "--output", directory / "out", "--rounds=4", "--replicas=1"]
     subprocess.run([binary, *arguments], check=True)
     (directory / "released").mkdir()

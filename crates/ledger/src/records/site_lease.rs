@@ -79,32 +79,29 @@ pub(crate) fn remove_replaced_judgements(judgements: &mut Vec<Judgement>) {
 }
 
 /// Returns the versions that may act. `releases` are the ledger's, newest first.
-fn list_permitted_versions(releases: &[Release], lost_reversals: &[Release], stored_releases: &[Release]) -> Vec<Hash> {
+fn list_permitted_versions(
+    store: &(impl ReadStore + ?Sized),
+    releases: &[Release],
+    stored_releases: &[Release],
+) -> StoreResult<Vec<Hash>> {
     let undone_ranges = list_undone_releases(releases);
-    let is_listed = |number| undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&number));
-    // A restore lost the release's record, and may have used its number again. So only times order it.
-    let undoes_lost_release = |later: &Release, lost: &Release| {
-        let target = releases.iter().find(|release| Some(release.release) == later.restored_release);
-        let skips_lost = later.is_withdrawal || target.is_none_or(|target| target.released_at_ms < lost.released_at_ms);
-        let is_reversal = later.is_reversal() && skips_lost && (later.is_withdrawal || later.hash != lost.hash);
-        later.released_at_ms >= lost.released_at_ms && is_reversal
-            || later.hash == lost.hash && is_listed(later.release)
-    };
+    let (restores, reversals) = (store.list_restored_releases(releases)?, store.list_unordered_reversals(releases)?);
     let is_permitted = |release: &&Release| {
-        let is_undone = match releases.contains(release) {
-            true => is_listed(release.release),
-            false => releases.iter().any(|later| undoes_lost_release(later, release)),
+        // A restore that lost the release may have used its number again.
+        let losing_restore = restores.iter().find(|restore| release.release >= restore.first_release);
+        let is_undone = match losing_restore.filter(|_| !releases.contains(release)) {
+            Some(restore) => restore.undoes_lost_release(release),
+            None => undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release)),
         };
-        !(is_undone
-            || release.is_withdrawal
-            || releases.first().is_some_and(|current| current.is_withdrawal)
-            || lost_reversals.iter().any(|later| later.undoes_earlier_release(release)))
+        let is_current = releases.first().is_some_and(|current| current.hash == release.hash);
+        !(release.is_withdrawal || releases.first().is_some_and(|current| current.is_withdrawal))
+            && (is_current || !is_undone && !reversals.iter().any(|later| later.undoes_earlier_release(release)))
     };
     let candidates = releases.iter().take(RECENT_RELEASE_COUNT).chain(stored_releases);
     let mut versions: Vec<_> = candidates.filter(is_permitted).map(|release| release.hash).collect();
     versions.sort();
     versions.dedup();
-    versions
+    Ok(versions)
 }
 
 pub trait SiteLeaseQueries: ReadStore {
@@ -123,7 +120,7 @@ pub trait SiteLeaseQueries: ReadStore {
     /// `releases` are all releases, newest first.
     fn create_lease(&self, site: &SiteId, releases: &[Release], stored_releases: &[Release]) -> StoreResult<Lease> {
         Ok(Lease {
-            versions: list_permitted_versions(releases, &self.list_lost_reversals()?, stored_releases),
+            versions: list_permitted_versions(self, releases, stored_releases)?,
             hold: self.get_site_hold(site)?,
             judgements: self.list_judgements(site)?,
         })
