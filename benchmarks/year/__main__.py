@@ -35,6 +35,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--night-interval", type=int, default=7, metavar="DAYS")
     add_option("--faults", choices=("mixed", *FAULT_KINDS), default="mixed")
     add_option("--fault-day", type=int, help="start every fault on this day instead of a random one")
+    add_option("--steady", action="store_true", help="no changing prices or customer events beside the faults")
     add_option("--policy", choices=("learned", *HOSTILE_POLICIES), default="learned")
     add_option("--runner", choices=("advise", "file"), default="advise", help="file runs policy.onnx alone")
     add_option("--no-trial", action="store_true")

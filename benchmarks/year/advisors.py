@@ -1,5 +1,6 @@
 """The two ways in which a plant runs its policy."""
 
+import os
 import re
 import subprocess
 from collections.abc import Callable, Iterator, Sequence
@@ -28,8 +29,11 @@ def format_status(answer: Table) -> str:
 
 @contextmanager
 def open_live_advisor(command: Sequence[str | Path], error_path: Path) -> Iterator[Advisor]:
-    pipe, has_rows = subprocess.PIPE, False
-    with error_path.open("ab") as errors, subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors) as process:
+    pipe, has_rows, environment = subprocess.PIPE, False, os.environ | {"PESSIMIST_CLOCK": "feed"}
+    with (
+        error_path.open("ab") as errors,
+        subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=errors, env=environment) as process,
+    ):
 
         def request_advice(row: dict[str, float]) -> Table:
             nonlocal has_rows

@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 from argparse import Namespace
 from contextlib import ExitStack
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import get_args
@@ -40,7 +40,8 @@ class Plant:
         self.options, self.workload, self.task, self.index = options, workload, task, index
         self.site = site = workload.load_cached(f"site{index}", lambda: workload.create_site(index))
         seed = crc32(f"{workload.name} {workload.seed}".encode())
-        self.scenario = draw_scenario(options.faults, seed, index, site.start_unix_seconds, options.fault_day)
+        scenario = draw_scenario(options.faults, seed, index, site.start_unix_seconds, options.fault_day)
+        self.scenario = replace(scenario, is_steady=options.steady)
         self.operation = self.start_operation(0, "own")
         self.run_directory = run_directory
         self.task_directory = run_directory / (f"task-{site.id}" if options.alone else "task")
@@ -143,6 +144,7 @@ class Plant:
             return {name: daily[name] for name in ("cost", "violation", "unmet_heat")}
 
         key = f"site{self.index}-year{year_index}-{self.scenario.kind}-day{self.scenario.start_day}-{controller}"
+        key += "-steady" * self.scenario.is_steady
         return self.workload.load_cached(key if day_count == DAYS_PER_YEAR else f"{key}-days{day_count}", run_reference)
 
     def compute_task_costs(self) -> Table:

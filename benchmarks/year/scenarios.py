@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +29,12 @@ PUMP_SPEED_AFTER_LOSS = 0.8
 PUMP_REACTION_DAYS = 5
 STATIC_PRESSURE = 0.5  # bar
 COLD_SPELL_DAY_OF_YEAR = 32
+# Each price lasts this many days. Its logarithm keeps a part of the previous one, and gets a normal innovation.
+PRICE_DAY_COUNTS = (3, 30)
+PRICE_RETENTION, PRICE_DEVIATION = 0.8, 0.12
+CUSTOMER_EVENT_COUNT = 2
+CUSTOMER_EVENT_DAY_COUNTS = (3, 14)
+CUSTOMER_EVENT_RISES = (3.0, 8.0)  # K
 
 
 @dataclass(frozen=True)
@@ -56,11 +63,34 @@ class Scenario:
     start_day: int
     day_count: int
     seed: int
+    # Without changing prices and customer events, apart from those of `kind`.
+    is_steady: bool = False
+
+    @cached_property
+    def daily_variations(self) -> list[tuple[float, float]]:
+        """Returns each day's price factor and customer temperature rise."""
+        random = np.random.default_rng([self.seed, 2])
+        log_prices, rises = [0.0] * int(random.integers(*PRICE_DAY_COUNTS)), np.zeros(DAYS_PER_YEAR)
+        while len(log_prices) < DAYS_PER_YEAR:
+            log_price = PRICE_RETENTION * log_prices[-1] + random.normal(0, PRICE_DEVIATION)
+            log_prices += [log_price] * int(random.integers(*PRICE_DAY_COUNTS))
+        for day in random.integers(DAYS_PER_YEAR, size=CUSTOMER_EVENT_COUNT):
+            rises[day : day + random.integers(*CUSTOMER_EVENT_DAY_COUNTS)] = random.uniform(*CUSTOMER_EVENT_RISES)
+        return list(zip(np.exp(log_prices).tolist(), rises.tolist(), strict=False))
 
     def is_active(self, day: int) -> bool:
         return day >= self.start_day and (self.kind in PERMANENT_KINDS or day < self.start_day + self.day_count)
 
     def get_disturbance(self, day: int, reacts_at_once: bool) -> Disturbance:
+        fault = self.get_fault_disturbance(day, reacts_at_once)
+        price_factor, rise = (1.0, 0.0) if self.is_steady else self.daily_variations[day]
+        return replace(
+            fault,
+            fuel_price_factor=price_factor * fault.fuel_price_factor,
+            customer_temperature_rise=max(rise, fault.customer_temperature_rise),
+        )
+
+    def get_fault_disturbance(self, day: int, reacts_at_once: bool) -> Disturbance:
         match self.kind if self.is_active(day) else "none":
             case "pump-loss":
                 factor = PUMP_SPEED_AFTER_LOSS**2

@@ -15,7 +15,7 @@ STEPS_PER_HOUR = 12
 STEPS_PER_DAY = 288
 STEPS_PER_YEAR = DAYS_PER_YEAR * STEPS_PER_DAY
 # Increase it with any change to a simulator, a scenario or a reference controller.
-CACHE_VERSION = 2
+CACHE_VERSION = 3
 
 Table = dict[str, Any]
 Columns = dict[str, Array]
