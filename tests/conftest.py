@@ -4,6 +4,8 @@ from pathlib import Path
 import pytest
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+# The tests feed simulated times to `advise --live`.
+os.environ["PESSIMIST_CLOCK"] = "feed"
 
 
 @pytest.fixture(scope="session")

@@ -87,7 +87,7 @@ def run_trial(binary, directory, seed="", day_counts=(6,) * 5):
     """A trial at plant c, with a night before it and after each period of `day_counts`."""
     (directory / "sites").mkdir()
     (directory / "task.toml").write_text(TASK)
-    (directory / "sites/c.toml").write_text("[trial]\namplitude = { supply = 1.5 }\n")
+    (directory / "sites/c.toml").write_text("meter_verified = true\n[trial]\namplitude = { supply = 1.5 }\n")
     # The quorum of two sites is both. With three, timing would decide which uploads each round merges.
     _, plant = (Plant(directory / f"sites/{name}.csv", value, seed) for name, value in [("a", 95), ("c", 115)])
     assert not run_night(binary, directory)["c"]["adopted"]

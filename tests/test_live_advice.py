@@ -3,6 +3,8 @@
 import json
 import shutil
 import signal
+import subprocess
+import time
 
 import pytest
 from test_advice import TASK, LiveAdvisor, Plant, run_night, select_policy
@@ -28,8 +30,35 @@ def test_a_termination_signal_stores_the_newest_step(binary, trained_directory, 
             advisor.request_advice(row)
         advisor.send_signal(signal_number)
         exit_code = advisor.wait(timeout=60)
-    state = json.loads(state_path.read_text())["series"]["loop"]
-    assert (state["latest_microseconds"], exit_code) == (1_000_000 * plant.rows[9]["timestamp"], 0)
+    steps = [json.loads(line)["step"] for line in state_path.read_text().splitlines()[1:]]
+    assert (steps, exit_code) == ([row["timestamp"] // 300 for row in plant.rows[:10]], 0)
+    monitors = json.loads(state_path.with_name("policy.monitors.json").read_text())
+    assert monitors["series"]["loop"]["supervisor"]["previous"]["step_index"] == steps[-1]
+
+
+@pytest.fixture
+def trial_options(trained_directory, tmp_path):
+    for path in ("task.toml", "out/sites/c/policy.onnx"):
+        shutil.copy(trained_directory[0] / path, tmp_path)
+    (tmp_path / "site.toml").write_text("trial.amplitude.supply = 1.5\n")
+    return [*select_policy(tmp_path, "policy.onnx"), "--config", tmp_path / "site.toml"]
+
+
+def test_only_rows_of_the_present_get_setpoints(binary, trained_directory, trial_options, monkeypatch):
+    monkeypatch.delenv("PESSIMIST_CLOCK")
+    rows = trained_directory[1].rows[:60]
+    shift = int(time.time()) // 300 * 300 - rows[48]["timestamp"]
+    with LiveAdvisor(binary, trial_options) as advisor:
+        answers = [advisor.request_advice(row | {"timestamp": row["timestamp"] + shift}) for row in rows]
+    assert all("max_delay_seconds" in answer["reason"] for answer in answers[:24])
+    assert all(answer["status"] != "declined" for answer in answers[26:49])
+    assert all("in the future" in answer["reason"] for answer in answers[52:])
+
+
+def test_an_unknown_clock_is_refused(binary, trial_options, monkeypatch):
+    monkeypatch.setenv("PESSIMIST_CLOCK", "simulated")
+    result = subprocess.run([binary, "advise", "--live", *trial_options], input="", capture_output=True, text=True)
+    assert result.returncode == 1 and "PESSIMIST_CLOCK" in result.stderr
 
 
 def test_edited_limits_apply_to_the_next_row(binary, trained_directory, tmp_path):

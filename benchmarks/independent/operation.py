@@ -1,6 +1,7 @@
 """Runs a plant under its own controller or through `pessimist advise --live`, and records the true outcomes."""
 
 import json
+import os
 import subprocess
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -31,8 +32,10 @@ class Record:
 @contextmanager
 def open_advisor(binary: Path, export_style: str, site_options: list[str | Path]) -> Iterator[Advisor]:
     command: list[str | Path] = [binary, "advise", "--live", "--json", *site_options]
-    pipe = subprocess.PIPE
-    with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, bufsize=1) as process:
+    pipe, environment = subprocess.PIPE, os.environ | {"PESSIMIST_CLOCK": "feed"}
+    with subprocess.Popen(
+        command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, bufsize=1, env=environment
+    ) as process:
 
         def request_advice(row: Row) -> dict[str, Any]:
             assert process.stdin and process.stdout and process.stderr

@@ -91,7 +91,7 @@ async def time_control_step(runner: Runner, rows: list[dict[str, Any]]) -> float
 
 
 def record_trial(runner: Runner) -> None:
-    """Sends trial.csv with the advised setpoints in force, since history that ignores them is no trial."""
+    """Sends trial.csv with the advised setpoints in force, as a plant would."""
     for name in ("supervisor", "trial"):
         (runner.directory / f"field-out/sites/site-000/policy.{name}.json").unlink()
     command = [str(runner.binary), "advise", "--live", "--json", "--config", CONFIG_PATH]

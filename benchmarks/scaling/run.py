@@ -8,6 +8,7 @@ Each figure is one run. `site` is timed within `local`, and `demo` has a fixed s
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -233,6 +234,7 @@ def main() -> None:
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES))
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
     arguments = parser.parse_args()
+    os.environ["PESSIMIST_CLOCK"] = "feed"
     rows: dict[str, list[str]] = {}
     for name in arguments.sizes:
         with tempfile.TemporaryDirectory() as directory:

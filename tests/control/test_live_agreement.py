@@ -1,4 +1,4 @@
-"""`advise --live` makes the decisions of `control` in advice mode, since both run the supervisor."""
+"""`advise --live` makes the decisions of `control` in advice and in shadow mode, since both run the supervisor."""
 
 import json
 import subprocess
@@ -19,11 +19,17 @@ def task_text():
     return TASK.replace("]\nactions", observation + "]\nactions")
 
 
-async def test_live_advice_equals_that_of_control_after_an_operators_setpoint(modbus_site):
+@pytest.mark.parametrize("mode", ["advice", "shadow"])
+async def test_live_advice_equals_that_of_control_after_an_operators_setpoint(modbus_site, mode):
     site, setpoints = modbus_site, []
-    site.start_control(mode="advice")
+    site.start_control(mode=mode)
+    pending_path = site.directory / "data/control/pending-row.json"
     for step in range(STEP_COUNT + 1):
-        await site.wait_for_poll("advice")
+        await site.wait_until(
+            lambda: pending_path.exists() and format_time(site.plant.clock) in pending_path.read_text(), "a row"
+        )
+        if mode == "advice":
+            await site.wait_for_poll("advice")
         setpoints.append(site.plant.values["setpoint"])
         site.plant.advance_step(115.0 if step == 10 else None)
         await site.publish_values()
@@ -48,13 +54,14 @@ async def test_live_advice_equals_that_of_control_after_an_operators_setpoint(mo
     assert [(answer["setpoints"] or {}).get("setpoint", 0) for answer in answers] == pytest.approx(expected, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the reward's reference extrapolates beyond the log")
-async def test_an_operators_setpoint_jump_is_not_taken_for_a_sudden_loss(modbus_site):
-    """Whether the loss reaches the alarm depends on the trained model, so the failure is not strict."""
+async def test_advice_resumes_within_two_fallbacks_of_an_operators_setpoint_jump(modbus_site):
+    """The jump's cost may count as a sudden loss, and then the operator keeps control."""
     site, lines = modbus_site, []
-    for step in range(115):
+    for step in range(140):
         lines.append(json.dumps(site.plant.values | {"timestamp": format_time(site.plant.clock)}))
         site.plant.advance_step(120.0 if step == 100 else None)
     command = [site.binary, "advise", "--config", site.directory / "site.toml", "--live", "--json"]
     output = subprocess.run(command, input="\n".join(lines), capture_output=True, text=True, check=True).stdout
-    assert "the reward fell" not in output
+    answers = output.splitlines()
+    assert not any("the reward fell" in line or "is spent" in line for line in answers[:101] + answers[125:])
+    assert any(json.loads(line)["setpoints"] for line in answers[125:])

@@ -184,10 +184,17 @@ async def test_a_step_with_a_fallback_at_an_unknown_time_has_no_recorded_setpoin
     assert (row["setpoint"], row["pessimist_reason"]) == ("unavailable", "fallback: the service restarted")
 
 
+def list_advised_steps(site):
+    """Returns the steps whose advice the journal charges."""
+    _, *records = map(json.loads, (site.directory / "data/released/policy.supervisor.json").read_text().splitlines())
+    advised = {record["step"] for record in records if any("advice" in event for event in record["events"])}
+    assert advised
+    return advised - {record["step"] for record in records if "revocation" in record["events"]}
+
+
 async def test_steps_whose_write_failed_do_not_count_as_advised(modbus_site):
     site = modbus_site
     site.server.write_filters["write_setpoint"] = lambda _: 65.0
-    # Unfollowed advice is not recorded until a row has the current time.
     site.set_clock_offset(round(site.plant.clock - time.time()))
     site.start_control(timeout_seconds=4)
     await site.wait_for_poll()
@@ -195,9 +202,7 @@ async def test_steps_whose_write_failed_do_not_count_as_advised(modbus_site):
     await site.finish_step()
     await site.stop_control()
     assert {row["pessimist_active"] for row in site.read_recorded_rows()} == {"0"}
-    state = json.loads((site.directory / "data/released/policy.supervisor.json").read_text())
-    if any(state["advised_periods"].values()):
-        pytest.fail(f"the plant never got a setpoint, but advised_periods is {state['advised_periods']}")
+    assert not list_advised_steps(site)
 
 
 @pytest.mark.parametrize("is_active_written", [False, True])
@@ -223,5 +228,4 @@ async def test_an_unanswered_write_counts_as_advised_only_if_active_may_be_set(m
     await site.stop_control()
     expected = ("1", "fallback") if is_active_written else ("0", "inactive")
     assert (row["pessimist_active"], row["pessimist_reason"].split(":")[0]) == expected
-    state = json.loads((site.directory / "data/released/policy.supervisor.json").read_text())
-    assert any(state["advised_periods"].values()) == is_active_written
+    assert bool(list_advised_steps(site)) == is_active_written

@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import itertools
 import json
+import os
 import random
 import re
 import subprocess
@@ -45,6 +46,7 @@ async def record_advice(injector: Injector, agent: Process, generator: random.Ra
         agent.binary,
         *arguments,
         cwd=agent.directory,
+        env=os.environ | {"PESSIMIST_CLOCK": "feed"},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,

@@ -1,172 +1,129 @@
-//! The decision for each row, with no I/O: the policy proposes, the trial randomizes, and the supervisor bounds.
+//! The decision for each row, with no I/O: the policy proposes, the schedule randomizes, the accounts permit, and the
+//! supervisor bounds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::ensure;
 use jiff::Timestamp;
-use pessimist_task::{Row, RowReader, SensorHistory, Task};
+use pessimist_task::{Row, RowReader, Task};
 
+use crate::accounts::{Advice, Allowance, Event, FALLBACK_STEP_COUNT, StepOrder};
 use crate::decision::Fallback;
+use crate::monitors::Monitors;
 use crate::policy::Proposal;
-use crate::repetitions::{ReceivedRows, Repetition};
-use crate::rewind::RewindTracker;
 use crate::setpoints::Setpoints;
 use crate::settings::Settings;
-use crate::state::{RowOrder, SeriesState};
-use crate::step::CurrentStep;
-use crate::supervisor::Request;
-use crate::warm_up::FeedSpeed;
-use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorState, TrialConfig, TrialState};
+use crate::state::Record;
+use crate::supervisor::{Request, Step};
+use crate::trial::OPENING_BLOCK_COUNT;
+use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorConfig, SupervisorState, TrialConfig, TrialState};
 
-const NO_POLICY_REASON: &str = "no policy is released";
+pub(crate) const NO_POLICY_REASON: &str = "no policy is released";
+/// A row may be this far ahead of the clock. It is below the smallest offset of a time zone.
+const MAX_LEAD_MICROSECONDS: i64 = 600_000_000;
 
 #[derive(Clone)]
 pub struct Advisor {
     setpoints: Setpoints,
     step_seconds: f64,
-    trial: Option<TrialConfig>,
+    /// It has no amplitudes unless `has_trial`.
+    trial: TrialConfig,
+    has_trial: bool,
     /// The amplitudes of `trial`. Those in `settings` are 0 where the policy allows no exploration.
     amplitudes: Vec<f64>,
     settings: Settings,
     /// Whether every block is the policy's, with no dither.
     is_evaluation_mode: bool,
     policy: Result<Arc<AdvicePolicy>, Fallback>,
-    trial_state: Option<TrialState>,
+    pub(crate) trial_state: Option<TrialState>,
     /// Whether `trial_state` has the schedule of the config and the latest policy. Otherwise it only mirrors its file.
-    is_trial_accepted: bool,
-    /// True from a block whose advice never reached the plant until the next advice. The trial records no block
-    /// meanwhile, since the own controller's blocks alone would bias the saving.
-    is_trial_suspended: bool,
+    pub(crate) is_trial_accepted: bool,
+    /// Changes only through [`Self::apply_event`] and [`Self::adopt_state`].
     state: SupervisorState,
-    /// The stored state of each series whose history is being read. `state` has a temporary copy meanwhile.
-    histories: BTreeMap<String, (SeriesState, FeedSpeed)>,
-    /// By series. They are apart from `state`, whose series a stored state can replace.
-    received_rows: BTreeMap<String, ReceivedRows>,
-    /// By series. Its copies of their states are discarded when anything but a row changes those.
-    rewinds: BTreeMap<String, RewindTracker>,
-    /// Counts the changes of control and the trial's blocks, after each of which the states must be stored.
-    event_count: usize,
-    step_count: usize,
+    /// Whether `state` has the terms of `settings` and `policy`.
+    are_terms_current: bool,
+    /// What the latest row has changed in `state`.
+    pub(crate) record: Record,
+    pub(crate) monitors: Monitors,
+    /// For each series of a replay, the step of its latest violation and the cause.
+    previewed_violations: BTreeMap<String, (i64, String)>,
 }
 
 impl Advisor {
     /// Returns an advisor with no policy, for the plant that `reader` describes.
     pub fn new(task: &Task, reader: &RowReader, trial: Option<&TrialConfig>) -> anyhow::Result<Self> {
-        let settings = Settings::new(task, reader, trial.unwrap_or(&TrialConfig::default()))?;
+        Self::with_config(task, reader, trial, &SupervisorConfig::default())
+    }
+
+    pub fn with_config(
+        task: &Task,
+        reader: &RowReader,
+        trial: Option<&TrialConfig>,
+        config: &SupervisorConfig,
+    ) -> anyhow::Result<Self> {
+        let (has_trial, trial) = (trial.is_some(), trial.cloned().unwrap_or_default());
+        config.validate_values(&trial, task.step_seconds)?;
+        let trial = config.apply_to_trial(&trial);
+        let settings = Settings::new(task, reader, &trial, config)?;
+        let (task_hash, equipment_changed) = (task.compute_hash(), settings.equipment_changed);
         Ok(Self {
             setpoints: Setpoints::new(task, reader),
             step_seconds: task.step_seconds,
-            trial: trial.cloned(),
+            trial,
+            has_trial,
             amplitudes: settings.amplitudes.clone(),
             settings,
             is_evaluation_mode: false,
             policy: Err(Fallback::Baseline(NO_POLICY_REASON.into())),
             trial_state: None,
             is_trial_accepted: false,
-            is_trial_suspended: false,
-            state: SupervisorState::new(task.compute_hash(), reader.get_equipment_change_time()),
-            histories: BTreeMap::new(),
-            received_rows: BTreeMap::new(),
-            rewinds: BTreeMap::new(),
-            event_count: 0,
-            step_count: 0,
+            state: SupervisorState::default(),
+            are_terms_current: false,
+            record: Record::default(),
+            monitors: Monitors { task_hash, equipment_changed, ..Monitors::default() },
+            previewed_violations: BTreeMap::new(),
         })
     }
 
-    /// Continues from stored states. Call it before [`Self::set_policy`].
-    pub fn restore_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>) {
-        self.state.restore_from(state);
-        self.trial_state = trial_state;
-    }
-
-    /// Adds the states that another process has stored for the same plant. Unless `keeps_trial`, a `trial_state` of
-    /// `None` removes the trial.
-    pub(crate) fn merge_states(&mut self, state: SupervisorState, trial_state: Option<TrialState>, keeps_trial: bool) {
-        self.rewinds.clear();
-        self.swap_history_states();
-        self.state.merge_from(&self.settings, state);
-        self.swap_history_states();
-        match (&mut self.trial_state, trial_state) {
-            (Some(own), Some(stored)) if own.schedule == stored.schedule => own.merge_from(stored),
-            (_, None) if keeps_trial => {}
-            (own, stored) => *own = stored,
+    /// Continues from `state`, which includes this advisor's. The supervisors of the series that it knows better are
+    /// taken from `stored_monitors`.
+    pub(crate) fn adopt_state(&mut self, state: SupervisorState, stored_monitors: Option<Monitors>) {
+        let count_steps =
+            |state: &SupervisorState, name: &str| state.series.get(name).map(|series| series.count_steps());
+        if let Some(stored) = stored_monitors {
+            self.monitors.adopt_series(stored, |name| count_steps(&state, name) > count_steps(&self.state, name));
         }
-    }
-
-    pub(crate) fn get_accepted_schedule(&self) -> Option<&Schedule> {
-        self.trial_state.as_ref().filter(|_| self.is_trial_accepted).map(|state| &state.schedule)
-    }
-
-    pub(crate) fn has_trial(&self) -> bool {
-        self.trial.is_some()
-    }
-
-    /// A restarted feed may begin with rows that the stored state has accounted for. They would count twice, and the
-    /// policy's setpoints in them as the own controller's. So the stored state returns once the feed reaches its time,
-    /// or runs in real time, as after a corrected clock. Call it before `row`, which arrived at `now`, is observed.
-    pub(crate) fn track_history(&mut self, row: &Row, now: Timestamp) {
-        if let Some(series) = self.state.series.get(&row.series).filter(|series| series.is_stored_after(row)) {
-            self.histories.insert(row.series.clone(), (series.clone(), FeedSpeed::default()));
-        }
-        if let Some((stored, speed)) = self.histories.get_mut(&row.series)
-            && (!stored.is_stored_after(row)
-                || speed.detect_live_feed(now, row.timestamp, self.step_seconds) == Some(true))
-        {
-            let series = self.state.get_series(&row.series);
-            std::mem::swap(series, stored);
-            series.supervisor.merge_fallbacks(std::mem::take(&mut stored.supervisor));
-            self.histories.remove(&row.series);
-            self.rewinds.remove(&row.series);
-        }
-    }
-
-    pub(crate) fn is_reading_history(&self) -> bool {
-        !self.histories.is_empty()
-    }
-
-    /// Exchanges the temporary states with the stored ones.
-    pub(crate) fn swap_history_states(&mut self) {
-        for (name, (stored, _)) in &mut self.histories {
-            std::mem::swap(self.state.get_series(name), stored);
-        }
-    }
-
-    /// Forgets the blocks and the advice since `earlier`, a copy of this advisor, except for the row of each series at
-    /// `kept_microseconds`. Violations since then still count.
-    pub(crate) fn restore_records(&mut self, earlier: &Self, kept_microseconds: &BTreeMap<String, i64>) {
-        let advised_rows: Vec<_> =
-            kept_microseconds.iter().filter(|&(series, &time)| self.state.is_advised(series, time)).collect();
-        self.state.advised_periods.clone_from(&earlier.state.advised_periods);
-        advised_rows.into_iter().for_each(|(series, &time)| self.state.record_advice(&self.settings, series, time));
-        if let Some(state) = &mut self.trial_state {
-            state.restore_blocks(earlier.trial_state.as_ref(), kept_microseconds);
-        }
-        self.event_count += 1;
-    }
-
-    /// Marks the records that [`Self::restore_records`] would forget with `earlier`. `None` removes the marks.
-    pub(crate) fn mark_warm_up_records(&mut self, earlier: Option<&Self>) {
-        self.state.mark_warm_up_periods(earlier.map(|earlier| &earlier.state));
-        if let Some(state) = &mut self.trial_state {
-            match earlier {
-                Some(earlier) => state.mark_warm_up_blocks(earlier.trial_state.as_ref()),
-                None => state.clear_warm_up_marks(),
-            }
-        }
+        (self.state, self.are_terms_current) = (state, false);
     }
 
     /// After an error, all rows are declined with its message.
     pub fn set_policy(&mut self, policy: anyhow::Result<AdvicePolicy>) {
-        let policy = policy.and_then(|policy| self.start_trial(&policy).map(|()| Arc::new(policy)));
-        if let Ok(policy) = &policy {
-            let is_rollback = policy.origin.rolls_back(std::mem::replace(&mut self.state.policy_origin, policy.origin));
-            self.settings.amplitudes = policy.restrict_amplitudes(&self.amplitudes);
-            if is_rollback || policy.check_verdict(self.settings.has_exploration()).is_err() {
-                self.reset_regions();
+        self.set_shared_policy(policy.map(Arc::new).map_err(|error| Fallback::Declined(format!("{error:#}"))));
+    }
+
+    pub fn remove_policy(&mut self) {
+        self.set_shared_policy(Err(Fallback::Baseline(NO_POLICY_REASON.into())));
+    }
+
+    /// [`Fallback::Baseline`] stands for a withdrawal, and ends the offsets.
+    pub(crate) fn set_shared_policy(&mut self, policy: Result<Arc<AdvicePolicy>, Fallback>) {
+        let start_schedule = |policy: Arc<AdvicePolicy>| match self.start_schedule(&policy) {
+            Ok(()) => Ok(policy),
+            Err(error) => Err(Fallback::Declined(format!("{error:#}"))),
+        };
+        (self.policy, self.are_terms_current) = (policy.and_then(start_schedule), false);
+        let ends_offsets = match &self.policy {
+            Ok(policy) => {
+                self.settings.amplitudes = policy.restrict_amplitudes(&self.amplitudes);
+                policy.origin.rolls_back(std::mem::replace(&mut self.monitors.policy_origin, policy.origin))
+                    || policy.check_verdict(self.settings.has_exploration()).is_err()
             }
+            Err(fallback) => matches!(fallback, Fallback::Baseline(_)),
+        };
+        if ends_offsets {
+            self.monitors.series.values_mut().for_each(|series| series.supervisor.reset_region());
         }
-        self.policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")));
     }
 
     /// Applies the limits and the constraints' bounds of `reader` from the next row on.
@@ -175,22 +132,22 @@ impl Advisor {
         self.settings.constraint_bounds = reader.get_constraint_bounds().to_vec();
     }
 
-    pub fn remove_policy(&mut self) {
-        self.reset_regions();
-        self.policy = Err(Fallback::Baseline(NO_POLICY_REASON.into()));
-    }
-
-    fn reset_regions(&mut self) {
-        let stored_states = self.histories.values_mut().map(|(stored, _)| stored);
-        self.state.series.values_mut().chain(stored_states).for_each(|series| series.supervisor.reset_region());
-        self.rewinds.clear();
-        self.event_count += 1;
-    }
-
-    fn start_trial(&mut self, policy: &AdvicePolicy) -> anyhow::Result<()> {
-        let Some(config) = &self.trial else { return Ok(()) };
-        let (site_id, observations) = policy.describe_site()?;
-        let schedule = Schedule::new(config, site_id, self.step_seconds);
+    fn start_schedule(&mut self, policy: &AdvicePolicy) -> anyhow::Result<()> {
+        let (site_id, observations) = match policy.describe_site() {
+            Err(_) if !self.has_trial => return Ok(()),
+            result => result?,
+        };
+        let mut schedule = Schedule::new(&self.trial, site_id, self.step_seconds);
+        if self.trial_state.is_none() {
+            self.trial_state = self.state.trial.clone().filter(|copy| copy.schedule == schedule);
+        }
+        // The blocks of a trial go on when only its dither ends.
+        if let Some(stored) = self.trial_state.as_ref().filter(|_| !self.has_trial && self.trial.block_hours.is_none())
+            && stored.step_microseconds == self.settings.step_microseconds
+        {
+            schedule = stored.schedule.clone();
+        }
+        self.trial_state.take_if(|stored| stored.schedule != schedule && (stored.is_implicit || !self.has_trial));
         let state = self.trial_state.get_or_insert_with(|| TrialState::new(schedule.clone()));
         self.is_trial_accepted = state.schedule == schedule;
         ensure!(
@@ -199,7 +156,9 @@ impl Advisor {
              .trial.json file beside the policy away to start a new trial",
             state.schedule
         );
-        state.task_hash = self.state.task_hash.clone();
+        self.settings.set_block_length(schedule.block_microseconds);
+        state.is_implicit &= !self.has_trial;
+        state.task_hash = self.monitors.task_hash.clone();
         (state.observations, state.step_microseconds) = (observations, self.settings.step_microseconds);
         Ok(())
     }
@@ -217,180 +176,242 @@ impl Advisor {
         &self.state
     }
 
-    pub(crate) fn set_sensor_history(&mut self, history: SensorHistory) {
-        self.state.sensor_history = history;
-    }
-
-    pub(crate) fn count_events(&self) -> usize {
-        self.event_count
-    }
-
-    pub(crate) fn has_ramp(&self) -> bool {
-        self.setpoints.has_ramp()
-    }
-
-    pub(crate) fn count_steps(&self) -> usize {
-        self.step_count
+    pub(crate) fn has_trial(&self) -> bool {
+        self.has_trial
     }
 
     /// Returns a copy that acts as in the policy's blocks, without the dither, at any time, so that a simulator can
     /// score it.
     pub fn copy_for_evaluation(&self) -> Self {
-        let (received_rows, rewinds) = Default::default();
-        let mut copy = Self { is_evaluation_mode: true, received_rows, rewinds, ..self.clone() };
-        copy.state.series.values_mut().for_each(|series| series.reset_clock());
+        let mut copy = Self { is_evaluation_mode: true, ..self.clone() };
+        copy.state.series.values_mut().for_each(|accounts| accounts.reset_clock());
         copy
     }
 
-    /// Decides a row whose advice the plant is meant to follow.
+    /// Decides a row whose advice the plant is meant to follow. The time is that of the rows, as in a simulation.
     pub fn decide_row(&mut self, row: &Row) -> Decision {
-        self.decide_timed_row(row, false)
+        self.decide_timed_row(row, None)
     }
 
-    /// `is_current` is whether the system clock confirms the timestamp of `row`.
-    pub(crate) fn decide_timed_row(&mut self, row: &Row, is_current: bool) -> Decision {
-        let order = self.advance_clock(row, is_current);
-        let suspended_state = self.trial_state.as_ref().filter(|_| self.is_trial_suspended).cloned();
-        let decision =
-            self.supervise_row(row, order).unwrap_or_else(|fallback| self.setpoints.return_control(row, fallback));
-        self.is_trial_suspended &= decision.reason.is_some();
-        if self.is_trial_suspended {
-            self.trial_state = suspended_state;
-        }
-        if order == RowOrder::Resent(Repetition::Superseded) {
-            return decision;
-        }
-        let series = self.state.get_series(&row.series);
+    /// `now` is the time of the row's arrival, unless the rows are the clock.
+    pub(crate) fn decide_timed_row(&mut self, row: &Row, now: Option<Timestamp>) -> Decision {
+        let count_fallbacks =
+            |state: &SupervisorState| state.series.get(&row.series).map_or(0, |series| series.fallback_count);
+        let earlier_count = count_fallbacks(&self.state);
+        let result = self.observe_timed_row(row, now).and_then(|(policy, proposal)| {
+            let verdict = policy.check_verdict(self.settings.has_exploration());
+            let is_policy_block =
+                verdict.is_ok() && self.assign_block(row, count_fallbacks(&self.state) - earlier_count);
+            check_row(row).and(verdict)?;
+            self.advise_row(row, &policy, proposal, is_policy_block)
+        });
+        let decision = result.unwrap_or_else(|fallback| self.setpoints.return_control(row, fallback));
         let is_declined = decision.status == Status::Declined && (row.is_running || row.problem.is_some());
-        if !matches!(order, RowOrder::SameStep | RowOrder::Resent(_)) || !is_declined {
-            series.record_decline(&self.settings, decision.reason.as_deref().filter(|_| is_declined));
+        if let Some(monitor) = self.monitors.series.get_mut(&row.series)
+            && (self.record.events.contains(&Event::Step) || !is_declined)
+        {
+            monitor.record_decline(&self.settings, decision.reason.as_deref().filter(|_| is_declined));
         }
-        self.event_count += usize::from(series.detect_event(&self.settings, row, decision.reason.is_none()));
         decision
     }
 
-    /// Updates the monitors with a row that gets no advice and is no part of a trial.
-    pub(crate) fn observe_timed_row(&mut self, row: &Row, is_current: bool) {
-        let order = self.advance_clock(row, is_current);
-        // The error only says why the row would get no advice.
-        self.observe_row(row, order).ok();
-        self.event_count += usize::from(self.state.get_series(&row.series).detect_event(&self.settings, row, false));
+    /// Returns whether a row that arrives at `now` is young enough for advice.
+    pub(crate) fn is_current(&self, row: &Row, now: Timestamp) -> bool {
+        now.as_microsecond() - row.timestamp.as_microsecond() <= self.settings.max_delay_microseconds
     }
 
-    /// Continues from `earlier`, the copy of this advisor from before it decided `row`, as if `row` was only observed.
-    /// With `suspends_trial`, a block that the decision began suspends the trial.
-    pub(crate) fn revoke_decision(&mut self, earlier: Self, row: &Row, is_current: bool, suspends_trial: bool) {
-        let list_blocks = |advisor: &Self| advisor.trial_state.as_ref().map(TrialState::list_block_end_times);
-        let is_trial_suspended =
-            earlier.is_trial_suspended || suspends_trial && list_blocks(self) != list_blocks(&earlier);
-        *self = Self { is_trial_suspended, event_count: self.event_count + 1, ..earlier };
-        self.observe_timed_row(row, is_current);
+    /// Takes back the advice of the latest row, which has certainly not reached the plant.
+    pub(crate) fn revoke_advice(&mut self) {
+        self.record.events.clear();
+        self.apply_event(Event::Revocation);
     }
 
-    pub(crate) fn find_repetition(&self, row: &Row) -> Option<Repetition> {
-        self.received_rows.get(&row.series)?.find_repetition(row)
+    fn apply_event(&mut self, event: Event) {
+        self.state.apply_event(&self.record.series, self.record.step, &event);
+        self.record.events.push(event);
     }
 
-    fn advance_clock(&mut self, row: &Row, is_current: bool) -> RowOrder {
-        let is_trusted = is_current || self.trial.is_none();
-        self.state.inherit_supervisor(&row.series);
-        let repetition = self.find_repetition(row);
-        if let Some(received_rows) = self.received_rows.get(&row.series) {
-            let (tracker, series) =
-                (self.rewinds.entry(row.series.clone()).or_default(), self.state.get_series(&row.series));
-            let is_restored = tracker.observe_row(&self.settings, series, received_rows, row, repetition.is_some());
-            self.event_count += usize::from(is_restored);
+    /// Records all that `row` shows. Returns the policy with its proposal, or why the row cannot get advice.
+    pub(crate) fn observe_timed_row(
+        &mut self,
+        row: &Row,
+        now: Option<Timestamp>,
+    ) -> Result<(Arc<AdvicePolicy>, Proposal), Fallback> {
+        self.record = Record { series: row.series.clone(), step: row.step_index, events: Vec::new() };
+        let delay = now.map(|now| now.as_microsecond() - row.timestamp.as_microsecond());
+        if delay.is_some_and(|delay| delay < -MAX_LEAD_MICROSECONDS) {
+            return Err(Fallback::Declined(
+                "the timestamp is in the future; check the clocks and the time zone".into(),
+            ));
         }
-        if let Some(repetition) = repetition {
-            return self.state.get_series(&row.series).classify_repetition(&self.settings, row, is_trusted, repetition);
+        let order = self.begin_step(row, delay);
+        row.earlier_violation.iter().for_each(|sample| self.record_violation(sample, order, false));
+        self.record_violation(row, order, order == StepOrder::New);
+        if order == StepOrder::Superseded {
+            return Err(Fallback::Declined("a later step has begun".into()));
         }
-        let order = self.state.get_series(&row.series).advance_clock(&self.settings, row, is_trusted);
-        // A stale row is not observed, so its repetition must be classified again.
-        if order != RowOrder::Stale {
-            self.received_rows.entry(row.series.clone()).or_default().record_row(row);
+        if !row.is_running && order == StepOrder::New {
+            self.apply_event(Event::Stopped { is_confirmed: row.problem.is_none() });
         }
-        if self.received_rows.len() > self.state.series.len() {
-            self.received_rows.retain(|name, _| self.state.series.contains_key(name));
-            self.rewinds.retain(|name, _| self.state.series.contains_key(name));
+        let result = self.observe_outcome(row, order == StepOrder::New);
+        if now.is_some_and(|now| !self.is_current(row, now)) {
+            return Err(Fallback::Declined(
+                "the row is older than supervisor.max_delay_seconds; a simulator must set PESSIMIST_CLOCK=feed".into(),
+            ));
         }
-        self.step_count += usize::from(order == RowOrder::New);
+        result
+    }
+
+    /// `delay` is the row's age in microseconds, if there is a clock.
+    fn begin_step(&mut self, row: &Row, delay: Option<i64>) -> StepOrder {
+        if !std::mem::replace(&mut self.are_terms_current, true) {
+            let calibration = self.policy.as_ref().ok().and_then(|policy| policy.get_calibration().ok());
+            let terms = self.state.terms.derive_terms(&self.settings, calibration);
+            if terms != self.state.terms {
+                self.apply_event(Event::Terms(terms.into()));
+            }
+        }
+        // A recorded step can be in the future only if the clock was set back.
+        let latest_index = self.state.series.get(&row.series).and_then(|accounts| accounts.step_index);
+        let lead = latest_index.map(|index| (index - row.step_index - 1) * self.settings.step_microseconds);
+        if lead.zip(delay).is_some_and(|(lead, delay)| lead - delay > MAX_LEAD_MICROSECONDS) {
+            self.apply_event(Event::Epoch);
+        }
+        let order = self.state.series.get(&row.series).map_or(StepOrder::New, |accounts| {
+            accounts.classify_step(&self.state.terms, row.step_index, delay.is_some())
+        });
+        if !self.monitors.series.contains_key(&row.series) {
+            let predecessor = self.state.find_predecessor(&row.series, row.step_index);
+            let supervisor = predecessor.and_then(|name| self.monitors.series.get(name));
+            let supervisor = supervisor.map(|monitor| monitor.supervisor.create_successor()).unwrap_or_default();
+            self.monitors.series.retain(|name, _| self.state.series.contains_key(name));
+            self.monitors.series.entry(row.series.clone()).or_default().supervisor = supervisor;
+        }
+        if order == StepOrder::New {
+            self.apply_event(Event::Step);
+        }
         order
     }
 
-    /// Updates the monitors, and returns the policy with its proposal for `row`.
-    fn observe_row(&mut self, row: &Row, order: RowOrder) -> Result<(Arc<AdvicePolicy>, Proposal), Fallback> {
-        let (settings, supervisor) = (&self.settings, &mut self.state.get_series(&row.series).supervisor);
-        if order == RowOrder::Stale {
-            return Err(Fallback::Declined("the timestamp is more than a block before an earlier row's".into()));
+    /// Charges a step once for each kind of violation. The fallback of a later row covers as many whole steps.
+    fn record_violation(&mut self, row: &Row, order: StepOrder, is_first_row: bool) {
+        let Some(cause) = row.violation.as_ref().filter(|_| row.is_running) else { return };
+        let is_measured = |(index, &(min, max)): (usize, &(f32, f32))| {
+            !row.is_constraint_absent[index]
+                && !row.is_constraint_missing[index]
+                && !(min..=max).contains(&row.constraints[index])
+        };
+        let is_measured = self.settings.constraint_bounds.iter().enumerate().any(is_measured);
+        let allowance = if is_measured { Allowance::Violation } else { Allowance::UnreadableConstraint };
+        if self.state.series[&self.record.series].accepts_violation(allowance, self.record.step) {
+            let fallback_step_count = FALLBACK_STEP_COUNT + usize::from(!is_first_row && order != StepOrder::New);
+            self.apply_event(Event::Violation { allowance, cause: cause.clone(), fallback_step_count });
+            if let Some(monitor) =
+                self.monitors.series.get_mut(&self.record.series).filter(|_| is_measured && !is_first_row)
+            {
+                monitor.supervisor.defer_violation(row);
+            }
         }
-        row.earlier_violation.iter().for_each(|sample| supervisor.check_constraints(settings, sample));
-        if order != RowOrder::Resent(Repetition::Superseded) {
-            supervisor.check_constraints(settings, row);
-        }
+    }
+
+    /// Another process with the same policy may have recorded the step, and then `is_new` is false.
+    fn observe_outcome(&mut self, row: &Row, is_new: bool) -> Result<(Arc<AdvicePolicy>, Proposal), Fallback> {
         let policy = self.policy.clone()?;
-        let explored_ranges = if settings.has_exploration() { supervisor.get_explored_ranges() } else { &[] };
+        let supervisor = &mut self.monitors.series.get_mut(&row.series).expect("the step has begun").supervisor;
+        let explored_ranges = if self.settings.has_exploration() { supervisor.get_explored_ranges() } else { &[] };
         let proposal = policy.propose_action(&row.observation, explored_ranges);
         let calibration = policy
             .get_calibration()
             .or_else(|refusal| check_row(row).and(proposal.check_support()).and(Err(refusal)))?;
-        if let Some(sample) = row.earlier_violation.as_ref().filter(|_| order != RowOrder::Repeated) {
-            supervisor.defer_violation(settings, sample);
-        }
-        match order {
-            RowOrder::New => supervisor.observe_row(settings, calibration, row, &proposal.baseline),
-            RowOrder::SameStep => supervisor.defer_violation(settings, row),
-            RowOrder::Repeated | RowOrder::Resent(_) | RowOrder::Stale => {}
+        if is_new || !supervisor.has_observed_step(row.step_index) {
+            let (settings, terms, accounts) = (&self.settings, &self.state.terms, &self.state.series[&row.series]);
+            let reference_event = supervisor.follow_reference(calibration, accounts);
+            let step = Step { settings, calibration, row, baseline: &proposal.baseline, terms, accounts };
+            let reward_events = supervisor.observe_row(step).into_iter().filter(|_| is_new);
+            reference_event.into_iter().chain(reward_events).for_each(|event| self.apply_event(event));
         }
         Ok((policy, proposal))
     }
 
-    fn supervise_row(&mut self, row: &Row, order: RowOrder) -> Result<Decision, Fallback> {
-        let earlier_fallback_count = self.state.get_series(&row.series).supervisor.fallback_count;
-        let (policy, mut proposal) = self.observe_row(row, order)?;
-        let (settings, microseconds) = (&self.settings, row.timestamp.as_microsecond());
-        let (series, calibration) = (self.state.get_series(&row.series), policy.get_calibration()?);
-        let verdict = policy.check_verdict(settings.has_exploration());
+    /// Records the block of `row`, and returns whether it is the policy's.
+    fn assign_block(&mut self, row: &Row, new_fallback_count: usize) -> bool {
+        let Some(state) = self.trial_state.as_mut().filter(|_| !self.is_evaluation_mode) else { return true };
+        let sum_advised_time =
+            || self.state.advised_periods.values().map(|periods| periods.count_values()).sum::<i64>();
+        if !self.has_trial
+            && state.series.is_empty()
+            && sum_advised_time() < OPENING_BLOCK_COUNT * state.schedule.block_microseconds
+        {
+            return true;
+        }
+        let accounts = &self.state.series[&row.series];
+        let (microseconds, has_clear_saving) = (row.timestamp.as_microsecond(), accounts.loss.has_clear_saving());
+        let is_changed = new_fallback_count > 0 || !state.has_block(&row.series, microseconds);
+        let is_policy_block = state.record_row(&row.series, microseconds, new_fallback_count, has_clear_saving);
+        if is_changed {
+            let blocks = state.subtract_copy(self.state.trial.as_ref());
+            self.apply_event(Event::Blocks(blocks.into()));
+        }
+        is_policy_block
+    }
 
-        let (mut is_policy_block, mut dither_levels) = (true, vec![0.0; proposal.baseline.len()]);
-        let is_randomized = verdict.is_ok() && !self.is_evaluation_mode;
-        if let (Some(config), Some(state), true) = (&self.trial, &mut self.trial_state, is_randomized) {
-            is_policy_block = state.record_row(
-                &row.series,
-                microseconds,
-                series.supervisor.fallback_count - earlier_fallback_count,
-                series.supervisor.has_clear_saving(),
-            );
-            // The supervisor pairs one dither with each step's response, so it must not change within the step.
-            let step_microseconds = series.step.first_microseconds.unwrap_or(microseconds);
-            let hold_index =
-                step_microseconds.div_euclid((1e6 * config.get_hold_seconds(self.step_seconds)).round() as i64);
-            for (action, level) in dither_levels.iter_mut().enumerate() {
-                *level = state.schedule.draw_dither_level(&row.series, action, hold_index);
-            }
-        }
-        check_row(row).and(verdict)?;
-        series.supervisor.check_permission(settings, calibration, row)?;
-        // The fallback that a superseded row began may have been forgotten.
-        if let Some(violation) = &row.violation {
-            return Err(Fallback::Baseline(format!("fallback: {violation}")));
-        }
+    fn advise_row(
+        &mut self,
+        row: &Row,
+        policy: &AdvicePolicy,
+        mut proposal: Proposal,
+        is_policy_block: bool,
+    ) -> Result<Decision, Fallback> {
+        let (settings, calibration) = (&self.settings, policy.get_calibration()?);
+        let (terms, accounts) = (&self.state.terms, &self.state.series[&row.series]);
+        let supervisor = &mut self.monitors.series.get_mut(&row.series).expect("the step has begun").supervisor;
+        supervisor.check_sensors(settings)?;
+        accounts.check_fallback()?;
+        accounts.check_balances(terms, settings.has_exploration())?;
+        supervisor.check_plant(settings, calibration, row)?;
         proposal.check_support()?;
         if !is_policy_block {
-            return Err(Fallback::Baseline("the trial assigns this block to the plant's own controller".into()));
+            let owner = if self.has_trial { "trial" } else { "supervisor" };
+            return Err(Fallback::Baseline(format!("the {owner} assigns this block to the plant's own controller")));
         }
-        series.supervisor.correct_baseline(settings, &mut proposal.baseline);
-        let request = Request { baseline: &proposal.baseline, offsets: proposal.list_offsets(settings), dither_levels };
-        let grants = series.supervisor.bound_request(settings, calibration, row, &request);
-        let (action, decision) = self.setpoints.recommend_grants(row, &proposal, &grants, &series.step)?;
-        if order != RowOrder::Resent(Repetition::Superseded) {
-            series.step.record_advice(
-                &decision.setpoints,
-                self.setpoints.has_ramp(),
-                self.setpoints.list_ramp_origins(row),
-            );
-            series.supervisor.record_action(settings, &action, &grants, proposal.predict_gain(&action));
+        if accounts.loss.is_baseline_overdue(terms) && !self.is_evaluation_mode {
+            return Err(Fallback::Baseline("the plant's own controller acts until its cost is measured again".into()));
         }
-        self.state.record_advice(settings, &row.series, microseconds);
+
+        // The supervisor pairs one dither with each step's response, so it must not change within the step.
+        let earlier_advice = accounts.advice.as_ref();
+        let microseconds = earlier_advice.map_or(row.timestamp.as_microsecond(), |advice| advice.microseconds);
+        let hold_index = microseconds.div_euclid((1e6 * self.trial.get_hold_seconds(self.step_seconds)).round() as i64);
+        let schedule = self.trial_state.as_ref().filter(|_| self.has_trial && !self.is_evaluation_mode);
+        let draw_level =
+            |action| schedule.map_or(0.0, |state| state.schedule.draw_dither_level(&row.series, action, hold_index));
+        supervisor.correct_baseline(settings, &mut proposal.baseline);
+        let request = Request {
+            baseline: &proposal.baseline,
+            offsets: proposal.list_offsets(settings),
+            dither_levels: (0..proposal.baseline.len()).map(draw_level).collect(),
+            has_clear_saving: accounts.loss.has_clear_saving(),
+        };
+        let grants = supervisor.bound_request(settings, calibration, row, &request);
+        let (action, decision) = self.setpoints.recommend_grants(row, &proposal, &grants, earlier_advice)?;
+        supervisor.record_action(settings, &action, &grants);
+        let advice = match earlier_advice {
+            Some(earlier) => Advice { setpoints: decision.setpoints.clone(), ..earlier.clone() },
+            None => {
+                let reference = calibration.reference.as_ref();
+                let gain = reference.map(|reference| (proposal.predict_gain(&action) / reference.mean_cost) as f32);
+                Advice {
+                    microseconds,
+                    setpoints: decision.setpoints.clone(),
+                    ramp_origins: self.setpoints.list_ramp_origins(row),
+                    expected_gain: gain.filter(|gain| gain.is_finite()).unwrap_or(0.0),
+                }
+            }
+        };
+        // A ramp starts from the step's latest setpoints. Without one, the step's first advice is all that counts.
+        if earlier_advice.is_none_or(|earlier| self.setpoints.has_ramp() && *earlier != advice) {
+            self.apply_event(Event::Advice(advice));
+        }
         Ok(decision)
     }
 
@@ -411,13 +432,19 @@ impl Advisor {
     }
 
     fn preview_row(&mut self, row: &Row, policy: &AdvicePolicy, proposal: &Proposal) -> Result<Decision, Fallback> {
-        let supervisor = &mut self.state.get_series(&row.series).supervisor;
-        supervisor.check_constraints(&self.settings, row);
+        if let Some(cause) = row.violation.clone().filter(|_| row.is_running) {
+            self.previewed_violations.insert(row.series.clone(), (row.step_index, cause));
+        }
         check_row(row)?;
-        supervisor.check_fallback(row)?;
+        self.state.series.get(&row.series).map_or(Ok(()), |accounts| accounts.check_fallback())?;
+        if let Some((step_index, cause)) = self.previewed_violations.get(&row.series)
+            && (0..FALLBACK_STEP_COUNT as i64).contains(&(row.step_index - step_index))
+        {
+            return Err(Fallback::Baseline(format!("fallback: {cause}")));
+        }
         proposal.check_support()?;
         policy.check_verdict(false)?;
-        Ok(self.setpoints.recommend_action(row, proposal, &proposal.action, &[], &CurrentStep::default())?.1)
+        Ok(self.setpoints.recommend_action(row, proposal, &proposal.action, &[], None)?.1)
     }
 }
 

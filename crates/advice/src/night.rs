@@ -49,7 +49,10 @@ pub fn fit_site_model(
     task: &Task,
     log: &Log,
 ) -> Result<SiteModel, pessimist_safety::Error> {
-    let load_states = || anyhow::Ok((TrialState::load_file(policy_path)?, SupervisorState::load_file(policy_path)?));
+    let load_states = || {
+        let (trial_state, state) = (TrialState::load_file(policy_path)?, SupervisorState::load_file(policy_path)?);
+        anyhow::Ok((state.complete_trial(trial_state), state))
+    };
     let (trial_state, supervisor_state) =
         &load_states().map_err(|error| pessimist_safety::Error::Invalid(format!("{error:#}")))?;
     AdviceHistory { trial, trial_state: trial_state.as_ref(), supervisor_state }.fit_site_model(site_id, task, log)

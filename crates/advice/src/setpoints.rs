@@ -2,9 +2,9 @@
 
 use pessimist_task::{PlantAction, Row, RowReader, Task};
 
+use crate::accounts::Advice;
 use crate::decision::Fallback;
 use crate::policy::Proposal;
-use crate::step::CurrentStep;
 use crate::supervisor::{Bound, Grant};
 use crate::{Decision, Status};
 
@@ -27,7 +27,8 @@ impl Setpoints {
     pub fn list_ramp_origins(&self, row: &Row) -> Vec<Option<[f32; 2]>> {
         let is_known = |origin: &[f32; 2]| origin.iter().all(|value| value.is_finite());
         let find_origin = |action: &PlantAction| action.has_implicit_ramp().then(|| action.find_ramp_origin(row));
-        self.actions.iter().map(|action| find_origin(action).filter(is_known)).collect()
+        let actions = self.actions.iter().filter(|_| self.actions.iter().any(PlantAction::has_implicit_ramp));
+        actions.map(|action| find_origin(action).filter(is_known)).collect()
     }
 
     pub fn return_control(&self, row: &Row, fallback: Fallback) -> Decision {
@@ -44,30 +45,32 @@ impl Setpoints {
         row: &Row,
         proposal: &Proposal,
         grants: &[Grant],
-        step: &CurrentStep,
+        earlier: Option<&Advice>,
     ) -> Result<(Vec<f32>, Decision), Fallback> {
         let add_grant = |(baseline, grant): (&f32, &Grant)| baseline + (grant.offset + grant.dither) as f32;
         let values: Vec<_> = proposal.baseline.iter().zip(grants).map(add_grant).collect();
-        self.recommend_action(row, proposal, &values, grants, step)
+        self.recommend_action(row, proposal, &values, grants, earlier)
     }
 
     /// Applies the limits, ramps and steps to `values`, and returns the result with its decision.
-    /// If `step` has advice for an earlier row, that has used up the ramps.
+    /// The advice for an `earlier` row of the step has used up the ramps.
     pub fn recommend_action(
         &self,
         row: &Row,
         proposal: &Proposal,
         values: &[f32],
         grants: &[Grant],
-        step: &CurrentStep,
+        earlier: Option<&Advice>,
     ) -> Result<(Vec<f32>, Decision), Fallback> {
         let (mut decision, mut values, mut phrases) = (self.describe_row(row, Status::Ok), values.to_vec(), Vec::new());
         for (index, action) in self.actions.iter().enumerate().filter(|&(index, _)| !proposal.is_absent[index]) {
-            let value = match step.setpoints.get(index) {
+            let value = match earlier.and_then(|advice| advice.setpoints.get(index)) {
                 Some(&Some(setpoint)) if action.limits.has_ramp() => {
-                    action.hold_setpoint(row, setpoint).and_then(|value| match step.ramp_origins.get(index) {
-                        Some(&Some(origin)) => action.limit_step_change(origin, row, value),
-                        _ => Ok(value),
+                    action.hold_setpoint(row, setpoint).and_then(|value| {
+                        match earlier.and_then(|advice| advice.ramp_origins.get(index)) {
+                            Some(&Some(origin)) => action.limit_step_change(origin, row, value),
+                            _ => Ok(value),
+                        }
                     })
                 }
                 _ => action.limit_value(row, values[index]),

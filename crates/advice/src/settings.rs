@@ -2,18 +2,22 @@
 
 use pessimist_task::{RowReader, Task};
 
-use crate::TrialConfig;
+use crate::{SupervisorConfig, TrialConfig};
 
 pub(crate) const HOURS_PER_DAY: f64 = 24.0;
 /// The unit of an action without an amplitude, as a fraction of its range in the task.
 const DEFAULT_UNIT_FRACTION: f64 = 0.02;
+/// The default admits a feed that sends hourly batches.
+const MAX_DELAY_SECONDS: f64 = 7200.0;
 
 #[derive(Clone)]
 pub(crate) struct Settings {
     pub step_microseconds: i64,
-    pub block_microseconds: i64,
+    pub max_delay_microseconds: i64,
+    pub equipment_changed: Option<jiff::Timestamp>,
+    pub config: SupervisorConfig,
     pub steps_per_hour: f64,
-    /// Half a trial block.
+    /// Half a block.
     pub settling_step_count: usize,
     /// The dither's bound for each action. It is 0 for an action that keeps the site policy's cautious value.
     pub amplitudes: Vec<f64>,
@@ -35,7 +39,12 @@ pub(crate) fn count_steps_per_hour(step_seconds: f64) -> f64 {
 }
 
 impl Settings {
-    pub fn new(task: &Task, reader: &RowReader, trial: &TrialConfig) -> anyhow::Result<Self> {
+    pub fn new(
+        task: &Task,
+        reader: &RowReader,
+        trial: &TrialConfig,
+        config: &SupervisorConfig,
+    ) -> anyhow::Result<Self> {
         trial.validate_durations(task.step_seconds)?;
         let amplitudes = trial.resolve_amplitudes(task, reader.get_actions())?;
         let select_unit = |(action, &amplitude): (&pessimist_task::Variable, &f64)| {
@@ -46,9 +55,12 @@ impl Settings {
         let sensor_names = observation_names.chain(task.constraints.iter().map(|constraint| constraint.name.clone()));
         let is_in_constraint =
             |name: &str| task.constraints.iter().any(|constraint| constraint.expression.contains(name));
+        let default_delay_seconds = MAX_DELAY_SECONDS.max(2.0 * task.step_seconds);
         Ok(Self {
             step_microseconds: (1e6 * task.step_seconds).round() as i64,
-            block_microseconds: (1e6 * trial.get_block_seconds(task.step_seconds)).round() as i64,
+            max_delay_microseconds: (1e6 * config.max_delay_seconds.unwrap_or(default_delay_seconds)) as i64,
+            equipment_changed: reader.get_equipment_change_time(),
+            config: config.clone(),
             steps_per_hour: count_steps_per_hour(task.step_seconds),
             settling_step_count: (0.5 * trial.get_block_seconds(task.step_seconds) / task.step_seconds) as usize,
             units: task.actions.iter().zip(&amplitudes).map(select_unit).collect(),
@@ -75,7 +87,7 @@ impl Settings {
         (hours * self.steps_per_hour).max(1.0).recip()
     }
 
-    pub fn is_next_step(&self, earlier_microseconds: i64, later_microseconds: i64) -> bool {
-        (later_microseconds - earlier_microseconds - self.step_microseconds).abs() <= self.step_microseconds / 2
+    pub fn set_block_length(&mut self, block_microseconds: i64) {
+        self.settling_step_count = (block_microseconds / self.step_microseconds / 2) as usize;
     }
 }

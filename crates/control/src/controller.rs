@@ -47,7 +47,6 @@ pub struct Controller {
     reader: RowReader,
     advisor: LiveAdvisor,
     record: StepRecord,
-    mode: Mode,
     series: String,
     step: SignedDuration,
     /// By tag, the values that a setpoint in force can take on its way to the written one.
@@ -91,17 +90,14 @@ impl Controller {
         let plant = inputs.site.get_plant();
         let mut reader = RowReader::create_for_advice(inputs.task, &plant)?;
         let series = reader.get_series_tag().map_or("", |_| series.unwrap_or("control"));
-        let trial = inputs.site.select_trial(inputs.task).filter(|_| mode != Mode::Shadow);
         let record = StepRecord::open_files(inputs, &reader, mode)?;
-        let advisor = LiveAdvisor::open_files(inputs.task, &reader, trial.as_ref(), inputs.policy_path)?
-            .with_withdrawal_check(inputs.site.create_withdrawal_check(inputs.policy_path));
+        let advisor = inputs.site.open_live_advisor(inputs.task, &reader, inputs.policy_path, mode == Mode::Shadow)?;
         if let Some(row) = record.get_pending_row() {
             restore_history(&mut reader, row, series, &tags.map(String::as_str).collect::<Vec<_>>());
         }
         Ok(Self {
             advisor,
             record,
-            mode,
             series: series.into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             expected_ranges: BTreeMap::new(),
@@ -184,7 +180,7 @@ impl Controller {
         Ok(Update::Replace(setpoints))
     }
 
-    /// Without `is_enabled`, and in shadow mode, the result is a preview that must not be written.
+    /// Without `is_enabled`, the result is a preview that must not be written. The plant's clock is that of the steps.
     fn decide_step(&mut self, mut row: Row, reading_fault: Option<String>, is_enabled: bool) -> Decision {
         // The plant's own controller or a trip may have ended the violation already, and the policy would repeat it.
         if let Some(earlier) = self.record.get_violation().cloned()
@@ -199,18 +195,11 @@ impl Controller {
                 row.previous_reward = f32::NAN;
             }
         }
-        let mut supervised_row = Row { problem: reading_fault.or(row.problem.clone()), ..row.clone() };
-        if self.mode != Mode::Shadow && is_enabled {
-            return self.advisor.decide_revocable_row(&supervised_row);
+        row.problem = reading_fault.or(row.problem);
+        match is_enabled {
+            true => self.advisor.decide_row_at(&row, row.timestamp),
+            false => self.advisor.preview_row_at(&row, row.timestamp),
         }
-        // A trial records the outcome of its last applied step, also if the plant has disabled it since.
-        if self.mode != Mode::Shadow && (self.record.was_advice_applied() || row.violation.is_some()) {
-            supervised_row.problem.get_or_insert("the plant has disabled the policy".into());
-            self.advisor.decide_row(&supervised_row);
-        } else {
-            self.advisor.observe_row(&supervised_row);
-        }
-        self.advisor.preview_row(&row)
     }
 
     /// Records a violation among the tags' `values`, and returns why they end the decision of the step at `step_start`.
@@ -344,7 +333,8 @@ mod tests {
 
     fn describe_fallbacks(controller: &Controller) -> String {
         let state = serde_json::to_value(controller.advisor.get_advisor().get_supervisor_state()).unwrap();
-        state["series"][""]["supervisor"]["fallbacks"].to_string()
+        let accounts = &state["series"][""];
+        format!("{} {}", accounts["fallback_step_count"], accounts["fallback_cause"])
     }
 
     #[test]
@@ -362,8 +352,9 @@ mod tests {
 
         let mut controller = create_controller(TASK_TEXT, mount_point.path());
         run_steps(&mut controller, 160..162);
-        let [source, destination] = [&disk, &mount_point].map(|root| root.path().join("policy.supervisor.json"));
-        std::fs::rename(source, destination).unwrap();
+        for name in ["policy.supervisor.json", "policy.monitors.json"] {
+            std::fs::rename(disk.path().join(name), mount_point.path().join(name)).unwrap();
+        }
         run_steps(&mut controller, 162..163);
         controller.save_state().unwrap();
         drop(controller);
@@ -404,24 +395,21 @@ mod tests {
     #[test]
     fn late_mount_continues_a_fallback_across_a_gap() {
         // The stored fallback has run for steps 0 and 1. Each case has the steps and flows before the mount, and the
-        // number of fallback steps that remain after them.
+        // number of fallback steps that remain after them. Steps that the disk's journal lacks do not shorten it.
         for (steps, expected_count) in [
-            (&[(2, 1.0)][..], 9),
-            (&[(14, 1.0)], 9),
-            (&[(-20, 1.0), (-19, 1.0)], 8),
-            (&[(2, 1.0), (50, 1.0), (51, 1.0)], 7),
+            (&[(2, 1.0)][..], 10),
+            (&[(14, 1.0)], 10),
+            (&[(-20, 1.0), (-19, 1.0)], 10),
+            (&[(2, 1.0), (50, 1.0), (51, 1.0)], 10),
             (&[(14, 1.5)], 11),
-            (&(14..26).map(|step| (step, 1.0)).collect::<Vec<_>>(), 0),
+            (&(14..26).map(|step| (step, 1.0)).collect::<Vec<_>>(), 10),
         ] {
             let directory = tempfile::tempdir().unwrap();
             let polls: Vec<_> = steps.iter().map(|&(step, flow)| (300 * step, flow)).collect();
             let mut controller = start_before_mount(&directory.path().join("data"), &[(0, 1.5), (300, 1.0)], &polls);
             let next_seconds = polls.last().unwrap().0 + 300;
             send_poll(&mut controller, [next_seconds, 0], 1.0, 1.0);
-            let fallbacks: Vec<(std::ops::Range<i64>, String)> =
-                serde_json::from_str(&describe_fallbacks(&controller)).unwrap();
-            let times = (0..).map(|step| 1_000_000 * (1_700_006_400 + next_seconds + 300 * step));
-            let count = times.take_while(|time| fallbacks.iter().any(|(period, _)| period.contains(time))).count();
+            let count: usize = describe_fallbacks(&controller).split(' ').next().unwrap().parse().unwrap();
             assert_eq!(count, expected_count, "remaining fallback steps after {steps:?}");
         }
     }
@@ -585,7 +573,7 @@ mod tests {
         let mut controller = send_polls(directory.path(), &[(0, 1.0), (100, 1.5)]);
         let copy = std::fs::read(&path).unwrap();
         send_poll(&mut controller, [300, 0], 1.0, 1.0);
-        let expected = describe_fallbacks(&controller);
+        let expected = describe_fallbacks(&controller).replacen("12", "9", 1);
         for (seconds, length) in [(600, copy.len()), (900, copy.len() / 2), (1200, copy.len())] {
             std::fs::write(&path, &copy[..length]).unwrap();
             send_poll(&mut controller, [seconds, 0], 1.0, 1.0);

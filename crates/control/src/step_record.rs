@@ -122,12 +122,6 @@ impl StepRecord {
         self.recorder.get_pending_row()
     }
 
-    /// Returns whether the plant may have applied the pending row's advice for some time.
-    pub fn was_advice_applied(&self) -> bool {
-        let reason = self.get_pending_row().and_then(|row| row.cells.get(REASON_COLUMN));
-        reason.is_some_and(|reason| !reason.starts_with(INACTIVE_PREFIX))
-    }
-
     /// Returns whether the pending row has advice whose write has not been confirmed.
     pub fn is_write_pending(&self) -> bool {
         self.phase == Phase::Decided

@@ -35,8 +35,8 @@ pub fn list_savings_notes(savings: &MeasuredSavings, task: &Task, log: &Log) -> 
         (reconstructed_days > 0.0).then(|| {
             format!(
                 "{reconstructed_days:.1} days were measured from the log alone, because `policy.trial.json` is missing \
-                 or does not record them. There, some baseline blocks may count as the policy's, which leaves the \
-                 amount right but can understate the percentage."
+                 or does not record them. There, fewer baseline blocks are known, so the amount can move anywhere \
+                 within its interval, and the percentage can be understated."
             )
         }),
     ];

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_advice::{TrialConfig, fit_site_model};
+use pessimist_advice::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, fit_site_model};
 use pessimist_files::resolve_config_path;
 use pessimist_protocol::pki::Credentials;
 use pessimist_safety::SiteModel;
@@ -46,6 +46,8 @@ pub struct SiteConfig {
     /// The plant's consent to a trial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trial: Option<TrialConfig>,
+    #[serde(skip_serializing_if = "SupervisorConfig::is_default")]
+    pub supervisor: SupervisorConfig,
     /// Whether the alliance sees this plant's gains in reward units, and not only as fractions of its cost.
     pub share_costs: bool,
     /// The plant's statement that its cost meter was checked. It replaces the clearance from a merge of three sites.
@@ -74,10 +76,29 @@ impl SiteConfig {
         }
     }
 
+    /// Returns `trial` with the block length that `supervisor` implies.
+    pub fn get_trial(&self) -> Option<TrialConfig> {
+        self.trial.as_ref().map(|trial| self.supervisor.apply_to_trial(trial))
+    }
+
+    /// In shadow mode no trial runs.
+    pub fn open_live_advisor(
+        &self,
+        task: &Task,
+        reader: &pessimist_task::RowReader,
+        policy_path: &Path,
+        is_shadow: bool,
+    ) -> anyhow::Result<LiveAdvisor> {
+        let trial = self.select_trial(task).filter(|_| !is_shadow);
+        let options = LiveOptions { trial, supervisor: self.supervisor.clone(), is_shadow };
+        let lease = crate::LeaseCheck::new(self, policy_path);
+        Ok(LiveAdvisor::open_files(task, reader, &options, policy_path)?.with_lease_check(move || lease.find_problem()))
+    }
+
     /// Returns `trial` without the amplitudes of actions that only other tasks have. Unknown names stay, and are refused
     /// later.
     pub fn select_trial(&self, task: &Task) -> Option<TrialConfig> {
-        let (mut trial, other_tasks) = (self.trial.clone()?, crate::known_tasks::list_tasks(&self.data_directory));
+        let (mut trial, other_tasks) = (self.get_trial()?, crate::known_tasks::list_tasks(&self.data_directory));
         trial.amplitude.retain(|name, _| {
             let has_action = |task: &Task| {
                 task.actions.iter().any(|action| action.name == *name || action.setpoint.as_ref() == Some(name))
@@ -90,7 +111,7 @@ impl SiteConfig {
     /// Only the rows of the plant's own controller define today's operation.
     pub fn fit_site_model(&self, site_id: &str, task: &Task, log: &Log) -> Result<SiteModel, pessimist_safety::Error> {
         let policy_path = self.get_released_directory().join(crate::POLICY_FILE);
-        fit_site_model(self.trial.as_ref(), &policy_path, site_id, task, log)
+        fit_site_model(self.get_trial().as_ref(), &policy_path, site_id, task, log)
     }
 
     /// Holds the policy that the plant runs.
@@ -105,12 +126,6 @@ impl SiteConfig {
         let has_file = |name| data.join(name).try_exists().unwrap_or(true);
         !data.as_os_str().is_empty() && (has_file(STATE_FILE) || has_file(HISTORY_FILE))
             || !credentials.as_os_str().is_empty() && Credentials::read_identity(credentials).is_ok()
-    }
-
-    /// Returns a function that tells whether the site's lease keeps `policy_path` from acting.
-    pub fn create_withdrawal_check(&self, policy_path: &Path) -> impl Fn() -> bool + Send + use<> {
-        let check = crate::LeaseCheck::new(self, policy_path);
-        move || check.find_problem().is_some()
     }
 
     /// Holds the CSV files that `pessimist control` records.

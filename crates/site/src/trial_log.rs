@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use pessimist_advice::{SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
+use pessimist_advice::{Objection, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
 use pessimist_protocol::wire::SavingsReport;
 use pessimist_task::{Log, PlantConfig, Task, import_log};
 
@@ -31,7 +31,8 @@ impl<'a> TrialLog<'a> {
             ),
         };
         let policy_path = &config.get_released_directory().join(POLICY_FILE);
-        let source = TrialSource { config: config.trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
+        let trial = config.get_trial();
+        let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
         Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log })
     }
 
@@ -39,8 +40,8 @@ impl<'a> TrialLog<'a> {
         self.assignments.is_some()
     }
 
-    pub fn fit_estimator(&self) -> Option<SavingsEstimator<'_>> {
-        SavingsEstimator::fit_log(&self.log, self.assignments.as_ref()?)
+    pub fn fit_estimator(&self) -> Result<SavingsEstimator<'_>, Objection> {
+        SavingsEstimator::fit_log(&self.log, self.assignments.as_ref().ok_or(Objection::TooFewBlocks)?)
     }
 
     pub fn measure_violations(&self) -> Vec<ViolationRates> {
@@ -48,7 +49,7 @@ impl<'a> TrialLog<'a> {
     }
 
     pub(crate) fn report_savings(&self) -> Option<SavingsReport> {
-        let savings = self.fit_estimator()?.measure_trial()?;
+        let savings = self.fit_estimator().ok()?.measure_trial()?;
         Some(SavingsReport {
             percent: savings.percent.into(),
             standard_error_percent: savings.standard_error_percent,

@@ -3,6 +3,7 @@
 
 mod constraints;
 mod meter;
+mod rates;
 mod reference;
 mod supplement;
 
@@ -57,6 +58,8 @@ pub(crate) struct Calibration {
     pub absent_columns: Vec<String>,
     /// The index and the central range of each disturbance that, like a price, may change the reward but not the plant.
     pub prices: Vec<(usize, [f32; 2])>,
+    #[serde(default)]
+    pub own_rates: rates::OwnRates,
 }
 
 /// The disturbance that best tells the operating conditions apart.
@@ -139,6 +142,7 @@ impl Calibration {
             is_action_logged: log.is_action_absent.iter().map(|is_absent| !is_absent).collect(),
             absent_columns: log.absent_columns.clone(),
             prices: (0..scales.len()).filter(is_price).map(describe_price).collect(),
+            own_rates: rates::OwnRates::from_log(log, own_rows, task.step_seconds, steps_per_hour),
         }
     }
 

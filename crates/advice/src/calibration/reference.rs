@@ -38,7 +38,7 @@ pub(crate) struct CostReference {
     pub meter: Option<MeterProfile>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Residual {
     /// The predicted reward minus the actual one, as a fraction of the step's predicted cost.
     pub relative_loss: f64,
@@ -180,6 +180,11 @@ impl CostReference {
             (pair[0].0.iter().zip(&pair[1].0).map(|(left, right)| left - right).collect(), pair[0].1 - pair[1].1)
         });
         self.storage_values = controlled.iter().copied().zip(fit_robustly(differences)).collect();
+    }
+
+    /// Differs between two fits.
+    pub fn compute_id(&self) -> u64 {
+        self.mean_cost.to_bits() ^ self.bias.to_bits().rotate_left(32)
     }
 
     pub fn has_stepwise_meter(&self) -> bool {

@@ -37,6 +37,8 @@ pub struct TrialAssignments {
     pub(super) step_microseconds: i64,
     /// For each observation.
     pub(super) is_disturbance: Vec<bool>,
+    /// The index and the name of each observation that the policy is not meant to change.
+    pub(super) delivery_observations: Vec<(usize, String)>,
     /// The indices of the blocks in the state, whether or not the log has their rows.
     pub(super) recorded_blocks: Vec<i64>,
     pub(super) fallback_count: Option<usize>,
@@ -47,7 +49,8 @@ pub struct TrialAssignments {
 impl TrialAssignments {
     /// Returns `None` if there is no state, and `log` shows no trial either.
     pub fn load_files(source: TrialSource, task: &Task, log: &Log) -> anyhow::Result<Option<Self>> {
-        let state = TrialState::load_file(source.policy_path)?;
+        let supervisor_state = SupervisorState::load_file(source.policy_path)?;
+        let state = supervisor_state.complete_trial(TrialState::load_file(source.policy_path)?);
         // `log` has the step of `task`, which may have changed since the trial.
         let step_microseconds = (1e6 * task.step_seconds).round() as i64;
         let mut assignments = match (&state, source.config) {
@@ -66,6 +69,7 @@ impl TrialAssignments {
                     schedule: Schedule::new(config, site_id, task.step_seconds),
                     step_microseconds,
                     is_disturbance: policy.as_ref().map(list_roles).unwrap_or_default(),
+                    delivery_observations: Vec::new(),
                     recorded_blocks: Vec::new(),
                     fallback_count: None,
                     blocks: BTreeMap::new(),
@@ -76,11 +80,18 @@ impl TrialAssignments {
             let roles = task.observations.iter().map(|variable| variable.role == Some(Role::Disturbance));
             assignments.is_disturbance = roles.collect();
         }
+        // A task that names its controlled observations may leave a load without a role, since supply changes it a little.
+        let has_roles = task.observations.iter().any(|variable| variable.role == Some(Role::Controlled));
+        for (index, variable) in task.observations.iter().enumerate() {
+            if variable.role != Some(Role::Controlled) && (has_roles || assignments.is_disturbance[index]) {
+                assignments.delivery_observations.push((index, variable.name.clone()));
+            }
+        }
         if let Some(config) = source.config {
             let dither = DitherCorrelation::from_log(config, &assignments.schedule, task, log);
             assignments.reconstruct_blocks(log, &dither, source.start);
             if assignments.blocks.values().any(|assignment| assignment.is_reconstructed) {
-                assignments.reassign_advised_blocks(log, &SupervisorState::load_file(source.policy_path)?);
+                assignments.reassign_advised_blocks(log, &supervisor_state);
             }
         }
         Ok((state.is_some() || !assignments.blocks.is_empty()).then_some(assignments))
@@ -98,6 +109,7 @@ impl TrialAssignments {
             schedule: schedule.clone(),
             step_microseconds,
             is_disturbance: state.observations.iter().map(|observation| observation.is_disturbance).collect(),
+            delivery_observations: Vec::new(),
             fallback_count: Some(state.count_fallbacks()),
             recorded_blocks: end_times.map(|time| schedule.find_block_index(time - 1)).collect(),
             blocks: BTreeMap::new(),

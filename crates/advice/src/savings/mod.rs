@@ -6,6 +6,7 @@
 //! against the policy.
 
 mod assignments;
+mod objections;
 mod prediction;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use assignments::Assignment;
 pub use assignments::{TrialAssignments, TrialSource};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
+pub use objections::Objection;
 use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
 use serde::{Deserialize, Serialize};
@@ -74,9 +76,10 @@ pub struct MonthlySavings {
 }
 
 impl MeasuredSavings {
-    /// Measures the whole trial. Returns `None` if `log` holds too few of its blocks.
+    /// Measures the whole trial. Returns `None` after an [`Objection`].
     pub fn from_log(log: &Log, state: &TrialState) -> Option<Self> {
-        SavingsEstimator::fit_log(log, &TrialAssignments::from_state(state, log, state.step_microseconds))?
+        SavingsEstimator::fit_log(log, &TrialAssignments::from_state(state, log, state.step_microseconds))
+            .ok()?
             .measure_trial()
     }
 }
@@ -114,8 +117,12 @@ impl<'a> SavingsEstimator<'a> {
     /// A period with fewer baseline blocks borrows the nearest ones to estimate its variance.
     pub const MIN_VARIANCE_BLOCK_COUNT: usize = 8;
 
-    /// Returns `None` if `log` holds too few of the trial's baseline blocks.
-    pub fn fit_log(log: &'a Log, assignments: &'a TrialAssignments) -> Option<Self> {
+    pub fn fit_log(log: &'a Log, assignments: &'a TrialAssignments) -> Result<Self, Objection> {
+        let estimator = Self::fit_blocks(log, assignments).ok_or(Objection::TooFewBlocks)?;
+        estimator.check_trial().map(|()| estimator)
+    }
+
+    fn fit_blocks(log: &'a Log, assignments: &'a TrialAssignments) -> Option<Self> {
         if log.observation_count != assignments.is_disturbance.len() {
             return None;
         }
@@ -172,8 +179,14 @@ impl<'a> SavingsEstimator<'a> {
         months.filter_map(measure_month).collect()
     }
 
-    /// Returns `None` if the log has no usable row of the policy's blocks in `period`.
+    /// Returns what could explain a saving in `period`, although not in the whole trial.
+    pub fn check_period(&self, period: &Range<Timestamp>) -> Result<(), Objection> {
+        self.check_unknown_steps(&(period.start.as_microsecond()..period.end.as_microsecond()))
+    }
+
+    /// Returns `None` if the log has no usable row of the policy's blocks in `period`, or [`Self::check_period`] fails.
     pub fn measure_period(&self, period: Range<Timestamp>) -> Option<MeasuredSavings> {
+        self.check_period(&period).ok()?;
         let period = period.start.as_microsecond()..period.end.as_microsecond();
         let (mut total, mut step_count, mut policy_reward) = (0.0, 0.0, WeightedSum::default());
         let mut transient = WeightedSum::default();

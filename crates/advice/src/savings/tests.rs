@@ -188,7 +188,7 @@ fn pause_or_another_block_length_gives_no_advised_baseline_block() {
         let policy_blocks = (0..216).filter(|index| pause.contains(index) || schedule.assign_block("", *index, 5).0);
         let periods = policy_blocks.map(|index| index * duration..(index + 1) * duration + duration / 2);
         let mut state = SupervisorState::default();
-        state.advised_periods.insert(String::new(), periods.collect());
+        periods.for_each(|period| state.advised_periods.entry(String::new()).or_default().insert_range(period));
         state.save_file(policy_path).unwrap();
         let [assignments, other_assignments] = [&*CONFIG, &other_config].map(|config| {
             let source = TrialSource { config: Some(config), policy_path, site_id: Some(&trial.site_id), start: None };
@@ -293,20 +293,63 @@ fn gap_within_a_block_is_missing_but_a_stop_is_not() {
     }
 }
 
-/// See `journal/bugs/open/bug-slow-network-biases-savings.md`.
+fn find_objection(trial: &Trial) -> Option<Objection> {
+    SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()).err()
+}
+
 #[test]
-#[should_panic(expected = "the saving is biased with settling_fraction 0.05")]
-fn saving_is_unbiased_on_a_network_that_settles_slowly() {
-    for settling_fraction in [1.0, 0.05] {
-        let results = (0..8).flat_map(|seed| {
-            let days = 0..90;
-            Trial::simulate_network(seed, -20..days.end, days.end, settling_fraction).measure_days([days])
-        });
-        let ratio = results.map(|(savings, truth)| savings.total.mean / truth).sum::<f64>() / 8.0;
-        assert!(
-            (0.85..1.15).contains(&ratio),
-            "the saving is biased with settling_fraction {settling_fraction}: {ratio}"
+fn a_network_that_settles_slowly_usually_gets_no_figure() {
+    let is_withheld = |&seed: &u64| {
+        find_objection(&Trial::simulate_network(seed, -20..90, 90, 0.05)) == Some(Objection::UnsettledBaseline)
+    };
+    let withheld_count = (0..8).filter(is_withheld).count();
+    assert!(withheld_count >= 5, "{withheld_count}");
+}
+
+/// Returns what stands against 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block
+/// of the policy, and the load, the wind, the temperature, the supply and the reward.
+fn edit_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5])) -> Option<Objection> {
+    let mut trial = Trial::simulate_days(seed, 0..60);
+    let (schedule, log) = (Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds), &trial.log);
+    let create_row = |row: usize| {
+        let &[load, wind, temperature] = log.get_observation(row) else { unreachable!() };
+        let mut values = [3.0 + load, wind, temperature, log.get_action(row)[0], log.rewards[row]].map(f64::from);
+        edit_row(
+            row as i64,
+            schedule.assign_block("", schedule.find_block_index(log.timestamps[row]), 5).0,
+            &mut values,
         );
+        values
+    };
+    let rows: Vec<_> = (0..log.count_rows() - 1).map(create_row).collect();
+    let values: [Vec<f64>; 5] = std::array::from_fn(|index| rows.iter().map(|row| row[index]).collect());
+    let names = ["load", "wind", "temperature", "supply", "reward"];
+    let columns: Vec<_> = names.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
+    let timestamps: Vec<_> = (0..rows.len() as i64).map(|step| step * STEP_SECONDS).collect();
+    trial.log = import_columns(&TASK, &Default::default(), &timestamps, &[], &columns).unwrap().0;
+    find_objection(&trial)
+}
+
+#[test]
+fn unknown_steps_withhold_the_saving_only_if_they_depend_on_the_policy() {
+    for seed in 0..5 {
+        let remove_reward =
+            |is_removed: bool, values: &mut [f64; 5]| values[4] = if is_removed { f64::NAN } else { values[4] };
+        let is_outage = |step: i64| (1000..1300).contains(&step);
+        assert_eq!(edit_trial(seed, |step, _, values| remove_reward(step % 24 < 3 || is_outage(step), values)), None);
+        let objection = edit_trial(seed, |step, is_policy, values| {
+            remove_reward(is_policy && step % 24 == 0 || is_outage(step), values)
+        });
+        assert!(matches!(objection, Some(Objection::UnknownSteps(_))), "seed {seed}: {objection:?}");
+    }
+}
+
+#[test]
+fn a_load_that_falls_under_the_policy_withholds_the_saving() {
+    for seed in 0..5 {
+        assert_eq!(edit_trial(seed, |_, is_policy, values| values[0] *= if is_policy { 0.98 } else { 1.0 }), None);
+        let objection = edit_trial(seed, |_, is_policy, values| values[0] *= if is_policy { 0.85 } else { 1.0 });
+        assert!(matches!(&objection, Some(Objection::LowerDelivery(name, _)) if name == "load"), "{objection:?}");
     }
 }
 

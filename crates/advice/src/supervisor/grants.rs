@@ -17,6 +17,7 @@ pub(crate) struct Request<'a> {
     pub offsets: Vec<f64>,
     /// -1, 0 or 1.
     pub dither_levels: Vec<f64>,
+    pub has_clear_saving: bool,
 }
 
 /// What the supervisor allows for one action, in the task's unit.
@@ -49,7 +50,7 @@ pub(crate) enum Bound {
 }
 
 impl Supervisor {
-    /// Bounds a request for a row that [`Self::check_permission`] has accepted.
+    /// Bounds a request for a row that may get advice.
     pub fn bound_request(
         &self,
         settings: &Settings,
@@ -94,7 +95,7 @@ impl Supervisor {
         request: &Request,
         keeps_logged_range: bool,
     ) -> Vec<Grant> {
-        let dither_factor = if self.has_clear_saving() { REDUCED_DITHER_FACTOR } else { 1.0 };
+        let dither_factor = if request.has_clear_saving { REDUCED_DITHER_FACTOR } else { 1.0 };
         let clamp_offset = |index: usize| {
             let ([mut lower, mut upper], mut bound) = (self.region.get_bounds(settings, index), Bound::TrustRegion);
             if keeps_logged_range && settings.is_explored(index) && !self.is_guarded(settings, calibration, index) {

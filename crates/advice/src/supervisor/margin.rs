@@ -1,20 +1,11 @@
-//! One bound of a constraint: its buffer, its violation budget, and a barrier for the actions that move it at once.
+//! One bound of a constraint: its buffer, and a barrier for the actions that move it at once.
 
 use serde::{Deserialize, Serialize};
 
-use super::unreadable::UnreadableTracker;
 use super::{Bound, Grant};
 use crate::calibration::ConstraintProfile;
 use crate::settings::{HOURS_PER_DAY, Settings};
 
-/// Hours of violation: 0.08 percentage points of a year.
-const BUDGET_HOURS: f64 = 7.0;
-/// The fraction of the time that may be violated beyond the own controller's logged rate.
-const REFILL_RATE: f64 = 0.0006;
-/// The own controller's violations cluster in one season, so the budget also holds those of this many hours.
-const SEASON_HOURS: f64 = 2000.0;
-/// Frequent violations in one season must not excuse new ones in another.
-const MAX_OWN_RATE: f64 = 0.005;
 /// The buffer in multiples of [`ConstraintProfile::hourly_change`], and its increase when the budget is spent.
 const BUFFER_FACTOR: f64 = 0.3;
 const BUFFER_GROWTH: f64 = 2.5;
@@ -71,17 +62,12 @@ pub(super) struct Margin {
     /// The mean absolute change within a step that the actions do not explain.
     step_error: f64,
     buffer: f64,
-    /// This bound's part of the violation budget, which all constraints share, that is charged by the offsets' size.
+    /// Of the violation budget.
     spent_fraction: f64,
-    /// The further part for the violations beyond the own controller's rate, which even a small offset can cause.
-    #[serde(default)]
-    excess_fraction: f64,
     responses: Vec<Response>,
+    /// Whether the latest reading was beyond the sensor's range on a bounded side.
     #[serde(default)]
-    pub unreadable: UnreadableTracker,
-    /// The steps of violation that the latest row reveals by having no valid reading.
-    #[serde(default)]
-    pub unreadable_violation_count: usize,
+    is_beyond_range: bool,
 }
 
 impl Margin {
@@ -104,23 +90,15 @@ impl Margin {
         }
     }
 
-    /// `responsibility` is the fraction of a violation that is charged to the offsets. `excess_weight` is its weight in
-    /// the violations beyond the own controller's rate. The larger of the two sums is spent.
     pub fn observe_distance(
         &mut self,
         settings: &Settings,
         profile: &ConstraintProfile,
         distance: f64,
-        responsibility: f64,
-        excess_weight: f64,
+        is_beyond_range: bool,
+        spent_fraction: f64,
     ) {
-        let violation_count = usize::from(distance < 0.0 && !self.is_estimated) + self.unreadable_violation_count;
-        let own_rate = profile.violation_rate.min(MAX_OWN_RATE);
-        let capacity = (BUDGET_HOURS + SEASON_HOURS * own_rate) * settings.steps_per_hour;
-        let compute_change = |weight: f64| (weight * violation_count as f64 - REFILL_RATE - own_rate) / capacity;
-        let total_fraction = self.get_total_fraction() + compute_change(excess_weight);
-        self.spent_fraction = (self.spent_fraction + compute_change(responsibility)).max(0.0);
-        self.excess_fraction = (total_fraction - self.spent_fraction).max(0.0);
+        (self.is_beyond_range, self.spent_fraction) = (is_beyond_range, spent_fraction);
         let has_barrier = (0..self.responses.len()).any(|index| self.controls_action(settings, profile, index));
         let min_buffer = match has_barrier {
             true => STEP_ERROR_FACTOR * self.step_error,
@@ -129,21 +107,6 @@ impl Margin {
         self.buffer =
             min_buffer.max(BUFFER_FACTOR * profile.hourly_change) * (1.0 + BUFFER_GROWTH * self.spent_fraction);
         self.distance = distance.is_finite().then_some(distance);
-    }
-
-    /// Returns this bound's part of the violation budget.
-    pub fn get_total_fraction(&self) -> f64 {
-        self.spent_fraction + self.excess_fraction
-    }
-
-    pub fn copy_spending(&mut self, other: &Self) {
-        (self.spent_fraction, self.excess_fraction) = (other.spent_fraction, other.excess_fraction);
-    }
-
-    pub fn merge_spending(&mut self, other: &Self) {
-        let spent_fraction = self.spent_fraction.max(other.spent_fraction);
-        let compute_excess = |margin: &Self| margin.excess_fraction - (spent_fraction - margin.spent_fraction);
-        (self.spent_fraction, self.excess_fraction) = (spent_fraction, compute_excess(self).max(compute_excess(other)));
     }
 
     /// Returns the part of a distance that may be a sensor's drift. The excess counts up to twice, since a drift goes
@@ -160,7 +123,7 @@ impl Margin {
 
     /// Returns the distance in multiples of the buffer.
     pub fn get_clearance(&self) -> f64 {
-        if self.unreadable_violation_count > 0 {
+        if self.is_beyond_range {
             return 0.0;
         }
         self.get_trusted_distance().map_or(f64::INFINITY, |distance| distance / self.buffer.max(f64::MIN_POSITIVE))

@@ -21,7 +21,7 @@ const MAX_TRACKING_ERROR: f64 = 0.75;
 pub(super) struct OffsetTracker {
     /// The own controller's steps count as 0.
     pub recent: Vec<f64>,
-    /// Over the own controller's steps, once the plant has settled.
+    /// Over the own controller's steps.
     own: Vec<f64>,
     /// Over a day of advised steps: the distance from the granted offset, less what `MAX_TRACKING_ERROR` allows.
     #[serde(default)]
@@ -29,7 +29,7 @@ pub(super) struct OffsetTracker {
 }
 
 impl OffsetTracker {
-    pub fn observe_setpoints(&mut self, settings: &Settings, row: &Row, previous: &PreviousStep, is_settled: bool) {
+    pub fn observe_setpoints(&mut self, settings: &Settings, row: &Row, previous: &PreviousStep, is_own: bool) {
         self.recent.resize(previous.baseline.len(), 0.0);
         self.own.resize(previous.baseline.len(), 0.0);
         self.excess_errors.resize(previous.baseline.len(), 0.0);
@@ -40,7 +40,7 @@ impl OffsetTracker {
             let advised_offset = advised.map_or(0.0, |_| offset - self.compute_correction(settings, index));
             let gain = settings.compute_gain(MEMORY_HOURS);
             self.recent[index] += gain * (advised_offset - self.recent[index]);
-            self.own[index] += f64::from(is_settled) * gain * (offset - self.own[index]);
+            self.own[index] += f64::from(is_own) * gain * (offset - self.own[index]);
             if let Some(granted) = previous.granted_offsets.get(index).map(|offset| offset / settings.units[index]) {
                 let error = (advised_offset - granted).abs() - MAX_TRACKING_ERROR * granted.abs();
                 self.excess_errors[index] += settings.compute_gain(HOURS_PER_DAY) * (error - self.excess_errors[index]);

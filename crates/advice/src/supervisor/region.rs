@@ -14,6 +14,7 @@ const UNEXPLORED_RADIUS: f64 = 50.0;
 /// A radius grows only to this far beyond the offsets in force, so modest advice earns no trust.
 const MAX_UNUSED_RADIUS: f64 = 2.5;
 const GROWTH_PER_HOUR: f64 = 0.2;
+const DEFAULT_SETTLING_STEP_COUNT: f64 = 60.0;
 /// Harm multiplies a radius by `SHRINK_FACTOR`. From `THRESHOLD_FACTOR` of its earlier size, it grows back more slowly.
 const SHRINK_FACTOR: f64 = 0.6;
 const THRESHOLD_FACTOR: f64 = 0.8;
@@ -102,7 +103,9 @@ impl TrustRegion {
     ) {
         let recent_factor = &mut self.growth_factors[action_index];
         *recent_factor = (*recent_factor + settings.compute_gain(HOURS_PER_DAY)).min(factor).clamp(0.0, 1.0);
-        let growth = GROWTH_PER_HOUR * *recent_factor / settings.steps_per_hour;
+        // A plant that settles more slowly shows the harm of an offset later.
+        let slowdown = (settings.settling_step_count as f64 / DEFAULT_SETTLING_STEP_COUNT).max(1.0);
+        let growth = GROWTH_PER_HOUR * *recent_factor / settings.steps_per_hour / slowdown;
         self.update_radii(action_index, offset, |radius, used, weight| {
             let is_slow = radius.threshold.is_some_and(|threshold| radius.size > threshold);
             if radius.size < if is_followed { used + MAX_UNUSED_RADIUS } else { INITIAL_RADIUS } {

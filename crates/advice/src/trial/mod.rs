@@ -9,7 +9,7 @@ mod state;
 pub use config::TrialConfig;
 pub(crate) use own_rows::DitherCorrelation;
 pub use own_rows::OwnRows;
-pub(crate) use schedule::GROUP_BLOCK_COUNT;
 pub use schedule::Schedule;
+pub(crate) use schedule::{GROUP_BLOCK_COUNT, OPENING_BLOCK_COUNT};
 pub use state::TrialState;
 pub(crate) use state::{ObservationScale, list_record_names, partition_observations};

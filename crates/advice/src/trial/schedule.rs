@@ -7,6 +7,9 @@ use super::TrialConfig;
 
 /// Consecutive blocks are ranked in groups of this size, and the policy gets the lowest ranks.
 pub(crate) const GROUP_BLOCK_COUNT: i64 = 6;
+/// For this many blocks, the log's newest rows stand for the first baseline block. Without a trial, randomization starts
+/// after them.
+pub(crate) const OPENING_BLOCK_COUNT: i64 = 3;
 const RESERVED_PROBABILITY: f64 = 0.5 / GROUP_BLOCK_COUNT as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

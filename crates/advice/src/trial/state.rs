@@ -16,26 +16,23 @@ const BALANCED_BLOCK_COUNT: usize = 12;
 /// From then on, a clear saving leaves it only the reserved blocks.
 const ESTABLISHED_BLOCK_COUNT: usize = 72;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TrialState {
     pub(crate) task_hash: String,
     pub(crate) schedule: Schedule,
     pub(crate) step_microseconds: i64,
     pub(crate) observations: Vec<ObservationScale>,
     pub(crate) series: BTreeMap<String, SeriesRecord>,
+    /// Whether no `[trial]` has run with this schedule, which then has only the supervisor's baseline blocks.
+    #[serde(default)]
+    pub(crate) is_implicit: bool,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SeriesRecord {
     /// For the index of each block that began, the policy's blocks per group at that time.
     pub blocks: BTreeMap<i64, i64>,
     pub fallback_count: usize,
-    /// The index of a block that only the latest row supports. A warm-up or a failed write to the plant can still remove it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub provisional_index: Option<i64>,
-    /// The indices of the blocks that an unfinished warm-up has added.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub warm_up_indices: BTreeSet<i64>,
 }
 
 /// Returns the names under which the log's series `name` may be recorded. Live rows without a series are recorded under
@@ -71,11 +68,12 @@ impl TrialState {
     /// Returns a state that belongs to no task yet.
     pub(crate) fn new(schedule: Schedule) -> Self {
         let (task_hash, step_microseconds, observations, series) = Default::default();
-        Self { task_hash, schedule, step_microseconds, observations, series }
+        Self { task_hash, schedule, step_microseconds, observations, series, is_implicit: true }
     }
 
     /// Adds the blocks of `stored`, which has the same schedule.
     pub(crate) fn merge_from(&mut self, stored: Self) {
+        self.is_implicit &= stored.is_implicit;
         for (name, mut record) in stored.series {
             let own = self.series.entry(name).or_default();
             record.blocks.append(&mut own.blocks);
@@ -92,12 +90,10 @@ impl TrialState {
         has_clear_saving: bool,
     ) -> bool {
         let index = self.schedule.find_block_index(microseconds);
-        let SeriesRecord { blocks, fallback_count, provisional_index, .. } =
-            self.series.entry(series.into()).or_default();
-        *provisional_index = (!blocks.contains_key(&index)).then_some(index);
+        let SeriesRecord { blocks, fallback_count } = self.series.entry(series.into()).or_default();
         *fallback_count += new_fallback_count;
         let count = match blocks.len() {
-            ..BALANCED_BLOCK_COUNT => GROUP_BLOCK_COUNT / 2,
+            ..BALANCED_BLOCK_COUNT if !self.is_implicit => GROUP_BLOCK_COUNT / 2,
             ESTABLISHED_BLOCK_COUNT.. if has_clear_saving => GROUP_BLOCK_COUNT,
             _ => GROUP_BLOCK_COUNT - 1,
         };
@@ -107,30 +103,30 @@ impl TrialState {
         self.schedule.assign_block(series, index, *blocks.entry(index).or_insert(count)).0
     }
 
-    /// Returns to the records of `earlier`, and keeps the block of each series at `kept_microseconds`.
-    pub(crate) fn restore_blocks(&mut self, earlier: Option<&Self>, kept_microseconds: &BTreeMap<String, i64>) {
-        let records =
-            std::mem::replace(&mut self.series, earlier.map(|state| state.series.clone()).unwrap_or_default());
-        for (series, &microseconds) in kept_microseconds {
-            let index = self.schedule.find_block_index(microseconds);
-            if let Some(&count) = records.get(series).and_then(|record| record.blocks.get(&index)) {
-                let record = self.series.entry(series.clone()).or_default();
-                record.provisional_index = record.blocks.insert(index, count).is_none().then_some(index);
+    /// Returns this state with only those blocks and counts that `copy` lacks.
+    pub(crate) fn subtract_copy(&self, copy: Option<&Self>) -> Self {
+        let mut difference = self.clone();
+        for (name, known) in copy.iter().filter(|copy| copy.schedule == self.schedule).flat_map(|copy| &copy.series) {
+            if let Some(record) = difference.series.get_mut(name) {
+                record.blocks.retain(|index, _| !known.blocks.contains_key(index));
+                if record.blocks.is_empty() && record.fallback_count <= known.fallback_count {
+                    difference.series.remove(name);
+                }
             }
         }
+        difference
     }
 
-    /// Marks the blocks that `initial`, the state before an unfinished warm-up, lacks.
-    pub(crate) fn mark_warm_up_blocks(&mut self, initial: Option<&Self>) {
-        for (name, SeriesRecord { blocks, warm_up_indices, .. }) in &mut self.series {
-            let record = initial.and_then(|state| state.series.get(name));
-            warm_up_indices
-                .extend(blocks.keys().filter(|index| record.is_none_or(|record| !record.blocks.contains_key(index))));
-        }
+    pub(crate) fn has_block(&self, series: &str, microseconds: i64) -> bool {
+        self.series
+            .get(series)
+            .is_some_and(|record| record.blocks.contains_key(&self.schedule.find_block_index(microseconds)))
     }
 
-    pub(crate) fn clear_warm_up_marks(&mut self) {
-        self.series.values_mut().for_each(|record| record.warm_up_indices.clear());
+    /// Returns a number that each change of the record increases.
+    pub(crate) fn count_entries(&self) -> usize {
+        self.series.values().map(|series| series.blocks.len() + series.fallback_count).sum::<usize>()
+            + usize::from(!self.is_implicit)
     }
 
     pub(crate) fn count_fallbacks(&self) -> usize {
@@ -160,11 +156,10 @@ impl TrialState {
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_versioned::<Self>(copy, 1..=FORMAT_VERSION) else { return true };
         let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
-        earlier.series.iter().all(|(name, SeriesRecord { blocks, provisional_index, warm_up_indices, .. })| {
-            blocks
-                .keys()
-                .filter(|&&index| Some(index) != *provisional_index && !warm_up_indices.contains(&index))
-                .all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
+        earlier.series.iter().all(|(name, record)| {
+            // The writer of an earlier format could still remove a series' newest block.
+            let mut indices = record.blocks.keys().rev().skip(1);
+            indices.all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
         })
     }
 

@@ -1,10 +1,13 @@
 //! Decisions, trials and savings on a plant whose true costs are known.
 
+mod allowances;
 mod barriers;
 mod decisions;
 mod faults;
 mod feeds;
 mod files;
+mod journal;
+mod losses;
 mod margins;
 mod meters;
 mod monitoring;

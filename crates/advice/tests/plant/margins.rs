@@ -28,9 +28,15 @@ const MAX_VIOLATION_COUNT: usize = TRIAL_DAY_COUNT * STEPS_PER_DAY / 500;
 /// Returns the number of steps with a truly negative surplus, and the lowest surplus. The own controller's is 12. The
 /// surplus follows through two lags of `lag_hours`. Its sensor drifts by `drift_per_day`, and is absent for `None`.
 fn run_trial(lag_hours: f64, drift_per_day: Option<f64>) -> (usize, f64) {
+    run_trial_with_config(lag_hours, drift_per_day, "")
+}
+
+fn run_trial_with_config(lag_hours: f64, drift_per_day: Option<f64>, config_text: &str) -> (usize, f64) {
     let (task, config) = (Task::parse_toml(TASK_TEXT).unwrap(), PlantConfig::default());
     let mut reader = RowReader::new(&task, &config).unwrap();
-    let mut advisor = Advisor::new(&task, &reader, Some(&create_trial_config())).unwrap();
+    let mut advisor =
+        Advisor::with_config(&task, &reader, Some(&create_trial_config()), &toml::from_str(config_text).unwrap())
+            .unwrap();
     let columns = ["load", "outlet", drift_per_day.map_or("unused", |_| "surplus"), "supply", "reward"];
     let (mut rng, mut rows, mut lags, mut surpluses) = (StdRng::seed_from_u64(0), Vec::new(), [0.0; 2], Vec::new());
     for step in 0..(HISTORY_DAY_COUNT + TRIAL_DAY_COUNT) * STEPS_PER_DAY {
@@ -78,15 +84,16 @@ fn a_drifting_sensor_gives_no_false_margin() {
     }
 }
 
-/// The own controller's blocks end before this constraint has settled, so they understate the drift.
+/// With shorter blocks, the own controller's would end before this constraint has settled, and understate the drift.
 #[test]
-#[should_panic(expected = "the drift caused violations")]
 fn a_drifting_sensor_of_a_slow_constraint_gives_no_false_margin() {
-    assert!(run_trial(3.0, Some(0.05)).0 <= MAX_VIOLATION_COUNT, "the drift caused violations");
+    let (violation_count, lowest_surplus) = run_trial_with_config(3.0, Some(0.05), "settling_hours = 18");
+    assert!(violation_count <= MAX_VIOLATION_COUNT && lowest_surplus < 5.0, "{violation_count} {lowest_surplus}");
 }
 
 #[test]
-#[should_panic(expected = "the offsets overshot")]
 fn a_constraint_that_responds_within_days_is_never_violated() {
-    assert_eq!([12.0, 24.0].map(|lag_hours| run_trial(lag_hours, Some(0.0)).0), [0; 2], "the offsets overshot");
+    for (lag_hours, config_text) in [(12.0, ""), (24.0, ""), (24.0, "settling_hours = 72")] {
+        assert_eq!(run_trial_with_config(lag_hours, Some(0.0), config_text).0, 0, "{lag_hours} {config_text}");
+    }
 }

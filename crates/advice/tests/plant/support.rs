@@ -1,8 +1,11 @@
 //! A plant whose script never varies, and keeps its supply 12 K above what the customers need.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
-use pessimist_advice::{AdviceHistory, AdvicePolicy, Advisor, Decision, Status, SupervisorState, TrialConfig};
+use pessimist_advice::{
+    AdviceHistory, AdvicePolicy, Advisor, Decision, LiveAdvisor, LiveOptions, Status, SupervisorState, TrialConfig,
+};
 use pessimist_nn::{Architecture, Mlp, Policy};
 use pessimist_safety::{SiteModel, VerdictKind};
 use pessimist_task::{Log, PlantConfig, Row, RowReader, Task, import_columns};
@@ -61,6 +64,39 @@ pub fn encode_site_policy(supply: f32, verdict: VerdictKind, version: u64) -> Ve
 /// Always asks for the lowest supply, far below what the customers need.
 pub fn encode_minimum_policy() -> Vec<u8> {
     encode_site_policy(40.0, VerdictKind::InsufficientEvidence, 2)
+}
+
+/// Its offsets are near 0.
+pub fn encode_adopted_policy() -> Vec<u8> {
+    encode_site_policy(110.0, VerdictKind::Adopted, 1)
+}
+
+pub fn open_advisor(reader: &RowReader, trial: Option<&TrialConfig>, path: &Path) -> anyhow::Result<LiveAdvisor> {
+    LiveAdvisor::open_files(&TASK, reader, &LiveOptions { trial: trial.cloned(), ..LiveOptions::default() }, path)
+}
+
+/// Returns `row` with a timestamp that is `step_count` steps later.
+pub fn shift_row(row: &Row, step_count: i64) -> Row {
+    let timestamp = row.timestamp + jiff::SignedDuration::from_mins(5 * step_count);
+    Row { timestamp, step_index: row.step_index + step_count, ..row.clone() }
+}
+
+pub fn replace_constraint(row: &Row, value: f32) -> Row {
+    Row { constraints: vec![value], violation: Some("comfort".into()), ..row.clone() }
+}
+
+pub fn read_accounts(state: &SupervisorState) -> serde_json::Value {
+    serde_json::to_value(state).unwrap()["series"][""].take()
+}
+
+/// Returns the spent hours of violations, unreadable constraints and unknown rewards, and the spent stops.
+pub fn read_allowances(advisor: &Advisor) -> [f64; 4] {
+    serde_json::from_value(read_accounts(advisor.get_supervisor_state())["allowances"].take()).unwrap()
+}
+
+/// Counts the decisions in which the own controller acts other than for a baseline block.
+pub fn count_interruptions(decisions: &[Decision]) -> usize {
+    decisions.iter().flat_map(|decision| &decision.reason).filter(|reason| !reason.contains("own controller")).count()
 }
 
 pub fn create_trial_config() -> TrialConfig {
@@ -175,8 +211,16 @@ impl Plant {
         decision
     }
 
+    pub fn use_task(&mut self, task: &Task) {
+        self.reader = RowReader::new(task, &self.config).unwrap();
+    }
+
     pub fn import_log(&self) -> Log {
-        import_rows(&TASK, &self.config, COLUMNS, &self.rows)
+        self.import_task_log(&TASK)
+    }
+
+    pub fn import_task_log(&self, task: &Task) -> Log {
+        import_rows(task, &self.config, COLUMNS, &self.rows)
     }
 }
 

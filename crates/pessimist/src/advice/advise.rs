@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{bail, ensure};
+use jiff::Timestamp;
 use pessimist_advice::{AdvicePolicy, Advisor, Decision, FALLBACK_STEP_COUNT, LiveAdvisor};
 use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_site::{LeaseCheck, LimitsWatcher};
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Answer each row of CSV or JSON Lines on standard input as it arrives, and run the config's trial
     #[arg(long, conflicts_with = "logs")]
     live: bool,
+    /// The plant does not follow the live advice, so record its steps as the own controller's
+    #[arg(long, requires = "live")]
+    shadow: bool,
     /// Print JSON Lines instead of CSV
     #[arg(long)]
     json: bool,
@@ -39,7 +43,7 @@ pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     let encoder = Encoder::new(&plant.task, reader.get_actions(), arguments.json);
     let config_path = arguments.plant.config.as_deref();
     if arguments.live {
-        follow_input(&plant, config_path, &reader, &encoder)
+        follow_input(&plant, config_path, &reader, &encoder, arguments.shadow)
     } else {
         replay_log(&plant, &reader, &encoder)
     }
@@ -50,14 +54,19 @@ fn follow_input(
     config_path: Option<&Path>,
     reader: &RowReader,
     encoder: &Encoder,
+    is_shadow: bool,
 ) -> anyhow::Result<()> {
+    let is_feed_clock = match std::env::var("PESSIMIST_CLOCK").unwrap_or_default().as_str() {
+        "" | "system" => false,
+        "feed" => true,
+        other => bail!("PESSIMIST_CLOCK must be \"system\" or \"feed\", not {other:?}"),
+    };
     let Plant { site, task, policy_path, .. } = plant;
     // An agent's directory keeps its task file when the policy is withdrawn. Elsewhere, an absent file is a typo.
     let is_known = policy_path.exists()
         || (policy_path.ends_with("policy.onnx") && policy_path.with_file_name("task.toml").exists());
     ensure!(is_known, "the policy {} does not exist", policy_path.display());
-    let advisor = LiveAdvisor::open_files(task, reader, site.select_trial(task).as_ref(), policy_path)?
-        .with_withdrawal_check(site.create_withdrawal_check(policy_path));
+    let advisor = site.open_live_advisor(task, reader, policy_path, is_shadow)?;
     if let Some(error) = advisor.get_advisor().get_policy_error() {
         bail!("{error}");
     }
@@ -68,13 +77,14 @@ fn follow_input(
         || watcher.borrow_mut().reload_limits(|site| lock_advisor(&advisor).replace_limits(&site.get_plant()));
     let decisions = reader.follow_stream_with_limits(io::stdin().lock(), reload_limits)?.map(|row| match row {
         Ok(row) => {
-            let row = Row { problem: watcher.borrow().get_error().or(row.problem), ..row };
-            lock_advisor(&advisor).decide_row(&fill_previous_step(row))
+            let row = fill_previous_step(Row { problem: watcher.borrow().get_error().or(row.problem), ..row });
+            let mut advisor = lock_advisor(&advisor);
+            if is_feed_clock { advisor.decide_row(&row) } else { advisor.decide_row_at(&row, Timestamp::now()) }
         }
         Err(cause) => Decision::decline_row(task.actions.len(), Some(cause)),
     });
     let result = write_batches(encoder, decisions.map(|decision| encoder.encode_batch(&[decision])));
-    lock_advisor(&advisor).save_final_state()?;
+    lock_advisor(&advisor).save_state()?;
     ignore_broken_pipe(result)
 }
 
@@ -90,7 +100,7 @@ fn save_state_on_termination(advisor: Arc<Mutex<LiveAdvisor>>) -> io::Result<()>
         runtime.block_on(termination.cancelled());
         // The guard lasts until the exit, so that no later row gets advice that is not on record.
         let mut advisor = lock_advisor(&advisor);
-        let result = advisor.save_final_state().inspect_err(|error| eprintln!("error: {error:#}"));
+        let result = advisor.save_state().inspect_err(|error| eprintln!("error: {error:#}"));
         std::process::exit(result.is_err().into())
     });
     Ok(())

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use maud::{Markup, html};
-use pessimist_advice::{Interval, MeasuredSavings, MonthlySavings, SavingsEstimator, TrialState};
+use pessimist_advice::{Interval, MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialState};
 use pessimist_protocol::wire::GainInterval;
 use pessimist_safety::Verdict;
 use pessimist_site::{POLICY_FILE, SiteConfig};
@@ -29,7 +29,7 @@ pub struct Measurement {
 
 impl Measurement {
     pub fn from_plant(Plant { config, task, trial, .. }: &Plant) -> Option<Self> {
-        let estimator = trial.as_ref()?.fit_estimator()?;
+        let estimator = trial.as_ref()?.fit_estimator().ok()?;
         let (period, reader) = (estimator.get_period(), RowReader::new(task, &config.get_plant()).ok()?);
         let interval = period.end.duration_since(period.start) / MAX_POINT_COUNT;
         let times = (0..MAX_POINT_COUNT).rev().map(|index| period.end - interval * index);
@@ -65,9 +65,15 @@ pub fn describe_missing_state(plant: &Plant) -> Option<String> {
 pub fn render_measured_answer(measurement: Option<&Measurement>, plant: Option<&Plant>, config: &SiteConfig) -> Markup {
     let question = "What has it saved?";
     let Some((Measurement { total: savings, .. }, Plant { task, log, .. })) = measurement.zip(plant) else {
+        let objection = plant.and_then(|plant| plant.trial.as_ref()?.fit_estimator().err());
+        let objection =
+            objection.filter(|objection| *objection != Objection::TooFewBlocks).map(|cause| cause.to_string());
         let cause = match (&config.trial, plant.map(Plant::has_trial_run)) {
-            (_, Some(true)) => "the log holds too few of the trial's blocks so far",
-            (None, _) => "only a trial measures the saving; add `[trial]` to site.toml to consent to one",
+            (_, Some(true)) => objection.as_deref().unwrap_or("the log holds too few of the trial's blocks so far"),
+            (None, _) => {
+                "the saving is measured once `advise --live` or `control` has run for two weeks, or sooner with a \
+                 `[trial]` in site.toml"
+            }
             (Some(_), Some(false)) => {
                 "there is no usable `policy.trial.json`, and the log shows no trial; one runs in `advise --live` or \
                  `control`"
@@ -123,15 +129,16 @@ pub fn render_estimated_answer(verdict: Option<&Verdict>, task: Option<&Task>) -
         let details = html! {
             p {
                 "On an average day, that is a " (name_gain(gain.mean)) " of " (format_daily(gain.mean))
-                ", against a cost of " (format_daily(verdict.reward_scale)) " in the log. " (describe_bounds(percent))
+                ", against a cost of " (format_daily(verdict.reward_scale)) " in the log."
             }
             p {
-                "This comes from a model of the plant, not from a measurement."
+                "This comes from a model of the plant, not from a measurement, and can be several times the true saving."
                 @if !verdict.is_adopted() { " It assumes that the policy is adopted, which it is not." }
             }
             p.note { (render_sentence(&describe_cost(task))) }
         };
-        Some(render_answer("estimated", question, Severity::Neutral, describe_gain(percent, "estimated"), details))
+        let answer = format!("{:.1}% estimated {}", percent.mean.abs(), name_gain(percent.mean));
+        Some(render_answer("estimated", question, Severity::Neutral, answer, details))
     };
     render_estimate()
         .unwrap_or_else(|| render_answer("estimated", question, Severity::Neutral, "There is no estimate", html! {}))

@@ -3,7 +3,9 @@
 use anyhow::{Context, ensure};
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
-use pessimist_advice::{MeasuredSavings, MonthlySavings, SavingsEstimator, TrialAssignments, TrialSource, TrialState};
+use pessimist_advice::{
+    MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
+};
 use pessimist_protocol::pki::Credentials;
 use pessimist_report::{describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints};
 use pessimist_task::{PlantConfig, RowReader, import_log};
@@ -58,28 +60,32 @@ pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) 
     let (log, _) = import_log(task, log_paths, &PlantConfig { equipment_changed: None, ..site.get_plant() })?;
     let credentials = Credentials::load_directory(&site.credentials_directory).ok();
     let site_id = credentials.map(|credentials| credentials.get_identity().name);
+    let trial = site.get_trial();
     let source = TrialSource {
-        config: site.trial.as_ref(),
+        config: trial.as_ref(),
         policy_path,
         site_id: site_id.as_deref(),
         start: convert_date(arguments.trial_start)?,
     };
     let assignments = TrialAssignments::load_files(source, task, &log)?.with_context(|| {
         let cause = match source.config {
-            None => "the config has no [trial]; add it, and run `advise --live` or `control`",
+            None => "the config has no [trial] whose dither the log could show; run `advise --live` or `control`",
             Some(_) if site_id.is_none() && !policy_path.exists() => "neither does the policy that names the site",
             Some(_) => "the log shows no trial's dither; if a trial ran without one, give --trial-start",
         };
         format!("{} does not exist, and {cause}", TrialState::get_path(policy_path).display())
     })?;
-    let Some(estimator) = SavingsEstimator::fit_log(&log, &assignments) else {
-        let message = "no saving is measured yet: the log holds too few of the trial's baseline blocks";
-        ensure!(
-            !assignments.is_log_partial(),
-            "the log holds too few of the trial's baseline blocks; give more of its files"
-        );
-        ensure!(!arguments.has_period(), message);
-        return output.print_result(&json!({"measured_savings": null, "months": []}), || message.into());
+    let estimator = SavingsEstimator::fit_log(&log, &assignments);
+    let estimator = match estimator.and_then(|estimator| estimator.check_period(&(start..end)).map(|()| estimator)) {
+        Ok(estimator) => estimator,
+        Err(objection) => {
+            let is_partial = objection == Objection::TooFewBlocks && assignments.is_log_partial();
+            ensure!(!is_partial, "{objection}; give more of its files");
+            let message = format!("no saving is measured: {objection}");
+            ensure!(!arguments.has_period(), message);
+            let result = json!({"measured_savings": null, "months": [], "reason": objection.to_string()});
+            return output.print_result(&result, || message);
+        }
     };
 
     let logged = estimator.get_period();

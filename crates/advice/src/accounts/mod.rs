@@ -1,0 +1,272 @@
+//! What one control loop has spent. The accounts change only through [`Event`]s, and read nothing else, so they are a
+//! pure function of the journal.
+
+mod allowances;
+mod loss;
+mod terms;
+
+pub(crate) use allowances::Allowance;
+use allowances::Allowances;
+pub(crate) use loss::LossAccount;
+use serde::{Deserialize, Serialize};
+pub(crate) use terms::Terms;
+
+use crate::calibration::Residual;
+use crate::decision::Fallback;
+use crate::ranges::RangeSet;
+use crate::trial::TrialState;
+
+/// The plant's own controller keeps control for this many steps after a violated constraint or a sudden loss.
+pub const FALLBACK_STEP_COUNT: usize = 12;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Event {
+    /// Applies to all series.
+    Terms(Box<Terms>),
+    /// Blocks that have begun. The journal keeps a copy of the trial's record, from which a lost one is completed.
+    Blocks(Box<TrialState>),
+    /// The clock was set back, so step indices may repeat.
+    Epoch,
+    /// The record's step begins.
+    Step,
+    /// The plant is not running or, unless `is_confirmed`, a sensor's fault may hide that it is.
+    Stopped { is_confirmed: bool },
+    /// A row of the record's step violates a constraint, or cannot evaluate it.
+    Violation { allowance: Allowance, cause: String, fallback_step_count: usize },
+    /// The residual of an earlier step. It is the mean over an interval of steps if the meter is slow.
+    Reward { residual: Residual, interval_step_count: usize, is_charged: bool },
+    /// The number of earlier steps whose reward will stay unknown.
+    UnknownRewards(usize),
+    /// Another cost reference applies from now on. See [`LossAccount::convert_level`].
+    Reference { id: u64, conversion: Option<[f64; 2]> },
+    /// The step gets setpoints.
+    Advice(Advice),
+    /// The step's setpoints have certainly not reached the plant.
+    Revocation,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Advice {
+    /// The Unix time of the step's first advised row.
+    pub microseconds: i64,
+    /// The latest ones, in the plant's units.
+    pub setpoints: Vec<Option<f64>>,
+    /// For each action with an implicit ramp, the origin of that ramp in the step's first advice.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ramp_origins: Vec<Option<[f32; 2]>>,
+    /// The gain that the last night expects, as a fraction of the mean cost.
+    pub expected_gain: f32,
+}
+
+/// How a row's step relates to the recorded ones.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum StepOrder {
+    New,
+    Current,
+    /// A later step has begun.
+    Superseded,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Accounts {
+    pub step_index: Option<i64>,
+    recorded_steps: RangeSet,
+    /// The latest steps with an unreadable constraint, and those with a violated one.
+    violated_steps: [RangeSet; 2],
+    /// Of the current step.
+    pub advice: Option<Advice>,
+    /// 1 if the previous step got advice. It is `None` before the first advice.
+    steps_since_advice: Option<usize>,
+    /// The steps, from the current one, in which the own controller must act, and the cause.
+    fallback_step_count: usize,
+    fallback_cause: String,
+    /// The fallbacks that began while advice affected the plant.
+    pub fallback_count: usize,
+    pub allowances: Allowances,
+    pub loss: LossAccount,
+    /// Identifies the cost reference to which the levels in `loss` refer.
+    pub reference_id: u64,
+    /// The recent hours without a reward. It returns to 0 within an hour of rewards.
+    unmetered_hours: f64,
+}
+
+impl Accounts {
+    /// Continues a supervisor that kept no journal.
+    pub fn from_balances(loss: LossAccount, violation_hours: f64, fallback: Option<String>, was_advised: bool) -> Self {
+        let mut accounts = Self { loss, steps_since_advice: was_advised.then_some(0), ..Self::default() };
+        accounts.allowances.charge_amount(Allowance::Violation, violation_hours);
+        if let Some(cause) = fallback {
+            accounts.start_fallback(cause, FALLBACK_STEP_COUNT, false);
+        }
+        accounts
+    }
+
+    /// Any step that is unrecorded and more than a block old counts as new, unless `is_monotonic`. A feed's own clock
+    /// can then be corrected after a wrong timestamp.
+    pub fn classify_step(&self, terms: &Terms, step_index: i64, is_monotonic: bool) -> StepOrder {
+        let Some(age) = self.step_index.map(|latest| latest - step_index) else { return StepOrder::New };
+        let is_late = age > 0 && (is_monotonic || age <= 2 * terms.settling_step_count as i64);
+        match age {
+            0 => StepOrder::Current,
+            _ if is_late || self.recorded_steps.contains_value(step_index) => StepOrder::Superseded,
+            _ => StepOrder::New,
+        }
+    }
+
+    /// Returns whether a violation in this step would be news that can still start a fallback.
+    pub fn accepts_violation(&self, allowance: Allowance, step_index: i64) -> bool {
+        let is_recent =
+            self.step_index.is_some_and(|latest| (0..FALLBACK_STEP_COUNT as i64).contains(&(latest - step_index)));
+        is_recent && !self.violated_steps[usize::from(allowance == Allowance::Violation)].contains_value(step_index)
+    }
+
+    /// Returns whether the current step or one of the `step_count` before it got advice.
+    pub fn has_advice_within(&self, step_count: usize) -> bool {
+        self.advice.is_some() || self.steps_since_advice.is_some_and(|count| count <= step_count)
+    }
+
+    /// Returns whether advice may have affected the step that the current one's first row reports.
+    pub fn is_exposed(&self, terms: &Terms) -> bool {
+        self.has_advice_within(terms.settling_step_count)
+    }
+
+    pub fn apply_event(&mut self, terms: &Terms, step_index: i64, event: &Event) {
+        let step_hours = terms.get_step_hours();
+        match event {
+            Event::Terms(new_terms) => self.change_terms(terms, new_terms),
+            Event::Blocks(_) => {}
+            Event::Epoch => self.reset_clock(),
+            Event::Step => self.begin_step(terms, step_index),
+            Event::Stopped { .. } if !self.has_advice_within(1) => {}
+            Event::Stopped { is_confirmed: true } => self.allowances.charge_amount(Allowance::Stop, 1.0),
+            Event::Stopped { is_confirmed: false } => {
+                self.allowances.charge_amount(Allowance::UnreadableConstraint, step_hours)
+            }
+            Event::Violation { allowance, cause, fallback_step_count } => {
+                let steps = &mut self.violated_steps[usize::from(*allowance == Allowance::Violation)];
+                steps.insert_range(step_index..step_index + 1);
+                steps.retain_within(
+                    step_index - 2 * FALLBACK_STEP_COUNT as i64..step_index + 2 * FALLBACK_STEP_COUNT as i64,
+                );
+                // A reading that stays unknown for longer than the fallback is a failure of the sensor.
+                let is_measured = *allowance == Allowance::Violation;
+                if self.has_advice_within(if is_measured { terms.settling_step_count } else { FALLBACK_STEP_COUNT }) {
+                    self.allowances.charge_amount(*allowance, step_hours);
+                }
+                self.start_fallback(cause.clone(), *fallback_step_count, self.is_exposed(terms));
+            }
+            &Event::Reward { residual, interval_step_count, is_charged } => {
+                self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
+                self.allowances.refill_step(terms, Allowance::UnknownReward);
+                if self.loss.add_step(terms, residual, interval_step_count, is_charged) {
+                    self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
+                }
+            }
+            &Event::UnknownRewards(step_count) => {
+                self.unmetered_hours += step_count as f64 * step_hours;
+                if self.has_advice_within(step_count) {
+                    self.allowances.charge_amount(Allowance::UnknownReward, step_count as f64 * step_hours);
+                }
+            }
+            &Event::Reference { id, conversion } => {
+                self.reference_id = id;
+                self.loss.convert_level(conversion);
+            }
+            Event::Advice(advice) => self.advice = Some(advice.clone()),
+            Event::Revocation => self.advice = None,
+        }
+    }
+
+    fn change_terms(&mut self, earlier: &Terms, terms: &Terms) {
+        if earlier.step_microseconds != terms.step_microseconds {
+            self.reset_clock();
+        }
+        if earlier.equipment_changed != terms.equipment_changed {
+            (self.allowances, self.loss) = Default::default();
+        }
+    }
+
+    pub fn reset_clock(&mut self) {
+        (self.step_index, self.recorded_steps, self.violated_steps) = Default::default();
+    }
+
+    /// Only recorded steps count, so neither a gap nor a step of the clock shortens a fallback or refills anything.
+    fn begin_step(&mut self, terms: &Terms, step_index: i64) {
+        /// Older gaps count as recorded.
+        const MAX_GAP_COUNT: usize = 256;
+        self.step_index = Some(step_index);
+        self.recorded_steps.insert_range(step_index..step_index + 1);
+        self.recorded_steps.limit_range_count(MAX_GAP_COUNT);
+        self.steps_since_advice = self.steps_since_advice.map(|count| count + 1);
+        if let Some(advice) = self.advice.take() {
+            self.steps_since_advice = Some(1);
+            self.loss.add_expected_gain(terms, advice.expected_gain.into());
+        }
+        self.fallback_step_count = self.fallback_step_count.saturating_sub(1);
+        for allowance in [Allowance::Violation, Allowance::UnreadableConstraint, Allowance::Stop] {
+            self.allowances.refill_step(terms, allowance);
+        }
+    }
+
+    fn start_fallback(&mut self, cause: String, step_count: usize, is_exposed: bool) {
+        self.fallback_count += usize::from(is_exposed && self.fallback_step_count == 0);
+        (self.fallback_step_count, self.fallback_cause) = (self.fallback_step_count.max(step_count), cause);
+    }
+
+    /// Describes a spent budget.
+    pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
+        self.allowances.get_pause_reason(terms).or(self.loss.is_spent().then_some("the loss budget is spent"))
+    }
+
+    pub fn check_fallback(&self) -> Result<(), Fallback> {
+        match self.fallback_step_count {
+            0 => Ok(()),
+            _ => Err(Fallback::Baseline(format!("fallback: {}", self.fallback_cause))),
+        }
+    }
+
+    /// Returns an error unless every account has a balance. Exploration also needs a current measurement of its loss.
+    pub fn check_balances(&self, terms: &Terms, has_exploration: bool) -> Result<(), Fallback> {
+        if has_exploration && self.unmetered_hours > 1.0 {
+            return Err(Fallback::Declined("the reward is unknown, so a trial could not detect a loss".into()));
+        }
+        let unreliable_reason = (has_exploration && self.loss.is_reference_unreliable())
+            .then_some("the reward's prediction error is too large to detect a loss; check the equipment");
+        let reason = unreliable_reason.or(self.get_pause_reason(terms));
+        reason.map_or(Ok(()), |reason| Err(Fallback::Baseline(reason.into())))
+    }
+
+    /// Takes the larger spending and the longer fallback from `other`.
+    pub fn merge_spending(&mut self, other: &Self) {
+        self.allowances.merge_spending(&other.allowances);
+        self.loss.merge_debts(&other.loss);
+        if other.fallback_step_count > self.fallback_step_count {
+            self.start_fallback(other.fallback_cause.clone(), other.fallback_step_count, false);
+        }
+    }
+
+    /// Continues `earlier`, which may be the same loop under another name.
+    pub fn continue_series(&mut self, earlier: &Self) {
+        if self.step_index.is_none() && self.steps_since_advice.is_none() {
+            (self.loss, self.reference_id) = (earlier.loss.clone(), earlier.reference_id);
+            self.steps_since_advice = earlier.advice.as_ref().map(|_| 0).or(earlier.steps_since_advice);
+        }
+        self.merge_spending(earlier);
+    }
+
+    pub fn count_steps(&self) -> i64 {
+        self.recorded_steps.count_values()
+    }
+
+    /// Combines two journals' accounts of one series. One that has recorded all steps of the other continues it.
+    pub fn merge_from(&mut self, mut other: Self) {
+        if other.count_steps() > self.count_steps() {
+            std::mem::swap(self, &mut other);
+        }
+        if self.count_steps() == other.count_steps() || !self.recorded_steps.contains_set(&other.recorded_steps) {
+            self.merge_spending(&other);
+            self.recorded_steps.insert_set(&other.recorded_steps);
+        }
+    }
+}

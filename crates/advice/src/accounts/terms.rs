@@ -1,0 +1,67 @@
+//! The parameters of the accounts. The journal records each change, so its reader needs no config and no policy.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::allowances::{Limit, list_limits};
+use crate::calibration::Calibration;
+use crate::settings::Settings;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub step_microseconds: i64,
+    pub steps_per_hour: f64,
+    pub settling_step_count: usize,
+    pub equipment_changed: Option<Timestamp>,
+    pub loops: Vec<String>,
+    /// One for each [`super::Allowance`].
+    pub limits: [Limit; 4],
+    pub reference: ReferenceTerms,
+}
+
+/// The fields of [`crate::calibration::CostReference`] with the same names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReferenceTerms {
+    pub bias: f64,
+    pub hourly_error: f64,
+    pub daily_error: f64,
+    pub window_step_count: usize,
+}
+
+impl Terms {
+    /// Returns the terms of a state that no process has continued yet.
+    pub fn create_initial(equipment_changed: Option<Timestamp>) -> Self {
+        Self { equipment_changed, limits: list_limits(&Default::default(), &Default::default()), ..Self::default() }
+    }
+
+    /// Without `calibration`, the values from the log stay those of `self`.
+    pub fn derive_terms(&self, settings: &Settings, calibration: Option<&Calibration>) -> Self {
+        let reference = calibration.and_then(|calibration| calibration.reference.as_ref());
+        Self {
+            step_microseconds: settings.step_microseconds,
+            steps_per_hour: settings.steps_per_hour,
+            settling_step_count: settings.settling_step_count,
+            equipment_changed: settings.equipment_changed,
+            loops: settings.config.loops.clone(),
+            limits: match calibration {
+                None if self.step_microseconds > 0 => self.limits,
+                _ => list_limits(&settings.config, calibration.unwrap_or(&Calibration::default())),
+            },
+            reference: reference.map_or(self.reference, |reference| ReferenceTerms {
+                bias: reference.bias,
+                hourly_error: reference.hourly_error,
+                daily_error: reference.daily_error,
+                window_step_count: reference.count_window_steps(),
+            }),
+        }
+    }
+
+    pub fn get_step_hours(&self) -> f64 {
+        self.steps_per_hour.recip()
+    }
+
+    /// Returns the gain per step of a moving average with a time constant of `hours`.
+    pub fn compute_gain(&self, hours: f64) -> f64 {
+        (hours * self.steps_per_hour).max(1.0).recip()
+    }
+}

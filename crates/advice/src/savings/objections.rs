@@ -1,0 +1,169 @@
+//! What else could explain a measured saving. The blocks are randomized, so a difference between the policy's and the
+//! baseline's, other than in the reward, is caused by the policy.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use nalgebra::{DMatrix, DVector};
+use pessimist_stats::compute_mean;
+
+use super::SavingsEstimator;
+use super::prediction::PredictedWindow;
+
+/// In standard errors. It is high, since each reading of the saving repeats the tests.
+const MIN_SCORE: f64 = 3.5;
+
+/// Why there is no figure.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Objection {
+    TooFewBlocks,
+    /// The fractions of the steps without a usable row, in the baseline's blocks and in the policy's.
+    UnknownSteps([f64; 2]),
+    /// The observation, and the fraction by which it is lower under the policy.
+    LowerDelivery(String, f64),
+    UnsettledBaseline,
+}
+
+impl fmt::Display for Objection {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::TooFewBlocks => write!(formatter, "the log holds too few of the trial's baseline blocks"),
+            Self::UnknownSteps(fractions) => {
+                let [baseline, policy] = fractions.map(|fraction| 100.0 * fraction);
+                write!(
+                    formatter,
+                    "{policy:.1}% of the steps in the policy's blocks and {baseline:.1}% in the baseline's are stopped or \
+                     have no usable row, and their cost could explain a saving; `pessimist check-log` names the causes"
+                )
+            }
+            Self::LowerDelivery(name, fraction) => write!(
+                formatter,
+                "`{name}` is {:.0}% lower in the policy's blocks, so undelivered service could explain a saving; if the \
+                 policy is meant to lower it, give it the role \"controlled\"",
+                100.0 * fraction
+            ),
+            Self::UnsettledBaseline => write!(
+                formatter,
+                "the cost still changes at the end of the blocks, which biases a saving; raise \
+                 `supervisor.settling_hours` or `trial.block_hours`"
+            ),
+        }
+    }
+}
+
+fn is_in_second_half(predicted: &PredictedWindow, block_microseconds: i64) -> bool {
+    predicted.window.start_microseconds.rem_euclid(block_microseconds) >= block_microseconds / 2
+}
+
+impl SavingsEstimator<'_> {
+    pub(super) fn check_trial(&self) -> Result<(), Objection> {
+        self.check_unknown_steps(&(i64::MIN..i64::MAX))?;
+        self.assignments
+            .delivery_observations
+            .iter()
+            .try_for_each(|(index, name)| self.check_delivery(*index, name))?;
+        self.check_settling()
+    }
+
+    /// Returns the windows of each series and block.
+    fn group_windows(&self) -> BTreeMap<(usize, i64), Vec<&PredictedWindow>> {
+        let mut blocks = BTreeMap::<_, Vec<_>>::new();
+        for (predicted, _) in &self.windows {
+            blocks.entry((predicted.window.series_index, predicted.window.block_index)).or_default().push(predicted);
+        }
+        blocks
+    }
+
+    /// Compares the blocks' unknown fractions by their ranks, so that an outage masks no smaller, regular difference.
+    pub(super) fn check_unknown_steps(&self, period: &Range<i64>) -> Result<(), Objection> {
+        /// A smaller difference explains no saving, unless those steps cost many times the usual.
+        const MIN_DIFFERENCE: f64 = 0.002;
+        let duration = self.assignments.schedule.block_microseconds;
+        let step_count = (duration / self.assignments.step_microseconds) as f64;
+        let blocks = self.group_windows().into_iter().filter(|((_, index), _)| period.contains(&(index * duration)));
+        let describe_block = |(_, windows): (_, Vec<&PredictedWindow>)| {
+            let known_count: usize = windows.iter().map(|predicted| predicted.window.rows.len()).sum();
+            ((1.0 - known_count as f64 / step_count).max(0.0), windows[0].assignment.is_policy)
+        };
+        let mut blocks: Vec<_> = blocks.map(describe_block).collect();
+        blocks.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let count = blocks.len() as f64;
+        let (mut start, mut policy_sum, mut square_sum) = (0.0, 0.0, 0.0);
+        for ties in blocks.chunk_by(|left, right| left.0 == right.0) {
+            let centered_rank = start + (ties.len() as f64 - count) / 2.0;
+            policy_sum += centered_rank * ties.iter().filter(|block| block.1).count() as f64;
+            (start, square_sum) = (start + ties.len() as f64, square_sum + ties.len() as f64 * centered_rank.powi(2));
+        }
+        let policy_count = blocks.iter().filter(|block| block.1).count() as f64;
+        let variance = policy_count * (count - policy_count) / (count * (count - 1.0)) * square_sum;
+        let fractions = [false, true]
+            .map(|is_policy| compute_mean(blocks.iter().filter(|block| block.1 == is_policy).map(|block| block.0)));
+        let differs =
+            policy_sum.abs() > MIN_SCORE * variance.sqrt() && (fractions[1] - fractions[0]).abs() > MIN_DIFFERENCE;
+        if differs { Err(Objection::UnknownSteps(fractions)) } else { Ok(()) }
+    }
+
+    /// Regresses the observation's mean in the second half of each block on the other disturbances and the policy.
+    fn check_delivery(&self, observation_index: usize, name: &str) -> Result<(), Objection> {
+        /// A lower loss on the way to the customers explains about this much.
+        const MAX_FALL: f64 = 0.04;
+        let duration = self.assignments.schedule.block_microseconds;
+        let (mut features, mut targets) = (Vec::new(), Vec::new());
+        for ((_, block_index), windows) in self.group_windows() {
+            let late_windows = windows.iter().filter(|late| is_in_second_half(late, duration));
+            let rows: Vec<_> = late_windows.flat_map(|late| late.window.rows.clone()).collect();
+            let find_mean =
+                |index: usize| compute_mean(rows.iter().map(|&row| f64::from(self.log.get_observation(row)[index])));
+            let others = (0..self.log.observation_count)
+                .filter(|&index| self.assignments.is_disturbance[index] && index != observation_index);
+            if !rows.is_empty() {
+                let age = (block_index - self.windows[0].0.window.block_index) as f64;
+                features.extend([f64::from(windows[0].assignment.is_policy), 1.0]);
+                features.extend(others.map(find_mean).chain([age]).flat_map(|value| [value, value * value]));
+                targets.push(find_mean(observation_index));
+            }
+        }
+        // A signed value is no amount.
+        if targets.is_empty() || targets.iter().any(|&value| value <= 0.0) {
+            return Ok(());
+        }
+        let features = DMatrix::from_row_slice(targets.len(), features.len() / targets.len(), &features);
+        let (targets, freedom_count) = (DVector::from(targets), features.nrows() as f64 - features.ncols() as f64);
+        let mut gram = features.tr_mul(&features);
+        // The ridge term admits constant and repeated features.
+        gram.set_diagonal(&gram.map_diagonal(|entry| entry * (1.0 + 1e-9) + 1e-12));
+        let Some(inverse) = gram.cholesky().map(|factor| factor.inverse()) else { return Ok(()) };
+        let coefficients = &inverse * features.tr_mul(&targets);
+        let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count * inverse[(0, 0)];
+        let fall = -coefficients[0] / (targets.mean() - coefficients[0] * features.column(0).mean());
+        let is_lower = freedom_count >= 8.0 && -coefficients[0] > MIN_SCORE * variance.sqrt() && fall > MAX_FALL;
+        if is_lower { Err(Objection::LowerDelivery(name.into(), fall)) } else { Ok(()) }
+    }
+
+    /// Measures how much of the saving still appears, or fades, in the second half of a block after a change of control.
+    fn check_settling(&self) -> Result<(), Objection> {
+        /// Of the saving per step. The interval's allowance for carry-over covers less.
+        const MAX_TREND_FRACTION: f64 = 0.2;
+        const MIN_TREND_SCORE: f64 = 2.5;
+        let compute_residual = |predicted: &PredictedWindow| {
+            (predicted.window.reward - predicted.prediction) / predicted.window.rows.len() as f64
+        };
+        let duration = self.assignments.schedule.block_microseconds;
+        let find_trend = |((series_index, index), windows): ((usize, i64), Vec<&PredictedWindow>)| {
+            let is_policy = windows[0].assignment.is_policy;
+            let was_policy = self.assignments.find_assignment(series_index, (index - 1) * duration)?.is_policy;
+            let mut late_windows = windows.iter().filter(|late| is_in_second_half(late, duration));
+            let rise = -compute_residual(late_windows.next()?) + compute_residual(late_windows.next_back()?);
+            (is_policy != was_policy).then_some(if is_policy { rise } else { -rise })
+        };
+        let trends = DVector::from_vec(self.group_windows().into_iter().filter_map(find_trend).collect());
+        let policy_windows = self.windows.iter().filter(|(predicted, _)| predicted.assignment.is_policy);
+        let saving = compute_mean(policy_windows.map(|(predicted, _)| compute_residual(predicted) - self.bias));
+        let is_unsettled = trends.len() >= Self::MIN_VARIANCE_BLOCK_COUNT
+            && trends.mean() * saving.signum()
+                > MIN_TREND_SCORE * (trends.variance() / (trends.len() - 1) as f64).sqrt()
+            && trends.mean().abs() > MAX_TREND_FRACTION * saving.abs();
+        if is_unsettled { Err(Objection::UnsettledBaseline) } else { Ok(()) }
+    }
+}
