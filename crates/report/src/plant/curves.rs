@@ -73,7 +73,7 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
         let is_varying = values.iter().any(|&value| value != values[0]);
         (policy.is_disturbance(column), is_varying.then(|| compute_correlation(&values, &today)))
     });
-    let column = select_axis(&candidates.collect::<Vec<_>>());
+    let column = select_axis(&candidates.collect::<Vec<_>>(), action);
 
     let x = list_observations(column);
     let mut indices: Vec<usize> = (0..rows.len()).collect();
@@ -121,14 +121,17 @@ fn render_curve(plant: &Plant, policy: &SitePolicy, rows: &[usize], assessment: 
 
 /// Takes whether each observation is a disturbance, and its correlation with the setpoint, which is `None` if it is
 /// constant. Prefers disturbances, and among them the task's first with at least half of the highest correlation.
-fn select_axis(observations: &[(bool, Option<f64>)]) -> usize {
+///
+/// The first `action` takes the task's first disturbance at any correlation, since a flat heating curve is a finding.
+fn select_axis(observations: &[(bool, Option<f64>)], action: usize) -> usize {
     let has_disturbance =
         observations.iter().any(|&(is_disturbance, correlation)| is_disturbance && correlation.is_some());
     let magnitudes = observations
         .iter()
         .map(|&(is_disturbance, correlation)| correlation.filter(|_| is_disturbance == has_disturbance).map(f64::abs));
     let max_magnitude = magnitudes.clone().flatten().fold(0.0, f64::max);
-    magnitudes.into_iter().position(|magnitude| magnitude >= Some(0.5 * max_magnitude)).unwrap_or(0)
+    let min_magnitude = if action == 0 && has_disturbance { 0.0 } else { 0.5 * max_magnitude };
+    magnitudes.into_iter().position(|magnitude| magnitude >= Some(min_magnitude)).unwrap_or(0)
 }
 
 /// An offset is labelled as its absolute setpoint.
@@ -145,7 +148,12 @@ mod tests {
     fn axis_is_the_first_varying_disturbance_that_explains_the_setpoint() {
         let observations =
             [(true, None), (false, Some(1.0)), (true, Some(0.2)), (true, Some(-0.9)), (true, Some(0.95))];
-        assert_eq!(select_axis(&observations), 3);
-        assert_eq!(select_axis(&observations[..2]), 1);
+        assert_eq!(select_axis(&observations, 1), 3);
+        assert_eq!(select_axis(&observations[..2], 1), 1);
+    }
+
+    #[test]
+    fn flat_curve_of_the_first_setpoint_keeps_the_first_varying_disturbance() {
+        assert_eq!(select_axis(&[(true, None), (false, Some(1.0)), (true, Some(0.2)), (true, Some(0.9))], 0), 2);
     }
 }
