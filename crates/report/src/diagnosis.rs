@@ -4,6 +4,7 @@ use pessimist_advice::RECENT_DAY_COUNT;
 use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus, VersionKind};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{Adoption, ClusterStatus, SiteReport, ViolationRise};
+use pessimist_safety::Verdict;
 
 use crate::cluster::PolicyState;
 use crate::format::{format_interval, format_rate, format_variant};
@@ -100,12 +101,23 @@ pub(crate) fn describe_violation_rise(rise: &ViolationRise) -> String {
     )
 }
 
-/// A veto leaves the cluster healthy, so only the pages list it.
-pub(crate) fn find_veto(report: &SiteReport) -> Option<Problem> {
-    let health = report.health.as_ref().filter(|health| health.adoption == Some(Adoption::Vetoed))?;
-    let reason = health.decline_reason.as_ref().filter(|_| report.site.status == SiteStatus::Active)?;
+/// Returns the problem in a verdict, for the alliance's pages and the plant's. Too little evidence is none.
+pub(crate) fn find_verdict_problem(is_vetoed: bool, reason: &str) -> Option<Problem> {
+    if reason == Verdict::OPPOSITE_EFFECT_REASON {
+        return Some(Problem::new(
+            "finds that its setpoints change its cost in the opposite direction to most plants'",
+            "A reversed meter and a plant beyond its optimum look the same. Check the wiring and sign of the meters \
+             before a trial.",
+        ));
+    }
     let remedy = "Its own controller acts. If the reason is its log or a meter, `pessimist check-log` has the details.";
-    Some(Problem::new(format!("vetoed its policy: {reason}"), remedy))
+    is_vetoed.then(|| Problem::new(format!("vetoed its policy: {reason}"), remedy))
+}
+
+/// A verdict leaves the cluster healthy, so only the pages list it.
+pub(crate) fn find_reported_verdict_problem(report: &SiteReport) -> Option<Problem> {
+    let health = report.health.as_ref().filter(|_| report.site.status == SiteStatus::Active)?;
+    find_verdict_problem(health.adoption == Some(Adoption::Vetoed), health.decline_reason.as_ref()?)
 }
 
 /// Finds a policy that the alliance took back, and that may still act at the plant.

@@ -11,7 +11,7 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
 use pessimist_task::Task;
 
-use crate::diagnosis::{Problem, find_veto, list_site_problems};
+use crate::diagnosis::{Problem, find_reported_verdict_problem, list_site_problems};
 use crate::fetch::{convert_not_found, fetch_changes, fetch_rounds};
 
 /// What the ledger holds about the last run, active or not.
@@ -71,7 +71,7 @@ impl Night {
 
     pub(super) fn list_problems(&self, report: &SiteReport) -> Vec<Problem> {
         let mut problems = list_site_problems(report, &self.status, self.fetched_at_ms);
-        problems.extend(find_veto(report));
+        problems.extend(find_reported_verdict_problem(report));
         problems
     }
 

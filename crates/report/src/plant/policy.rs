@@ -6,6 +6,7 @@ use pessimist_safety::{SitePolicy, VerdictKind};
 use pessimist_site::records::PolicyRecord;
 use pessimist_site::{POLICY_FILE, PolicyStatus, SiteConfig};
 
+use crate::diagnosis::find_verdict_problem;
 use crate::format::describe_gain;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
 
@@ -31,8 +32,10 @@ pub fn list_policy_problems(status: &PolicyStatus, policy: Option<&SitePolicy>, 
         let command = if status.is_held { "approve" } else { "resume" };
         format!("`{}` is missing; `pessimist policy {command}` installs the latest release", path.display())
     });
-    let veto = policy.map(|policy| &policy.verdict).filter(|verdict| verdict.kind == VerdictKind::Vetoed);
-    missing_file.into_iter().chain(veto.map(|veto| format!("the plant vetoed its policy: {}", veto.reason))).collect()
+    let problem = policy
+        .and_then(|policy| find_verdict_problem(policy.verdict.kind == VerdictKind::Vetoed, &policy.verdict.reason));
+    let problem = problem.map(|problem| format!("the plant {}. {}", problem.summary, problem.remedy));
+    missing_file.into_iter().chain(problem).collect()
 }
 
 /// `pause_reason` says why the supervisor has returned control for more than a few steps.

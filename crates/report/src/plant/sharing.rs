@@ -42,7 +42,8 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
             @if let Some(time_ms) = uploads.values().map(|upload| upload.receipt.received_at_ms).max() {
                 " The last was on " (render_time(time_ms)) "."
             }
-            " An upload holds fitted models and summary statistics, and no row of the log or amount of money. The "
+            " An upload holds fitted models and summary statistics, and no row of the log. Its only amounts of money "
+            "are the summaries, such as the mean, of a price that the task observes. The "
             "alliance's operators can read it, and it is not anonymous."
         }
         p {

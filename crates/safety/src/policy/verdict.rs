@@ -38,6 +38,9 @@ pub struct Verdict {
 impl Verdict {
     /// The diagnosis of a site for which [`crate::EffectDirections::is_opposed`] holds.
     pub const OPPOSITE_EFFECT: &str = "opposite_effect";
+    /// The `reason` for that diagnosis. A heartbeat carries only this text, by which the pages recognize it.
+    pub const OPPOSITE_EFFECT_REASON: &str =
+        "the reward responds to the setpoints in the opposite way to most plants'; check the meters";
 
     pub fn is_adopted(&self) -> bool {
         self.kind == VerdictKind::Adopted
@@ -71,8 +74,7 @@ impl Verdict {
         if diagnosis == Some(Self::OPPOSITE_EFFECT) && self.allows_trial() {
             // The plant may really be beyond its optimum, which a trial's dither lets the merge decide.
             (self.kind, self.estimated_gain) = (VerdictKind::Uncleared, None);
-            self.reason =
-                "the reward responds to the setpoints in the opposite way to most plants'; check the meters".into();
+            self.reason = Self::OPPOSITE_EFFECT_REASON.into();
         }
         let diagnosis = serde_json::from_value::<Diagnosis>(diagnosis.into()).ok();
         if let Some(diagnosis) = diagnosis.filter(|diagnosis| diagnosis.is_excluded()) {
