@@ -399,9 +399,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
+- [opposed-plant-not-listed](bugs/fixed/site/bug-opposed-plant-not-listed.md): A plant that was told to check its meters was not listed under Problems
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
 - [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
 - [pages-omit-holds-and-stalls](bugs/fixed/site/bug-pages-omit-holds-and-stalls.md): The pages omitted a plant's hold, and called a stalled round running
+- [plant-page-denies-price](bugs/fixed/site/bug-plant-page-denies-price.md): The plant's page denied that an upload holds money
 - [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
@@ -412,6 +414,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
 - [removed-site-keeps-page](bugs/fixed/site/bug-removed-site-keeps-page.md): A site without a log kept the page about its removed policy
 - [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
+- [report-shows-unsent-health](bugs/fixed/site/bug-report-shows-unsent-health.md): The report of `local` showed figures that the plants had not sent
 - [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed
 - [request-delay-never-resets](bugs/fixed/site/bug-request-delay-never-resets.md): An automatic Modbus delay stopped control for good
 - [restart-exits-on-invalid-config](bugs/fixed/site/bug-restart-exits-on-invalid-config.md): The agent's own restart exits on a half-edited site.toml

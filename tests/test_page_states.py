@@ -8,6 +8,7 @@ from pathlib import Path
 from urllib.parse import unquote, urlparse
 
 import test_dashboard
+from deployment import SITES
 from local_night import Night, run_night
 from playwright.sync_api import expect
 from test_dashboard import A4_WIDTH_PIXELS, check_answer, serve_dashboard
@@ -187,3 +188,42 @@ def test_names_do_not_break_on_paper(fleet, page):
     page.emulate_media(media="print")
     page.set_viewport_size({"width": A4_WIDTH_PIXELS, "height": 720})
     assert page.evaluate(LIST_WRAPPED_NAMES) == []
+
+
+def test_report_of_a_night_shows_what_each_plant_last_sent(binary, page, tmp_path):
+    task, output = create_task(tmp_path / "task"), tmp_path / "out"
+    for release in (1, 2):
+        night = run_night(binary, task, output, *OPTIONS, "3")
+        assert night.process.returncode == 0, night.read_log()
+        page.goto((output / "report.html").as_uri())
+        estimates = page.locator("#sites [data-label='Estimated saving']").all_text_contents()
+        assert "still on" not in page.inner_text("#sites")
+        for site, estimate in zip(SITES, estimates, strict=True):
+            page.goto((output / "sites" / site / "plant.html").as_uri())
+            fields = dict(
+                zip(
+                    *(page.locator(f"#heartbeat td:nth-child({column})").all_text_contents() for column in (1, 2)),
+                    strict=True,
+                )
+            )
+            assert (fields["Installed release"], fields["Estimated saving"]) == (str(release), estimate)
+
+
+def test_plant_with_opposite_effects_needs_attention(fleet, page):
+    fleet.complete_run()
+    declined = {"release": 1, "adoption": "insufficient_evidence"}
+    reason = "the reward responds to the setpoints in the opposite way to most plants'; check the meters"
+    report_health(fleet, "north", decline_reason=reason, **declined)
+    report_health(fleet, "south", decline_reason="the estimated gain is too small or too uncertain", **declined)
+    with serve_dashboard(fleet.binary, fleet.root) as url:
+        page.goto(url)
+    assert page.locator("#sites [data-label=State]").all_inner_texts()[:2] == ["needs attention", "active"]
+    expect(page.locator("#problems tr", has_text="north")).to_contain_text("sign of the meters before a trial")
+
+
+def test_plant_page_admits_that_an_upload_summarizes_an_observed_price(fleet, page):
+    with serve_dashboard(fleet.binary, fleet.root / "north", "--config", "site.toml") as url:
+        page.goto(url)
+    assert re.search(
+        "only amounts of money are .* mean, of a price that the task observes", page.inner_text("#sharing")
+    )

@@ -12,10 +12,6 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{SiteHealth, SiteReport};
 use serde::{Deserialize, Serialize};
 
-/// Longer text from a site is cut, which bounds the table's memory.
-const MAX_TEXT_BYTES: usize = 1000;
-const MAX_VIOLATION_RISE_COUNT: usize = 32;
-const MAX_CONSTRAINT_NAME_BYTES: usize = 128;
 /// After a restart, a delayed heartbeat of the previous agent causes up to two returns to an earlier instance.
 const MIN_DUPLICATE_RETURN_COUNT: u32 = 3;
 /// An agent polls at least every 10 s.
@@ -91,14 +87,7 @@ impl Heartbeats {
     /// Records `heartbeat`, unless a newer one is known.
     pub fn record_heartbeat(&self, heartbeat: Heartbeat, is_direct: bool) {
         let Heartbeat { site, age_ms, progress, mut health, instance_id } = heartbeat;
-        let texts = [&mut health.problem, &mut health.live_problem, &mut health.decline_reason];
-        let texts = texts.into_iter().flatten().chain([&mut health.agent_version]).map(|text| (text, MAX_TEXT_BYTES));
-        health.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
-        health.violation_rises.shrink_to_fit();
-        let names = health.violation_rises.iter_mut().map(|rise| (&mut rise.constraint, MAX_CONSTRAINT_NAME_BYTES));
-        for (text, max_bytes) in texts.chain(names) {
-            *text = text[..text.floor_char_boundary(max_bytes)].to_owned();
-        }
+        health.truncate_texts();
         let mut table = self.table.lock();
         let Some(seen_at) = Instant::now().checked_sub(Duration::from_millis(age_ms)) else { return };
         if table.details.get(&site).is_none_or(|detail| detail.seen_at <= seen_at) {

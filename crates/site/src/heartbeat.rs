@@ -2,20 +2,25 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
+use pessimist_files::PUBLIC_MODE;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
 use crate::lease::BootTime;
 use crate::policy_store::PolicyStore;
+use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
 use crate::storage::Storage;
 
+/// Bounds the time from a change of the health to the heartbeat that reports it.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The check is local. It also notices a rotation of the authority.
@@ -69,10 +74,17 @@ async fn return_earlier_revocations(client: &Client, storage: &Storage, epoch: u
     Ok(())
 }
 
-/// Returns only if the cluster refuses the site for good.
+async fn wait_for_health_change(report: &RefCell<Report>, sent_health: &SiteHealth) {
+    while report.borrow().create_health() == *sent_health {
+        tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns only if the cluster refuses the site for good. Each new health is recorded in `data_directory`, then sent.
 pub(crate) async fn run_heartbeat(
     client: &Client,
     report: &RefCell<Report>,
+    data_directory: &Path,
     storage: &Storage,
     store: &PolicyStore,
     views: watch::Sender<Option<SiteView>>,
@@ -82,13 +94,19 @@ pub(crate) async fn run_heartbeat(
     let mut returned_epoch = 0;
     let mut retry_delay = Duration::ZERO;
     let instance_id = Some(rand::random());
+    // The poll after an interrupted one neither waits nor is interrupted, so a health that keeps changing blocks no view.
+    let (mut recorded_health, mut was_interrupted) = (None, false);
     loop {
         report.borrow_mut().progress.record_cpu_time(measure_background_cpu_time(), Instant::now());
         let request = {
             let report = report.borrow();
             PollRequest {
                 revision: revision.take(),
-                wait_ms: report.progress.compute_poll_wait_ms(&report.timing, Instant::now()),
+                wait_ms: if was_interrupted {
+                    0
+                } else {
+                    report.progress.compute_poll_wait_ms(&report.timing, Instant::now())
+                },
                 highest_seen: report.highest_seen,
                 progress: report.progress.estimate_progress(Instant::now()),
                 health: report.create_health(),
@@ -99,8 +117,22 @@ pub(crate) async fn run_heartbeat(
                 hold: store.states.select_reported_hold(),
             }
         };
+        if recorded_health.replace(request.health.clone()).as_ref() != Some(&request.health) {
+            let path = data_directory.join(SENT_HEALTH_FILE);
+            let record = HealthRecord { recorded_at_ms: Some(get_now_ms()), health: request.health.clone() };
+            let result = run_blocking(move || write_record(&path, &record, PUBLIC_MODE)).await;
+            result.unwrap_or_else(|error| warnings.log_warning(error));
+        }
         let requested_at = BootTime::read_now();
-        let view = match client.poll_cluster(&request).await {
+        let result = tokio::select! {
+            biased;
+            result = client.poll_cluster(&request) => result,
+            () = wait_for_health_change(report, &request.health), if !std::mem::take(&mut was_interrupted) => {
+                (revision, was_interrupted) = (request.revision.clone(), true);
+                continue;
+            }
+        };
+        let view = match result {
             Ok(view) => view,
             Err(ClientError::Refused(error)) if error.code == ErrorCode::SiteRevoked => {
                 return Err(SiteRevoked(error).into());

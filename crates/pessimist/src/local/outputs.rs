@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
+use pessimist_protocol::wire::Adoption;
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };
@@ -65,10 +66,14 @@ impl Outputs {
                 }
             }
         }
-        // The agents are stopped before their heartbeats have reported the night's policies.
+        // The report shows the last heartbeats, but `local` may have removed a policy after its agent stopped.
         for report in &mut night.sites {
-            if let Some(store) = layout.policy_stores.get(&report.site.id) {
-                report.health = Some(store.read_status()?.update_health(report.health.take()));
+            let Some((store, health)) = layout.policy_stores.get(&report.site.id).zip(report.health.as_mut()) else {
+                continue;
+            };
+            if health.adoption.is_some() && !store.read_status()?.has_policy {
+                (health.adoption, health.decline_reason) = (Some(Adoption::NoPolicy), None);
+                (health.estimated_gain, health.estimated_gain_percent) = (None, None);
             }
         }
         let sites = read_site_results(layout, &night.sites, release)?;

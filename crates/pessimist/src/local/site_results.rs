@@ -6,7 +6,8 @@ use anyhow::Result;
 use pessimist_ledger::{HoldReason, Release, SiteId, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteReport};
+use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
+use pessimist_site::PolicyStatus;
 use pessimist_site::records::PolicyRecord;
 use serde::Serialize;
 
@@ -30,7 +31,8 @@ pub struct SiteResult {
     pub measured_savings: Option<SavingsReport>,
 }
 
-/// Waits until every live site has derived its policy for the current release from the log as of `started_at_ms`.
+/// Waits until every live site has derived its policy for the current release from the log as of `started_at_ms`, and
+/// has reported it.
 pub async fn wait_for_site_policies(
     client: &Client,
     layout: &Layout,
@@ -51,13 +53,10 @@ pub async fn wait_for_site_policies(
     };
     let (mut awaited_sites, start) = (layout.policy_stores.clone(), Instant::now());
     loop {
-        awaited_sites.retain(|_, store| !store.read_status().is_ok_and(|status| is_current(status.latest)));
-        if awaited_sites.is_empty() {
-            return Ok(());
-        }
-        progress.show_message(format!("{} sites are deriving their policies", awaited_sites.len()));
-        for SiteReport { site, seen_at_ms, .. } in client.list_sites().await? {
-            if site.status == SiteStatus::Revoked {
+        for SiteReport { site, seen_at_ms, health, .. } in client.list_sites().await? {
+            let status = awaited_sites.get(&site.id).and_then(|store| store.read_status().ok());
+            let is_done = status.is_some_and(|status| is_current(status.latest.clone()) && is_reported(status, health));
+            if is_done || site.status == SiteStatus::Revoked {
                 awaited_sites.remove(&site.id);
             }
             let silence = Duration::from_millis(get_now_ms().saturating_sub(seen_at_ms.unwrap_or(started_at_ms)));
@@ -72,8 +71,18 @@ pub async fn wait_for_site_policies(
                 ));
             }
         }
+        if awaited_sites.is_empty() {
+            return Ok(());
+        }
+        progress.show_message(format!("{} sites are deriving their policies", awaited_sites.len()));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+fn is_reported(status: PolicyStatus, health: Option<SiteHealth>) -> bool {
+    let mut expected = status.update_health(health.clone());
+    expected.truncate_texts();
+    health == Some(expected)
 }
 
 /// A site counts as adopting only if its installed policy is that of `release`.

@@ -35,6 +35,23 @@ pub struct SiteHealth {
     pub violation_rises: Vec<ViolationRise>,
 }
 
+impl SiteHealth {
+    /// A node stores only this much of a heartbeat, which bounds its memory.
+    pub fn truncate_texts(&mut self) {
+        const MAX_TEXT_BYTES: usize = 1000;
+        const MAX_VIOLATION_RISE_COUNT: usize = 32;
+        const MAX_CONSTRAINT_NAME_BYTES: usize = 128;
+        let texts = [&mut self.problem, &mut self.live_problem, &mut self.decline_reason];
+        let texts = texts.into_iter().flatten().chain([&mut self.agent_version]).map(|text| (text, MAX_TEXT_BYTES));
+        self.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
+        self.violation_rises.shrink_to_fit();
+        let names = self.violation_rises.iter_mut().map(|rise| (&mut rise.constraint, MAX_CONSTRAINT_NAME_BYTES));
+        for (text, max_bytes) in texts.chain(names) {
+            *text = text[..text.floor_char_boundary(max_bytes)].to_owned();
+        }
+    }
+}
+
 /// A constraint that the log's last 14 days violate clearly more often than the plant's own controller does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ViolationRise {

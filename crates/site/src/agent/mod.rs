@@ -109,7 +109,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         biased;
         cause = open_history.wait_for_replacement(credentials) => Err(cause.into()),
         cause = restart::watch_credentials(credentials) => Err(cause.into()),
-        result = run_heartbeat(&client, &report, &storage, &store, view_sender) => result,
+        result = run_heartbeat(&client, &report, &source.config.data_directory, &storage, &store, view_sender) => result,
         result = release::enforce_site_state(views.clone(), release_sender, store.clone()) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pessimist_advice::read_live_problem;
-use pessimist_files::PUBLIC_MODE;
 use pessimist_ledger::Release;
-use pessimist_protocol::runtime::{get_now_ms, run_blocking};
+use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
 use tokio::sync::watch;
 
@@ -18,7 +17,6 @@ use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
 use crate::policy_directory::{POLICY_FILE, compute_task_hash};
 use crate::policy_store::PolicyStore;
-use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
 use crate::site_policy::{Derivation, ReleaseContents};
 use crate::state::get_current_release;
@@ -198,20 +196,12 @@ impl PolicyUpdater<'_> {
         }
     }
 
-    /// Reports the policy files, which the engineer's commands also change, and records what heartbeats carry.
+    /// Reports the policy files, which the engineer's commands also change.
     pub(super) async fn report_status(&self) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
-        let mut recorded_health = None;
         loop {
             let status = self.store.read_status().map_err(|error| warnings.log_warning(error));
             self.report.borrow_mut().policy = status.ok();
-            let health = self.report.borrow().create_health();
-            if recorded_health.replace(health.clone()).as_ref() != Some(&health) {
-                let path = self.source.config.data_directory.join(SENT_HEALTH_FILE);
-                let record = HealthRecord { recorded_at_ms: Some(get_now_ms()), health };
-                let result = run_blocking(move || write_record(&path, &record, PUBLIC_MODE)).await;
-                result.unwrap_or_else(|error| warnings.log_warning(error));
-            }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
