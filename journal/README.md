@@ -381,6 +381,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
+- [decline-reason-contradicts-table](bugs/fixed/site/bug-decline-reason-contradicts-table.md): The reason for declining contradicted the table of violations
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
 - [failed-slot-write-keeps-temporary-file](bugs/fixed/site/bug-failed-slot-write-keeps-temporary-file.md): A failed download kept a full disk's last bytes

@@ -95,14 +95,24 @@ pub fn find_recent_change(sample: &Sample, baseline: &Baseline) -> Option<String
 
 /// The logged offsets are then no longer known to be safe. The critic's limits are fitted to the new rows too.
 pub fn find_recent_violations(sample: &Sample) -> Option<String> {
-    let Sample { log, horizon, .. } = sample;
+    let Sample { task, log, horizon, .. } = sample;
     let period_length = ((VIOLATION_HORIZON_COUNT * horizon) as usize).min(log.count_rows() / 2);
-    let violated = log.constraints.iter().find(|constraint| {
+    log.constraints.iter().find_map(|constraint| {
         let flags: Vec<f32> = (0..log.count_rows()).map(|row| f32::from(constraint.get_violation(row) > 0.0)).collect();
         let rates: Vec<f32> =
             flags.rchunks_exact(period_length).map(|period| compute_mean(period.iter().copied())).collect();
         // Violations are seasonal, so the mean is too low. The maximum could already include the fault.
-        rates[0] > 2.0 * compute_quantile(rates[1..].iter().copied(), 0.7) + VIOLATION_TOLERANCE
-    });
-    violated.map(|constraint| format!("{} has recently been violated more often than before", constraint.name))
+        let usual_rate = compute_quantile(rates[1..].iter().copied(), 0.7);
+        // The pages show violations over other periods, so the reason names its own.
+        (rates[0] > 2.0 * usual_rate + VIOLATION_TOLERANCE).then(|| {
+            format!(
+                "{} was violated in {:.2}% of the last {:.1} logged days, and in at most {:.2}% of most earlier periods \
+                 of that length",
+                constraint.name,
+                100.0 * rates[0],
+                period_length as f64 * task.step_seconds / 86_400.0,
+                100.0 * usual_rate
+            )
+        })
+    })
 }

@@ -59,7 +59,9 @@ fn recent_violations_or_another_own_setpoint_end_the_adoption() {
     violating_log.constraints[0].values[ROW_COUNT - 50..].fill(49.0);
     let get_trial_offset = |row| 10.0 * f32::from(row > ROW_COUNT - 400);
     let moved_log = Plant { get_trial_offset, ..Plant::default() }.simulate_log();
-    for (log, expected) in [(violating_log, "comfort has recently been violated"), (moved_log, "own supply has")] {
+    for (log, expected) in
+        [(violating_log, "comfort was violated in 1.33% of the last 13.0 logged days"), (moved_log, "own supply has")]
+    {
         let verdict = derive_from_log(&task, &log).verdict;
         assert!(verdict.kind == VerdictKind::InsufficientEvidence && verdict.reason.contains(expected), "{verdict:?}");
     }
