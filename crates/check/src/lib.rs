@@ -18,7 +18,7 @@ use crate::command::ExternalCommand;
 
 const FLEET_NAME: &str = "fleet";
 /// Changes with the meaning of the fleet check's scores.
-const FLEET_VERSION: u32 = 2;
+const FLEET_VERSION: u32 = 3;
 /// Version 0.1.0 had a check of this name, so its stored schedules may name it. They get the fleet check.
 const REMOVED_LOG_NAME: &str = "log";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);

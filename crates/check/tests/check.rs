@@ -55,7 +55,7 @@ fn fleet_check_is_the_default_and_replaces_the_log_check() {
     for builtin in [None, Some("fleet"), Some("log")] {
         let reference = Reference { builtin: builtin.map(String::from), ..Reference::default() };
         let check = create_check(reference, Path::new("absent")).unwrap();
-        assert_eq!((check.is_fleet(), check.get_id()), (true, "fleet-2"));
+        assert_eq!((check.is_fleet(), check.get_id()), (true, "fleet-3"));
     }
 }
 

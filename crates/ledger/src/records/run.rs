@@ -166,8 +166,7 @@ pub struct Run {
     /// The run published nothing because its candidates were worse, and the released policy is for its task.
     #[serde(default, with = "since_format_3")]
     pub has_kept_release: bool,
-    /// A minority of the fleet check's judges lowered the score by over 2% even at the shortest step. The run's later
-    /// rounds compare only the judges' differences, on which a minority has a bounded effect.
+    /// Only runs before ledger version 5 set it. Their later rounds were gated on the judges' differences alone.
     #[serde(default, with = "since_format_3")]
     pub has_false_evaluators: bool,
     /// The fleet check's loss of `best` against the run's highest-scoring version, which is earlier.
