@@ -76,7 +76,7 @@ pub fn render_versions(versions: &[Version], links: &Links) -> Markup {
             links.link_record("version", manifest.version),
             render_time(manifest.published_at_ms),
             links.link_record("run", manifest.run),
-            if manifest.is_untrained { "untrained".into() } else { format_variant(manifest.kind) },
+            if manifest.is_releasable() { format_variant(manifest.kind) } else { "untrained".into() },
             format_score(score),
             describe_gate(manifest),
             format!("{} of {}", manifest.upload_count, manifest.roster_size),
