@@ -120,6 +120,20 @@ def test_task_directories_of_an_earlier_release_are_imported_if_a_majority_agree
     deployment.complete_run()
 
 
+def test_operator_without_the_authority_changes_the_task_but_not_its_command(cluster):
+    def propose_task(*options):
+        return cluster.run_process("tasks", "propose", "task", "--credentials", "elsewhere/operator", *options)
+
+    shutil.copytree(cluster.root / "cluster/operator", cluster.root / "elsewhere/operator")
+    cluster.run_command("cluster", "create", "--directory", "other", "x=127.0.0.1:7400")
+    (cluster.root / "task/task.toml").write_text(OTHER_TASK)
+    propose_task().check_returncode()
+    (cluster.root / "task/check.sh").write_text("echo 2")
+    for options in [[], ["--authority", "other/authority"]]:
+        assert "needs the cluster's current authority" in propose_task(*options).stderr
+    propose_task("--authority", "cluster/authority").check_returncode()
+
+
 def test_command_runs_installed_software_but_reads_no_key(deployment):
     root = deployment.root
     paths = [f"{root}/{name}/credentials/ca-key.pem" for name in "abc"] + [f"{root}/cluster/operator/key.pem"]

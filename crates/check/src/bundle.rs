@@ -21,7 +21,7 @@ const KEY_PATHS: [&str; 5] =
 const IGNORED_NAMES: [&str; 2] = [".git", "__pycache__"];
 const TAR_BLOCK_BYTES: u64 = 512;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 enum Entry {
     Directory,
     File { content: Bytes, is_executable: bool },
@@ -133,6 +133,10 @@ impl TaskBundle {
             "reference.command differs from that of the active task; upload its files with `pessimist tasks propose`"
         );
         Ok(bundle)
+    }
+
+    pub fn has_same_command(&self, other: &Self) -> bool {
+        self.task.reference.command == other.task.reference.command && self.entries == other.entries
     }
 
     pub fn get_task(&self) -> &Task {

@@ -158,7 +158,7 @@ fn list_software_paths(command: &Command) -> Vec<PathBuf> {
         (prefix.parent().is_some() && prefix.join("lib").is_dir()).then(|| prefix.to_owned())
     };
     let mut paths: Vec<_> = programs.iter().filter_map(find_prefix).collect();
-    paths.extend(["PATH", "PYTHONPATH", "LD_LIBRARY_PATH"].into_iter().flat_map(split_variable));
+    paths.extend(["PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "LD_PRELOAD"].into_iter().flat_map(split_variable));
     paths.retain(|path| path.is_absolute());
     paths
 }

@@ -2,17 +2,18 @@
 
 use axum::Json;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_check::TaskBundle;
 use pessimist_ledger::{Command, Hash, TaskCommand, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{ActivateTaskRequest, ErrorCode, NextTask, TaskList};
+use pessimist_protocol::wire::{ActivateTaskRequest, ErrorCode, NextTask, ProposalQuery, TaskList};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
+use crate::state::Coordinator;
 
 /// The only route whose body may exceed axum's default limit.
 pub const TASKS_PATH: &str = "/v1/tasks";
@@ -31,21 +32,48 @@ pub fn create_routes() -> Routes {
 ///
 /// It replaces the proposal with the same name, and the agents check it. The answering node first loads its reference log and check.
 #[utoipa::path(
-    post, path = "/v1/tasks", tag = "operator",
+    post, path = "/v1/tasks", tag = "operator", params(ProposalQuery),
     request_body(content = Vec<u8>, content_type = "application/x-tar", description = "task.toml and the reference files, up to 256 MiB"),
     responses((status = OK, description = "The revision", body = TaskRevision)),
 )]
 async fn propose_task(
     State(coordinator): CoordinatorState,
     operator: OperatorCaller,
+    Query(ProposalQuery { approval }): Query<ProposalQuery>,
     archive: Bytes,
 ) -> Result<Json<TaskRevision>> {
     coordinator.require_own_version()?;
-    let bundle = run_blocking(move || TaskBundle::from_archive(&archive)).await.map_err(Error::from_invalid_input)?;
+    let approver = coordinator.clone();
+    let (bundle, is_approved) = run_blocking(move || {
+        // The comparison of `blake3::Hash` takes constant time.
+        let is_approved = (approver.authority.as_ref().zip(approval))
+            .is_some_and(|(authority, approval)| authority.approve_task(&archive) == approval.0);
+        TaskBundle::from_archive(&archive).map(|bundle| (bundle, is_approved)).map_err(Error::from_invalid_input)
+    })
+    .await?;
+    if !is_approved && bundle.get_task().reference.command.is_some() {
+        require_active_command(&coordinator, &bundle).await?;
+    }
     let revision = coordinator.store_task(bundle).await?;
     let command = Command::Task(TaskCommand::Propose { bundle: revision.bundle });
     coordinator.with_operator(&operator).propose_command(command).await?;
     Ok(Json(revision))
+}
+
+/// An operator's key alone must not run new code on the replicas.
+async fn require_active_command(coordinator: &Coordinator, bundle: &TaskBundle) -> Result<()> {
+    if let Some(active) = coordinator.read_ledger(|ledger| ledger.get_active_task())?
+        && coordinator.load_bundle(&active).await?.has_same_command(bundle)
+    {
+        return Ok(());
+    }
+    if coordinator.authority.is_none() {
+        return Err(Error::new(ErrorCode::Unavailable, "only a replica can accept a new reference command"));
+    }
+    Err(Error::from_invalid_input(
+        "a new reference command, or a change of its files, needs the cluster's current authority; pass its directory to \
+         `pessimist tasks propose --authority`",
+    ))
 }
 
 /// List the active and the proposed tasks

@@ -170,7 +170,10 @@ impl Cluster {
 
     pub async fn activate_task_directory(&self) {
         let archive = TaskBundle::from_path(&self.directory.path().join("task")).unwrap().to_archive();
-        self.operator.activate_task(self.operator.propose_task(archive).await.unwrap().bundle).await.unwrap();
+        self.operator
+            .activate_task(self.operator.propose_task(archive, Some(&self.authority)).await.unwrap().bundle)
+            .await
+            .unwrap();
     }
 
     /// Like `set_check_behavior`, but the published versions keep their scores.

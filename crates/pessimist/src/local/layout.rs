@@ -38,6 +38,7 @@ struct Membership {
 }
 
 pub struct Layout {
+    pub authority: Authority,
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
@@ -65,7 +66,14 @@ impl Layout {
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let (sites, policy_stores) = sites.collect::<Result<_>>()?;
-        Ok(Self { operator_credentials, replicas, sites, policy_stores, log_directory: writer.log_directory })
+        Ok(Self {
+            authority: writer.authority,
+            operator_credentials,
+            replicas,
+            sites,
+            policy_stores,
+            log_directory: writer.log_directory,
+        })
     }
 }
 

@@ -82,7 +82,7 @@ async fn run_cluster_night(
             supervisor.write_cluster_file()?;
             state = supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
         }
-        supervisor.supervise_during(activate_task(&client, &task_directory)).await?;
+        supervisor.supervise_during(activate_task(&client, &layout, &task_directory)).await?;
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
@@ -187,8 +187,8 @@ async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progr
     Ok(())
 }
 
-async fn activate_task(client: &Client, task_directory: &TaskDirectory) -> Result<()> {
-    let revision = client.propose_task(task_directory.bundle.to_archive()).await?;
+async fn activate_task(client: &Client, layout: &Layout, task_directory: &TaskDirectory) -> Result<()> {
+    let revision = client.propose_task(task_directory.bundle.to_archive(), Some(&layout.authority)).await?;
     Ok(client.activate_task(revision.bundle).await?)
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use pessimist_check::TaskBundle;
 use pessimist_ledger::TaskRevision;
 use pessimist_protocol::Client;
+use pessimist_protocol::pki::Authority;
 use pessimist_protocol::wire::TaskList;
 use serde_json::json;
 
@@ -18,6 +19,9 @@ pub enum Command {
     Propose {
         /// The task file, or the directory with task.toml
         path: PathBuf,
+        /// The authority's directory, which a new reference command needs [default: `authority` beside the credentials]
+        #[arg(long, value_name = "DIRECTORY")]
+        authority: Option<PathBuf>,
     },
     /// Show the active and the proposed tasks
     Show,
@@ -39,8 +43,15 @@ pub enum Command {
 
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Propose { path } => {
-            client.propose_task(TaskBundle::from_path(&path)?.to_archive()).await?;
+        Command::Propose { path, authority } => {
+            let bundle = TaskBundle::from_path(&path)?;
+            let default_directory =
+                client.get_credentials().get_directory().map(|directory| directory.join("../authority"));
+            let authority = match authority {
+                Some(directory) => Some(Authority::load_directory(&directory)?),
+                None => default_directory.and_then(|directory| Authority::load_directory(&directory).ok()),
+            };
+            client.propose_task(bundle.to_archive(), authority.as_ref()).await?;
         }
         Command::Show => {}
         Command::Activate { name } => {

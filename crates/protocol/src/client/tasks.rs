@@ -6,14 +6,26 @@ use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 
 use super::{Client, ClientError};
-use crate::wire::{ActivateTaskRequest, TaskList};
+use crate::pki::Authority;
+use crate::wire::{ActivateTaskRequest, ProposalQuery, TaskList};
 
 impl Client {
-    /// `archive` is a tar file with task.toml and the reference files.
-    pub async fn propose_task(&self, archive: Bytes) -> Result<TaskRevision, ClientError> {
+    /// `archive` is a tar file with task.toml and the reference files. A new reference command needs `authority`.
+    pub async fn propose_task(
+        &self,
+        archive: Bytes,
+        authority: Option<&Authority>,
+    ) -> Result<TaskRevision, ClientError> {
+        let query =
+            ProposalQuery { approval: authority.map(|authority| Hash(authority.approve_task(&archive).into())) };
         let client = self.begin_change().await?;
-        let attach_archive =
-            |request| client.attach_revision(request).header(CONTENT_TYPE, "application/x-tar").body(archive.clone());
+        let attach_archive = |request| {
+            client
+                .attach_revision(request)
+                .query(&query)
+                .header(CONTENT_TYPE, "application/x-tar")
+                .body(archive.clone())
+        };
         client.call_for_json(Method::POST, "/v1/tasks", attach_archive).await
     }
 

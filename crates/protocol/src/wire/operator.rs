@@ -12,6 +12,15 @@ use super::{NodeReport, SiteHealth};
 /// Carries `ClusterStatus::revision` in an operator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";
 
+/// The query of `POST /v1/tasks`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProposalQuery {
+    /// Required for a reference command, unless it and its files are the active task's. `pessimist tasks propose`
+    /// computes it from the authority's key.
+    pub approval: Option<Hash>,
+}
+
 /// The query of a list that is keyed by a number.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
