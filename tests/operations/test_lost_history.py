@@ -187,6 +187,144 @@ def test_write_protected_backup_is_not_replaced_by_one_that_holds_less(backed_up
     assert result.returncode == 1 and "that the cluster lacks" in result.stderr
 
 
+def test_backup_drops_the_deleted_files_of_the_task_directory(cluster):
+    path = cluster.root / "b/task/exports/old.csv"
+    path.parent.mkdir()
+    path.write_text("old")
+    create_backup(cluster)
+    assert (cluster.root / "backup/task/exports/old.csv").exists()
+    shutil.rmtree(path.parent)
+    create_backup(cluster)
+    assert {path.name for path in (cluster.root / "backup").glob("task*/*")} == {
+        path.name for path in (cluster.root / "b/task").iterdir()
+    }
+
+
+def test_backup_is_not_replaced_from_an_incomplete_task_directory(cluster):
+    def read_saved_files():
+        return {path.name: path.read_bytes() for path in (cluster.root / "backup/task").iterdir()}
+
+    create_backup(cluster)
+    expected = read_saved_files()
+    for name in ["task.toml", "reference.csv", "check.sh"]:
+        path = cluster.root / "b/task" / name
+        path.unlink()
+        result = cluster.run_process("backup", "../backup", *CONFIG, machine="b")
+        assert result.returncode == 1 and "is incomplete" in result.stderr and name in result.stderr
+        assert read_saved_files() == expected
+        path.write_bytes(expected[name])
+    create_backup(cluster)
+
+
+def test_backup_keeps_a_task_that_has_run_after_the_nodes_own(cluster):
+    def install_task(text, names="abc"):
+        for name in names:
+            (cluster.root / name / "task/task.toml").write_text(text)
+
+    def run_task(text):
+        install_task(text)
+        cluster.start_run(1)
+        cluster.run_command("runs", "cancel")
+
+    def save_task():
+        create_backup(cluster)
+        return (cluster.root / "backup/task/task.toml").read_text()
+
+    first_text = (cluster.root / "b/task/task.toml").read_text()
+    second_text = first_text.replace("discount = 0.9", "discount = 0.8")
+    assert second_text != first_text
+    run_task(first_text)
+    assert save_task() == first_text
+    install_task(second_text)
+    assert save_task() == second_text
+    run_task(second_text)
+    install_task(first_text, "b")
+    assert save_task() == second_text
+    install_task(first_text)
+    cluster.run_command("schedule", "set", f"{(time.gmtime().tm_hour + 12) % 24:02}:00", "--time-zone", "UTC")
+    assert save_task() == first_text
+    run_task(second_text)
+    assert save_task() == second_text
+    run_task(first_text)
+    (cluster.root / "b/task/.#task.toml").symlink_to("missing")
+    assert save_task() == first_text
+
+    (cluster.root / "b/task/missing").write_text("simulator")
+    save_task()
+    (cluster.root / "b/task/missing").unlink()
+    assert "has no target" in cluster.run_process("backup", "../backup", *CONFIG, machine="b").stderr
+
+
+def test_backup_keeps_a_script_that_only_its_node_lacks(cluster):
+    first_text = (cluster.root / "b/task/check.sh").read_text()
+    for name in "abc":
+        (cluster.root / name / "task/check.sh").write_text(first_text + "\n# Second version\n")
+    create_backup(cluster)
+    (cluster.root / "b/task/check.sh").write_text(first_text)
+    create_backup(cluster)
+    if (cluster.root / "backup/task/check.sh").read_text() == first_text:
+        pytest.fail("the backup has the outdated script")
+
+
+def test_backup_replaces_a_task_file_unless_a_majority_may_have_the_saved_one(cluster):
+    def install_and_save(path, texts):
+        for name, text in texts.items():
+            (cluster.root / name / "task" / path).parent.mkdir(exist_ok=True)
+            (cluster.root / name / "task" / path).write_text(text)
+        create_backup(cluster)
+        return (cluster.root / "backup/task" / path).read_text()
+
+    first_text, second_text = TASK, TASK.replace("discount = 0.9", "discount = 0.8")
+    assert install_and_save("task.toml", dict.fromkeys("abc", second_text)) == second_text
+    # Neither task has run.
+    assert install_and_save("task.toml", {"b": first_text}) == second_text
+    assert install_and_save("task.toml", {"b": second_text}) == second_text
+    assert install_and_save("scratch.log", {"a": "a", "b": "1", "c": "c"}) == "1"
+    assert install_and_save("scratch.log", {"b": "2"}) == "2"
+    assert install_and_save("modules/model.py", dict.fromkeys("abc", "1")) == "1"
+    shutil.rmtree(cluster.root / "b/task/modules")
+    assert install_and_save("modules/model.py", {}) == "1"
+    assert install_and_save("modules/model.py", dict.fromkeys("ab", "2")) == "2"
+    cluster.stop_process("c")
+    assert install_and_save("modules/model.py", {"b": "1"}) == "2"
+    assert install_and_save("modules/model.py", dict.fromkeys("ab", "3")) == "3"
+
+
+def test_backup_saves_a_new_script_although_its_nodes_task_has_another_comment(cluster):
+    create_backup(cluster)
+    (cluster.root / "b/task/task.toml").write_text(TASK + "# A comment\n")
+    for name in "abc":
+        (cluster.root / name / "task/check.sh").write_text("echo 2.0\n")
+    create_backup(cluster)
+    assert (cluster.root / "backup/task/check.sh").read_text() == "echo 2.0\n"
+
+
+def test_backup_during_a_rolling_edit_keeps_the_files_of_the_saved_task(cluster):
+    def read_saved_files():
+        return {path.name: path.read_bytes() for path in (cluster.root / "backup/task").iterdir()}
+
+    create_backup(cluster)
+    expected = read_saved_files()
+    for name in "abc":
+        with (cluster.root / name / "task/reference.csv").open("a") as log:
+            log.write("\n")
+    directory = cluster.root / "b/task"
+    (directory / "reference.csv").rename(directory / "renamed.csv")
+    (directory / "task.toml").write_text(TASK.replace("reference.csv", "renamed.csv"))
+    create_backup(cluster)
+    assert read_saved_files() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a backup copies only its own node's task files")
+def test_first_backup_saves_a_script_that_only_its_node_lacks(cluster):
+    first_text = (cluster.root / "b/task/check.sh").read_text()
+    for name in "ac":
+        (cluster.root / name / "task/check.sh").write_text(first_text + "\n# Second version\n")
+    create_backup(cluster)
+    if (cluster.root / "backup/task/check.sh").read_text() == first_text:
+        pytest.fail("the backup has the outdated script")
+
+
 @pytest.mark.parametrize("has_later_release", [False, True])
 def test_site_applies_a_withdrawal_while_the_restore_waits_for_another_site(backed_up_cluster, has_later_release):
     cluster = backed_up_cluster

@@ -21,6 +21,9 @@ const MIN_EFFECT_FRACTION: f32 = 0.05;
 const STRONG_LOOP_GAIN: f32 = 2.0;
 /// A sensor that follows the action would predict the demand well in the log, and run away in closed loop.
 const MAX_LOAD_LOOP_GAIN: f32 = 0.4;
+/// A load may exceed its logged peak by these factors, while the action that serves it stays within this fraction of its range.
+const LOAD_FACTORS: [f32; 6] = [1.05, 1.1, 1.15, 1.2, 1.25, 1.3];
+const USABLE_RANGE_FRACTION: f64 = 0.85;
 /// The quantile of a load sensor that counts as its logged peak.
 const PEAK_LEVEL: f32 = 0.998;
 
@@ -31,6 +34,9 @@ pub struct ConstraintCritic {
     pub(crate) limits: Vec<Limit>,
     /// The actions and sides that may harm a constraint that has no limit.
     unguarded: Vec<(usize, Side)>,
+    /// Those of them that may harm a constraint which the site does not measure.
+    #[serde(default)]
+    unmeasured: Vec<(usize, Side)>,
     /// For each action, the change of the reward per unit, in multiples of its magnitude. It is 0 unless it is clear.
     reward_gains: Vec<f32>,
 }
@@ -149,25 +155,66 @@ impl ConstraintCritic {
             };
             let Some(margins) = list_measured_margins(sample, index).or_else(|| Some(vec![estimate_margin()?])) else {
                 for sign in list_signs(declared) {
-                    critic.unguarded.extend(effects.list_harmful_sides(outcome, sign));
+                    critic.record_unguarded(effects.list_harmful_sides(outcome, sign), true);
                 }
                 continue;
             };
             for margin in margins {
                 match effects.fit_limit(&margin, outcome) {
                     Some(limit) => critic.limits.push(limit),
-                    None => critic.unguarded.extend(effects.list_harmful_sides(outcome, margin.bound.get_sign())),
+                    None => critic.record_unguarded(
+                        effects.list_harmful_sides(outcome, margin.bound.get_sign()),
+                        margin.is_estimated,
+                    ),
                 }
             }
         }
         // A curve holds only for logged loads, and beyond them its action may saturate.
         for index in critic.list_load_observations().into_iter().filter(|&index| is_logarithmic(task, index)) {
             let values = sample.copy_observation(index);
-            let peak = Bound::Capacity(compute_quantile(values.iter().copied(), PEAK_LEVEL));
+            let peak = Bound::Capacity(critic.find_max_load(sample, index, &values));
             let margin = Margin::new(None, peak, &values, Some(Formula(vec![Instruction::Observation(index)])));
             critic.limits.extend(effects.fit_limit(&margin, Outcome::Observation(index)));
         }
         critic
+    }
+
+    /// Returns the highest reading of a load sensor that the actions whose curves read it can serve.
+    fn find_max_load(&self, sample: &Sample, index: usize, values: &[f32]) -> f32 {
+        let peak = compute_quantile(values.iter().copied(), PEAK_LEVEL);
+        let is_served = |load: f32| {
+            let mut observation = sample.log.get_observation(0).to_vec();
+            observation[index] = load;
+            self.limits.iter().filter(|limit| limit.load_index == Some(index)).all(|limit| {
+                // Only a maximum that the site states shows what its equipment can do.
+                let (range, declared) =
+                    (sample.log.action_limits[limit.action_index].range, &sample.task.actions[limit.action_index]);
+                let usable_max = range.min + USABLE_RANGE_FRACTION * (range.max - range.min);
+                limit.get_side() == Side::Lower
+                    && range.max < declared.max.into()
+                    && f64::from(limit.curve.compute_value(&observation)) < usable_max
+            })
+        };
+        LOAD_FACTORS.into_iter().map(|factor| factor * peak).take_while(|&load| is_served(load)).last().unwrap_or(peak)
+    }
+
+    fn record_unguarded(&mut self, sides: Vec<(usize, Side)>, is_unmeasured: bool) {
+        self.unmeasured.extend(sides.iter().filter(|_| is_unmeasured));
+        self.unguarded.extend(sides);
+    }
+
+    /// Returns whether the action may harm, on `side`, a constraint that has neither a sensor nor a limit. A critic that
+    /// was never fitted knows of no harmless action.
+    pub fn may_harm_unmeasured(&self, action_index: usize, side: Side) -> bool {
+        self.action_count == 0 || self.unmeasured.contains(&(action_index, side))
+    }
+
+    /// Returns the action whose limit keeps the constraint's bound on `side`.
+    pub fn find_guarding_action(&self, constraint_index: usize, side: Side) -> Option<usize> {
+        let is_match = |limit: &&Limit| {
+            limit.constraint_index == Some(constraint_index) && Side::from_gain(limit.bound.get_sign()) == side
+        };
+        self.limits.iter().find(is_match).map(|limit| limit.action_index)
     }
 
     pub fn has_limit(&self, action_index: usize, side: Side) -> bool {
@@ -184,6 +231,13 @@ impl ConstraintCritic {
     /// Returns whether feedback would correct most of an error in each of the action's limits on `side`.
     pub fn has_strong_feedback(&self, action_index: usize, side: Side) -> bool {
         self.list_limits(action_index, side).all(|limit| limit.get_loop_gain() >= STRONG_LOOP_GAIN)
+    }
+
+    /// Returns whether the action's constraints on `side` respond at once or have strong feedback, so that their limits
+    /// need no further margin.
+    pub fn has_exact_limit(&self, action_index: usize, side: Side) -> bool {
+        let mut limits = self.list_limits(action_index, side).filter(|limit| limit.constraint_index.is_some());
+        limits.all(|limit| limit.lag.is_immediate() || limit.get_loop_gain() >= STRONG_LOOP_GAIN)
     }
 
     /// Returns the change of the reward per unit of the action, as a multiple of the reward's magnitude.

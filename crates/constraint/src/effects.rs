@@ -137,7 +137,7 @@ fn list_outcomes(sample: &Sample) -> Vec<(Outcome, Vec<f32>)> {
         let Some(margin) = list_measured_margins(sample, index).into_iter().flatten().next() else { continue };
         outcomes.push((
             Outcome::Constraint(index),
-            margin.values.iter().map(|value| margin.bound.get_sign() * value).collect(),
+            margin.values.iter().map(|&value| margin.bound.scale_margin(value)).collect(),
         ));
     }
     for index in sample.list_varying_observations() {

@@ -12,12 +12,14 @@
 //! 1. [`SiteEffects`] measures gains and lags from the responses to a site's own setpoint changes.
 //! 2. [`FleetEffects`] merges them along a pessimistic bound: a larger gain turns a margin into a smaller change.
 //! 3. [`ConstraintCritic`] fits a *limit* on the action that covers the demand in all but a few of the site's rows.
+//! 4. [`SafetyFilter`] tightens the limits while a live plant's demand exceeds what the log showed.
 //!
 //! `docs/constraints.md` explains the method.
 
 mod critic;
 mod curve;
 mod effects;
+mod filter;
 mod fleet;
 mod graph;
 mod lag;
@@ -29,6 +31,7 @@ mod upload;
 
 pub use critic::ConstraintCritic;
 pub use effects::SiteEffects;
+pub use filter::{ActionLimit, SafetyFilter};
 pub use fleet::FleetEffects;
 pub use graph::apply_formula;
 pub use limit::Side;

@@ -31,7 +31,7 @@ const LOOP_GAIN_RANGE: [f32; 2] = [0.5, 12.0];
 /// The factor on the gain and the time constant of a response that is not immediate. It is largest for a slow one.
 const EXTENSION_RANGE: [f32; 2] = [1.2, 2.0];
 /// The errors of an immediate margin are independent between steps, so each miss is a separate violation.
-const IMMEDIATE_BUFFER_FACTOR: f64 = 2.0;
+const IMMEDIATE_BUFFER_FACTOR: f64 = 1.7;
 /// The margin's noise may move the action by this fraction of its range per step.
 const MAX_NOISE_FRACTION: f32 = 0.02;
 /// The weight of a row in which the curve exceeds the demand, against 1 for the others.
@@ -41,6 +41,8 @@ const REWEIGHTING_COUNT: usize = 5;
 const RIDGES: [f64; 2] = [1e-4, 3e-3];
 /// The curve reads a load sensor if its error is then below this multiple of that with the disturbances.
 const MAX_LOAD_ERROR_FACTOR: f64 = 3.0;
+/// The fraction of the logged rows with less than the usual clearance.
+const CLEARANCE_LEVEL: f32 = 0.05;
 const ROW_COUNT: usize = 16_000;
 const SELECTION_ROW_COUNT: usize = 3000;
 /// The log needs this many rows, and this many times the lag.
@@ -82,6 +84,12 @@ pub struct Limit {
     /// The controlled observation that the curve reads.
     pub load_index: Option<usize>,
     pub feedback: Option<Feedback>,
+    /// Whether a soft sensor gave the margin.
+    #[serde(default)]
+    pub is_estimated: bool,
+    /// How far the lagged curve is usually on the safe side of the demand, in the action's unit.
+    #[serde(default)]
+    pub usual_clearance: f32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,10 +119,13 @@ impl Limit {
         // The demand and the curve are multiplied by `sign`, so that a larger value is always safer.
         let sign = gain.signum();
         let mut demands = lag.simulate_response(sample, &sample.copy_action(action_index), 0.0);
+        let is_capped = margin.is_estimated && !lag.is_immediate();
         let mut last_margin = margin.values[rows[0]];
         for (demand, &value) in demands.iter_mut().zip(&margin.values) {
             last_margin = if value.is_finite() { value } else { last_margin };
-            *demand = sign * (*demand - last_margin / gain);
+            // An estimate errs on the safe side, so it does not overrule the own controller.
+            let distance = if is_capped { last_margin.max(0.0) } else { last_margin };
+            *demand = sign * (*demand - distance / gain);
         }
         // In closed loop, margin / |gain| = response(curve) - (demand - loop_gain * response(demand)).
         let respond = |values: &[f32]| lag.simulate_response(sample, values, loop_gain);
@@ -139,7 +150,8 @@ impl Limit {
         let (_, load_index, terms) = candidates.min_by(|left, right| left.0.total_cmp(&right.0))?;
 
         let violation_rate = compute_mean(rows.iter().map(|&row| f32::from(margin.values[row] < 0.0)));
-        let miss_rate = (OWN_MISS_FRACTION * violation_rate).clamp(MISS_RATE_RANGE[0], MISS_RATE_RANGE[1]);
+        let miss_rate = (OWN_MISS_FRACTION * violation_rate)
+            .clamp(MISS_RATE_RANGE[0], if is_capped { 1.0 } else { MISS_RATE_RANGE[1] });
         let (weights, intercept) = fit_upper_bound(
             &create_design(&terms, &rows),
             &terms,
@@ -154,6 +166,10 @@ impl Limit {
             terms: terms.into_iter().zip(weights).map(|(term, weight)| (term, sign * weight as f32)).collect(),
         };
         curve.restrict_extrapolation(sample, sign);
+        let curves: Vec<f32> =
+            (0..sample.count_rows()).map(|row| sign * curve.compute_value(sample.log.get_observation(row))).collect();
+        let curves = lag.simulate_response(sample, &curves, 0.0);
+        let usual_clearance = compute_quantile(rows.iter().map(|&row| curves[row] - demands[row]), CLEARANCE_LEVEL);
         let feedback = margin
             .formula
             .clone()
@@ -168,8 +184,10 @@ impl Limit {
             curve,
             load_index,
             feedback,
+            is_estimated: margin.is_estimated,
+            usual_clearance,
         };
-        limit.compute_value(sample.log.get_observation(rows[0])).is_finite().then_some(limit)
+        (limit.compute_value(sample.log.get_observation(rows[0])) + usual_clearance).is_finite().then_some(limit)
     }
 
     pub fn get_side(&self) -> Side {
@@ -199,9 +217,11 @@ fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32
     let (delay, time_constant) = (1.0 + f32::from(effect.lag.delay), f32::from(effect.lag.time_constant));
     // A log shows how fast a slow response starts, but not where it ends. So it is assumed to go on for longer.
     let extension = (time_constant / delay / MIN_SLOW_RATIO).clamp(EXTENSION_RANGE[0], EXTENSION_RANGE[1]);
+    // A load rises ever faster as the action that relieves it is withdrawn.
+    let extension = if matches!(margin.bound, Bound::Capacity(_)) { EXTENSION_RANGE[1] } else { extension };
     let gain = extension * margin.bound.get_sign() * effect.max_gain;
     let lag = effect.lag.stretch_response(extension);
-    if margin.formula.is_none() {
+    if margin.formula.is_none() || margin.is_estimated {
         return (0.0, gain, lag);
     }
     let loop_gain = (LOOP_GAIN_FRACTION * (extension * time_constant / delay - MIN_SLOW_RATIO))
@@ -213,7 +233,7 @@ fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32
 }
 
 /// Returns the weights and the intercept of a function that `miss_rate` of `targets` exceed out of sample, with its
-/// distance from the median target multiplied by `buffer_factor`.
+/// distance from the mean target multiplied by `buffer_factor`.
 ///
 /// An expectile regression gives the shape, so that the buffer is wide only where the errors are large.
 fn fit_upper_bound(
@@ -224,6 +244,9 @@ fn fit_upper_bound(
     buffer_factor: f64,
 ) -> (Vec<f64>, f64) {
     let (row_count, targets) = (targets.len(), create_column(targets));
+    // A curve of one observation needs no protection against overfitting.
+    let is_single = terms.iter().all(|term| term.observation_index == terms[0].observation_index);
+    let get_ridge = |index: usize| RIDGES[usize::from(terms[index].knot.is_some() && !is_single)];
     let find_fold = |row: usize| row * PERIOD_COUNT / row_count % 2;
     let fit_fold = |held_out_fold: usize| {
         let (mut coefficients, mut errors) = (DMatrix::zeros(0, 0), DMatrix::zeros(row_count, 1));
@@ -231,16 +254,15 @@ fn fit_upper_bound(
             let get_weight = |row: usize, _| {
                 f64::from(find_fold(row) != held_out_fold) * if errors[row] < 0.0 { SAFE_ROW_WEIGHT } else { 1.0 }
             };
-            let get_ridge = |index: usize| RIDGES[usize::from(terms[index].knot.is_some())];
             coefficients = design.fit_weighted(&targets, &DVector::from_fn(row_count, get_weight), get_ridge);
             errors = &targets - &design.matrix * &coefficients;
         }
         (coefficients, errors)
     };
     let folds = [0, 1].map(fit_fold);
-    let find_error =
-        |level: f32| compute_quantile((0..row_count).map(|row| folds[find_fold(row)].1[row]), level.into());
-    let buffer = find_error(0.5) + buffer_factor * (find_error(1.0 - miss_rate) - find_error(0.5));
-    let (weights, intercept) = design.convert_coefficients((0.5 * (&folds[0].0 + &folds[1].0)).as_slice());
-    (weights, intercept + buffer)
+    let errors = (0..row_count).map(|row| folds[find_fold(row)].1[row]);
+    let mut bound = 0.5 * (&folds[0].0 + &folds[1].0);
+    bound[terms.len()] += compute_quantile(errors, f64::from(1.0 - miss_rate));
+    let mean = design.fit_weighted(&targets, &DVector::repeat(row_count, 1.0), get_ridge);
+    design.convert_coefficients((&mean + buffer_factor * (bound - &mean)).as_slice())
 }

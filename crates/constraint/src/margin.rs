@@ -12,16 +12,16 @@ use crate::sample::Sample;
 const ENVELOPE_LEVEL: f32 = 0.03;
 /// The constant of a site with the sensor covers the true loss in this fraction of the rows.
 const COVERAGE_LEVEL: f32 = 0.995;
-/// On a logarithmic scale, a reading counts as at least this fraction of the bound, since it may be 0.
-const MIN_BOUND_FRACTION: f32 = 1e-3;
+/// On a logarithmic scale, a reading counts as at least this fraction of a capacity, since it may be 0.
+const MIN_BOUND_FRACTION: f32 = 0.02;
 
 /// Maps a constraint's value to its margin.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Bound {
     Min(f32),
     Max(f32),
-    /// A positive maximum, from which the distance is logarithmic. A flow or a power then has the same gain at sites of
-    /// any size, and about the same one at any load.
+    /// A positive maximum, whose margin is the unused fraction. Effects on it are measured on the logarithm, so that a
+    /// flow or a power has the same gain at sites of any size. That gain holds at the bound, and is too large below it.
     Capacity(f32),
 }
 
@@ -45,7 +45,20 @@ impl Bound {
         match self {
             Self::Min(min) => value - min,
             Self::Max(max) => max - value,
-            Self::Capacity(max) => -(value / max).clamp(MIN_BOUND_FRACTION, f32::MAX).ln(),
+            Self::Capacity(max) => 1.0 - value / max,
+        }
+    }
+
+    /// Converts a distance in the constraint's unit to the margin's.
+    pub fn convert_distance(self, distance: f32) -> f32 {
+        if let Self::Capacity(max) = self { distance / max } else { distance }
+    }
+
+    /// Returns the value with `margin` on the scale on which effects are measured, up to a constant.
+    pub fn scale_margin(self, margin: f32) -> f32 {
+        match self {
+            Self::Capacity(_) => (1.0 - margin).clamp(MIN_BOUND_FRACTION, f32::MAX).ln(),
+            _ => self.get_sign() * margin,
         }
     }
 
@@ -55,10 +68,11 @@ impl Bound {
         match self {
             Self::Min(min) => apply(Operation::Sub, value, Formula::from_constant(min)),
             Self::Max(max) => apply(Operation::Sub, Formula::from_constant(max), value),
-            Self::Capacity(max) => {
-                let value = apply(Operation::Max, value, Formula::from_constant(MIN_BOUND_FRACTION * max));
-                Formula::apply_operation(Operation::Log, [apply(Operation::Div, Formula::from_constant(max), value)])
-            }
+            Self::Capacity(max) => apply(
+                Operation::Sub,
+                Formula::from_constant(1.0),
+                apply(Operation::Div, value, Formula::from_constant(max)),
+            ),
         }
     }
 }
@@ -134,7 +148,7 @@ impl SoftSensor {
 
     /// Returns the sources on the scale of the margin, with the sign of the value.
     pub fn list_scaled_sources(&self) -> Vec<f32> {
-        self.sources.iter().map(|&source| self.bound.get_sign() * self.bound.compute_margin(source)).collect()
+        self.sources.iter().map(|&source| self.bound.scale_margin(self.bound.compute_margin(source))).collect()
     }
 
     /// Returns a quantile of the constants with which the estimate would equal `get_value(row)`.

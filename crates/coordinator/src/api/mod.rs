@@ -17,7 +17,6 @@ mod releases;
 mod restore;
 mod runs;
 mod sites;
-mod tasks;
 mod uploads;
 mod versions;
 
@@ -47,7 +46,6 @@ fn create_public_routes() -> Routes {
         restore::create_routes(),
         runs::create_routes(),
         sites::create_routes(),
-        tasks::create_routes(),
         uploads::create_routes(),
         versions::create_routes(),
     ]

@@ -294,7 +294,7 @@ impl Client {
         Ok((Self { revision, ..self.clone() }, state.last_release + 1))
     }
 
-    pub(super) async fn call_for_bytes(
+    async fn call_for_bytes(
         &self,
         method: Method,
         path: &str,
@@ -307,7 +307,7 @@ impl Client {
         .await
     }
 
-    pub(super) async fn call_for_json<T: DeserializeOwned>(
+    async fn call_for_json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
@@ -332,7 +332,7 @@ impl Client {
         self.call_for_bytes(method, path, |request| attach_json(self.attach_revision(request), body)).await.map(drop)
     }
 
-    pub(super) fn attach_revision(&self, request: RequestBuilder) -> RequestBuilder {
+    fn attach_revision(&self, request: RequestBuilder) -> RequestBuilder {
         match &self.revision {
             Some(revision) => request.header(REVISION_HEADER, revision),
             None => request,

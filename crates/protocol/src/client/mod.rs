@@ -4,7 +4,6 @@ mod calls;
 mod diagnosis;
 mod exchange;
 mod proxy;
-mod tasks;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -54,6 +54,8 @@ pub enum NodeProblemKind {
     DiskFailing,
     /// Too few nodes can store an upload for it to be acknowledged.
     TooFewDisks,
+    /// The node stores and serves data, but cannot start or drive a run.
+    TaskDirectoryHung,
     UnreachablePeers,
     WrongClock,
     /// A kind that a newer node sent.

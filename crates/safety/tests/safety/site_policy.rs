@@ -61,7 +61,7 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
     for (diagnosis, expected) in [
         (None, VerdictKind::Adopted),
         (Some("step_change"), VerdictKind::Adopted),
-        (Some(Verdict::OPPOSITE_EFFECT), VerdictKind::InsufficientEvidence),
+        (Some(Verdict::OPPOSITE_EFFECT), VerdictKind::Uncleared),
         (Some("reversed_effect"), VerdictKind::Vetoed),
         (Some("wrong_unit"), VerdictKind::Vetoed),
     ] {
