@@ -14,7 +14,7 @@ groups:
         expr: max(pessimist_run_failed) == 1
         for: 1m
         annotations:
-          summary: The last run failed.
+          summary: The last run failed, or ended without a usable policy.
           action: The run's detail in `pessimist runs list` names the cause.
       - alert: PessimistRefusedRounds
         expr: >

@@ -31,6 +31,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A leader with a slow disk (designed, not built)
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
+- [task-bundle](decisions/cluster/task-bundle.md): The task is an immutable object in the ledger
 - [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster
 - [upload-path](decisions/cluster/upload-path.md): The upload path
 
@@ -74,6 +75,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [log-only-check](decisions/learner/log-only-check.md): A reference check from a log alone
 - [network-kernels](decisions/learner/network-kernels.md): Network kernels
 - [nightly-training-cost](decisions/learner/nightly-training-cost.md): The cost of a site's night
+- [one-fleet-score](decisions/learner/one-fleet-score.md): One fleet score, and a gate without an exemption
 - [own-log-policies](decisions/learner/own-log-policies.md): Policy files from the plant's own log
 - [parallel-fit](decisions/learner/parallel-fit.md): Fitting a wide global policy
 - [robust-merge](decisions/learner/robust-merge.md): A merge that one site cannot set
@@ -105,11 +107,9 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
 - [absent-sensor-shifts-policies](bugs/open/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused (partly open)
-- [backup-replaces-task-with-outdated-copy](bugs/open/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one (partly open)
 - [backup-test-captures-sites](bugs/open/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
 - [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
 - [bad-quality-on-overrange](bugs/open/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad` (partly open)
-- [check-input-change-unnoticed](bugs/open/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines (partly open)
 - [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
 - [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
@@ -117,11 +117,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [drifting-sensor](bugs/open/bug-drifting-sensor.md): A drifting sensor gives a false margin (partly open)
 - [estimated-gain-too-high](bugs/open/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25, partly open)
 - [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
-- [false-evaluators](bugs/open/bug-false-evaluators.md): False evaluators hid a candidate's loss (partly open)
 - [fast-clock-at-restore-blocks-next-restore](bugs/open/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore, open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [fleet-score-drop](bugs/open/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
 - [future-row-resets-supervisor](bugs/open/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets (partly open)
 - [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
@@ -135,8 +133,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
 - [late-mount-overwrites-pending-row](bugs/open/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation (partly open)
 - [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
-- [leader-keeps-outdated-check](bugs/open/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose (partly open)
-- [lower-scores-refuse-rounds](bugs/open/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memorized-row](bugs/open/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26, open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
@@ -146,7 +142,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [missing-file-at-daylight-saving](bugs/open/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time (partly open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
 - [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
-- [new-policy-skips-gate](bugs/open/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate (partly open)
 - [newer-backup-refuses-restored-history](bugs/open/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history, partly open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
@@ -223,9 +218,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
 - [backup-replaced-after-disk-rollback](bugs/fixed/cluster/bug-backup-replaced-after-disk-rollback.md): `backup` replaced a backup that held a withdrawal which the cluster had lost
 - [backup-replaces-fuller-backup](bugs/fixed/cluster/bug-backup-replaces-fuller-backup.md): A backup of the cluster replaced one that held more
+- [backup-replaces-task-with-outdated-copy](bugs/fixed/cluster/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
+- [check-input-change-unnoticed](bugs/fixed/cluster/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines
 - [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
 - [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
@@ -266,16 +263,19 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
 - [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [leader-keeps-outdated-check](bugs/fixed/cluster/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose
 - [leader-loses-large-packets](bugs/fixed/cluster/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
 - [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
+- [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
 - [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
+- [new-policy-skips-gate](bugs/fixed/cluster/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate
 - [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed
 - [no-withdrawal-after-restore-of-early-backup](bugs/fixed/cluster/bug-no-withdrawal-after-restore-of-early-backup.md): After the restore of a backup without versions, `releases withdraw` was refused
 - [node-list-without-leader](bugs/fixed/cluster/bug-node-list-without-leader.md): `nodes list` showed no leader
@@ -588,9 +588,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [discount-change-lifts-reversed-meter-flag](bugs/fixed/learner/bug-discount-change-lifts-reversed-meter-flag.md): After a change of `discount`, a merge of two sites made a reversed meter adopt
 - [evaluate-ignores-edited-task](bugs/fixed/learner/bug-evaluate-ignores-edited-task.md): `evaluate` ignored the order of an edited task's observations
 - [false-coverage-fails-every-merge](bugs/fixed/learner/bug-false-coverage-fails-every-merge.md): One upload's coverage made every later merge fail
+- [false-evaluators](bugs/fixed/learner/bug-false-evaluators.md): False evaluators hid a candidate's loss
 - [first-fit-refused-forever](bugs/fixed/learner/bug-first-fit-refused-forever.md): A fleet whose operators score below the untrained policy never got a policy
 - [flag-lapses-in-small-round](bugs/fixed/learner/bug-flag-lapses-in-small-round.md): A flagged site was merged in a round that missed another site
 - [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
+- [fleet-score-drop](bugs/fixed/learner/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower
 - [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
 - [merged-count-underflows](bugs/fixed/learner/bug-merged-count-underflows.md): A flagged site's count of merged uploads underflowed
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves

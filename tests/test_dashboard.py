@@ -178,12 +178,11 @@ def test_dashboard_says_what_runs_at_each_plant_and_who_changed_it(fleet, page):
 
 def test_dashboard_explains_runs_that_release_nothing(fleet, page):
     def replace_check(script):
-        for name in fleet.addresses:
-            (fleet.root / name / "task/check.sh").write_text(script)
+        fleet.activate_task({"check.sh": script})
 
-    # Each call scores lower than the one before, whichever node makes it.
-    counter_path = fleet.root / "calls"
-    count_calls = f"echo >> {counter_path}; count=$(wc -l < {counter_path}); "
+    # Each policy scores lower than the one before, whichever node scores it.
+    count_calls = f"""cd {fleet.control_directory}; path=$(b2sum <"$1" | cut -c 1-16)
+        [ -e $path ] || ls | wc -l >$path; count=$(cat $path); """
     with serve_dashboard(fleet.binary, fleet.root) as url:
         # Without an earlier release, a run whose candidates are all refused has failed.
         replace_check(count_calls + "echo $((-1000 * count))")

@@ -140,7 +140,7 @@ def test_night_that_cannot_start_does_not_report_the_previous_run(binary, fleet,
     assert second.process.returncode != 0
     assert "cannot import the reference log" in second.read_log()
     summary = second.read_json("summary.json")
-    assert (summary["status"], summary["round_seconds"], summary["final_version"]) == (None, [], 1)
+    assert (summary["status"], summary["round_seconds"], summary["final_version"]) == ("failed", [], None)
 
 
 def test_night_that_fails_early_or_is_killed_replaces_the_previous_summary(binary, fleet, tmp_path):

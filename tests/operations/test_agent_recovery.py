@@ -488,8 +488,8 @@ def test_released_policy_follows_the_column_names_of_a_later_run(cluster, is_log
     install_next_version(cluster)
     cluster.run_command("releases", "hold")
     write_log(directory / "logs/log.csv", rename_columns(create_rows("north"), reward="net"))
-    for name in "abc":
-        write_log(cluster.root / name / "task/reference.csv", rename_columns(create_rows("reference"), reward="net"))
+    write_log(cluster.root / "task/reference.csv", rename_columns(create_rows("reference"), reward="net"))
+    cluster.activate_task({"task.toml": renamed_task})
     (cluster.root / "renamed.toml").write_text(renamed_task)
     assert cluster.start_run(3, "--task", "renamed.toml", "--wait")["published_count"] == 3
     cluster.stop_process("north")
@@ -542,8 +542,8 @@ def test_rollback_restores_the_reward_column_of_its_release(cluster):
     directory = cluster.root / "north"
     (directory / "site.toml").write_text(SITE_CONFIG.replace('"reward"', '"reward", "cost"'))
     write_log(directory / "logs/log.csv", add_cost(create_rows("north")))
-    for name in "abc":
-        write_log(cluster.root / name / "task/reference.csv", add_cost(create_rows("reference")))
+    write_log(cluster.root / "task/reference.csv", add_cost(create_rows("reference")))
+    cluster.activate_task({})
     cluster.enrol_site("north").check_returncode()
     cluster.start_agent("north")
     version = cluster.complete_run()["released_version"]

@@ -17,9 +17,8 @@ from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
 
 
-def install_task(cluster, text, names="abc"):
-    for name in names:
-        (cluster.root / name / "task/task.toml").write_text(text)
+def install_task(cluster, text):
+    cluster.activate_task({"task.toml": text})
 
 
 def create_price_task(table, name="price", default=""):
@@ -46,9 +45,8 @@ def assert_run_is_refused(cluster, expected_problem):
 
 def test_cost_column_stays_private_under_its_new_tag(cluster):
     config = SITE_CONFIG.replace('"reward"]', '"reward", "price", "PRICE_B"]')
-    for name in "abc":
-        rows = [row | {"price": 30, "PRICE_B": 30} for row in create_rows("reference")]
-        write_log(cluster.root / name / "task/reference.csv", rows)
+    rows = [row | {"price": 30, "PRICE_B": 30} for row in create_rows("reference")]
+    write_log(cluster.root / "task/reference.csv", rows)
     install_task(cluster, create_price_task("inputs"))
     cluster.prepare_site("north")
     write_log(cluster.root / "north/logs/log.csv", [row | {"PRICE_A": 37} for row in create_rows("old")])
@@ -88,10 +86,10 @@ def test_directory_of_release_0_1_0_shares_only_the_columns_that_it_trained_on(d
     write_log(directory / "logs/log.csv", create_rows("north"))
     if not has_release:
         (directory / "data/released/task.toml").unlink()
-    install_task(deployment, TASK.replace('log = "reference.csv"\n', "") + NEW_SENSOR, names="a")
     deployment.start_node("a")
     wait_until(lambda: deployment.run_process("schedule", "clear").returncode == 0, "the node")
     wait_until(lambda: deployment.run_command("status")["state"]["version"]["ledger"] > 2, "the upgrade")
+    install_task(deployment, TASK.replace('log = "reference.csv"\n', "") + NEW_SENSOR)
     deployment.start_agent("north")
     assert_run_is_refused(deployment, "(outflow)")
     config = tomllib.loads((directory / "site.toml").read_text())

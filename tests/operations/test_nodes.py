@@ -1,6 +1,7 @@
 """Set-up errors, restarts and workers."""
 
 import shutil
+import tarfile
 import time
 import tomllib
 
@@ -117,8 +118,8 @@ def test_node_directory_holds_no_site_log_and_no_operator_key(deployment):
     (deployment.root / "task/sites").mkdir()
     (deployment.root / "task/sites/north.csv").write_text("private")
     deployment.run_command("cluster", "create", "--task", ".", "a=127.0.0.1:7400", machine="task")
-    copied_paths = (deployment.root / "task/cluster/nodes/a/task").rglob("*")
-    assert sorted(path.name for path in copied_paths) == ["check.sh", "reference.csv", "task.toml"]
+    with tarfile.open(deployment.root / "task/cluster/nodes/a/initial-task.tar") as archive:
+        assert sorted(archive.getnames()) == ["check.sh", "reference.csv", "task.toml"]
 
 
 def replace_replicas(cluster, *options, create_options=()):

@@ -112,8 +112,7 @@ def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
 
 def test_later_task_reads_only_shared_columns_and_no_cost_as_an_observation(cluster):
     def run_task(text, expected_problem):
-        for name in "abc":
-            (cluster.root / name / "task/task.toml").write_text(text)
+        cluster.activate_task({"task.toml": text})
         cluster.start_run(3)
         cluster.wait_for_health("north", "problem", lambda problem: expected_problem in (problem or ""))
         cluster.run_command("runs", "cancel")
@@ -225,8 +224,7 @@ def test_lost_data_directory_shares_no_omitted_column_beside_read_only_credentia
 def test_later_task_cannot_observe_a_price_from_the_sites_constants(cluster):
     def install_task(table):
         text = TASK + f'[[{table}]]\nname = "price"\nmin = 0\nmax = 99\nexpression = "40"\n'
-        for name in "abc":
-            (cluster.root / name / "task/task.toml").write_text(text + '[reward]\nexpression = "-price * inflow"\n')
+        cluster.activate_task({"task.toml": text + '[reward]\nexpression = "-price * inflow"\n'})
 
     install_task("inputs")
     cluster.add_site("north", "constants.price = 37.5\n")
@@ -252,9 +250,8 @@ def test_log_too_small_to_hide_its_rows_is_not_uploaded_from(cluster):
 
 def test_versions_hold_only_the_policy_and_no_constant_of_any_site(cluster):
     constants = {"north": 83.71, "south": 97.37, "west": 114.93, "east": 71.19, "center": 104.57}
-    for name in "abc":
-        design = '[[observations]]\nname = "design"\nmin = 0\nmax = 200\nrole = "disturbance"\nexpression = "90"\n'
-        (cluster.root / name / "task/task.toml").write_text(TASK + design)
+    design = '[[observations]]\nname = "design"\nmin = 0\nmax = 200\nrole = "disturbance"\nexpression = "90"\n'
+    cluster.activate_task({"task.toml": TASK + design})
     for name, value in constants.items():
         cluster.add_site(name, f"constants.design = {value}\n")
     cluster.complete_run()

@@ -263,8 +263,8 @@ def test_invalid_directories_are_refused_and_change_nothing(cluster):
         return result.stderr
 
     assert "neither empty nor a backup" in get_error("backup", "data")
-    assert "neither empty nor a backup" in get_error("backup", "task")
-    assert "is not a backup" in get_error("restore", "task")
+    assert "neither empty nor a backup" in get_error("backup", "../task")
+    assert "is not a backup" in get_error("restore", "../task")
     create_backup(cluster)
     assert "a running replica uses" in get_error("restore", "../backup")
 

@@ -18,30 +18,25 @@ def fail_run(fleet, round_count):
     return result.stderr
 
 
-def install_file(fleet, name, text):
-    for node in "abc":
-        (fleet.root / node / "task" / name).write_text(text)
-
-
 def test_edited_task_replaces_the_release_only_with_a_trained_policy_that_is_no_worse(fleet):
     assert fleet.complete_run()["released_version"] == 3
     edited_task = TASK.replace("discount = 0.9", "discount = 0.8").replace('log = "reference.csv"', "")
-    install_file(fleet, "task.toml", edited_task)
+    fleet.activate_task({"task.toml": edited_task})
     assert "no trained policy" in fail_run(fleet, 1)
 
     old_task_hash = fleet.run_command("versions", "show", 3)["manifest"]["task_hash"]
-    install_file(fleet, "check.sh", f'grep -q {old_task_hash} "$1" && echo 2 || echo 1')
+    fleet.activate_task({"check.sh": f'grep -q {old_task_hash} "$1" && echo 2 || echo 1'})
     assert fleet.complete_run()["release_outcome"] == "not_better"
     assert fleet.run_command("status")["release"]["version"] == 3
-    install_file(fleet, "check.sh", "echo 1")
+    fleet.activate_task({"check.sh": "echo 1"})
     assert fleet.complete_run()["release_outcome"] == "released"
 
 
 def test_narrower_limit_replaces_a_release_that_scores_higher(fleet):
     old_task_hash = fleet.complete_run()["task_hash"]
-    install_file(fleet, "check.sh", f'grep -q {old_task_hash} "$1" && echo 2 || echo 1')
-    install_file(
-        fleet, "task.toml", TASK.replace('"inflow"\nmin = 0.0\nmax = 1000.0', '"inflow"\nmin = 0.0\nmax = 999.0')
+    fleet.activate_task({"check.sh": f'grep -q {old_task_hash} "$1" && echo 2 || echo 1'})
+    fleet.activate_task(
+        {"task.toml": TASK.replace('"inflow"\nmin = 0.0\nmax = 1000.0', '"inflow"\nmin = 0.0\nmax = 999.0')}
     )
     run = fleet.complete_run()
     assert run["task_hash"] != old_task_hash
@@ -52,7 +47,7 @@ def test_new_column_with_a_constraint_is_left_to_the_operator(fleet):
     fleet.complete_run()
     observation = '[[observations]]\nname = "half"\nexpression = "level / 2"\nmin = 0.0\nmax = 500.0\n'
     constraint = '[[constraints]]\nname = "overflow"\nexpression = "half"\nmax = 500.0\n'
-    install_file(fleet, "task.toml", f"{TASK}\n{observation}{constraint}")
+    fleet.activate_task({"task.toml": f"{TASK}\n{observation}{constraint}"})
     assert "could not compare" in fail_run(fleet, 3)
 
 
@@ -60,11 +55,11 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
     for score, expected_published_count in [(1000, 3), (979, 0), (981, 3)]:
         # Only the initial policy has no coverage. Every other policy keeps its first score.
         script = f"""grep -q coverage "$1" || {{ echo 999; exit; }}
-            path={fleet.root}/score-$(b2sum <"$1" | cut -c 1-16)
+            path={fleet.control_directory}/score-$(b2sum <"$1" | cut -c 1-16)
             [ -e "$path" ] || echo {score} >"$path"
             cat "$path"
         """
-        install_file(fleet, "check.sh", script)
+        fleet.activate_task({"check.sh": script})
         fleet.settings["seed"] = score
         fleet.run_command("runs", "start", "--rounds", 3, "--settings", json.dumps(fleet.settings), "--wait")
         assert fleet.run_command("runs", "list")[0]["published_count"] == expected_published_count
@@ -116,7 +111,7 @@ def test_new_sensor_starts_a_new_policy_and_names_the_site_without_it(fleet):
     write_log(fleet.root / "west/logs/log.csv", create_rows("west"), omitted_column="outflow")
     assert count_inputs(fleet.complete_run()["released_version"]) == 1
 
-    install_file(fleet, "task.toml", TASK + NEW_SENSOR)
+    fleet.activate_task({"task.toml": TASK + NEW_SENSOR})
     assert "could not compare version 7" in fail_run(fleet, 3)
     assert fleet.run_command("status")["release"]["version"] == 3
     fleet.run_command("releases", "create", 7)
@@ -128,22 +123,8 @@ def test_new_sensor_starts_a_new_policy_and_names_the_site_without_it(fleet):
     fleet.run_command("audit")
 
 
-def test_finish_time_releases_nothing_by_the_scores_of_a_replaced_check(fleet):
-    run = fleet.start_run(10_000, "--finish-within", "40s")
-    wait_until(lambda: fleet.run_command("runs", "list")[0]["best"], "a trained version")
-    script = "touch ../../started; until rm ../../permit 2>/dev/null; do sleep 0.1; done; echo 0\n"
-    install_file(fleet, "check.sh", script)
-    wait_until((fleet.root / "started").exists, "a call of the check")
-    # The leader notices this edit when the call ends. No later call ends.
-    install_file(fleet, "check.sh", script + "# edited\n")
-    (fleet.root / "permit").touch()
-    fleet.run_process("runs", "wait", run["run"])
-    run = fleet.run_command("runs", "list")[0]
-    assert (run["status"], run["release_outcome"]) == ("failed", "aborted")
-
-
 def test_scratch_file_of_the_check_prevents_no_release_after_an_outage_at_the_finish_time(fleet):
-    install_file(fleet, "check.sh", "echo >>calls.log; echo 1\n")
+    fleet.activate_task({"check.sh": "echo >>calls.log; echo 1\n"})
     run = fleet.start_run(10_000, "--finish-within", "30s")
     wait_until(lambda: fleet.run_command("runs", "list")[0]["best"], "a trained version")
     for node in "abc":

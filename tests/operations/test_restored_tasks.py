@@ -4,7 +4,6 @@ import json
 
 from deployment import TASK
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
-from test_releases import install_file
 
 from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
@@ -24,8 +23,8 @@ def test_narrower_limit_replaces_a_release_that_is_newer_than_the_backup(cluster
     run = cluster.complete_run()
     cluster.wait_for_policy("north", run["released_version"])
     replace_cluster(cluster)
-    install_file(cluster, "check.sh", f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1')
-    install_file(cluster, "task.toml", TASK.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0'))
+    cluster.activate_task({"check.sh": f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1'})
+    cluster.activate_task({"task.toml": TASK.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0')})
     assert cluster.complete_run()["release_outcome"] == "released"
 
 
@@ -33,12 +32,12 @@ def test_narrower_limit_replaces_a_release_whose_task_is_newer_than_the_backup(c
     task_text = TASK.replace("discount = 0.9", "discount = 0.8")
     cluster.add_site("north")
     create_backup(cluster)
-    install_file(cluster, "task.toml", task_text)
+    cluster.activate_task({"task.toml": task_text})
     run = cluster.complete_run()
     cluster.wait_for_policy("north", run["released_version"])
     replace_cluster(cluster)
-    install_file(cluster, "check.sh", f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1')
-    install_file(cluster, "task.toml", task_text.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0'))
+    cluster.activate_task({"check.sh": f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1'})
+    cluster.activate_task({"task.toml": task_text.replace('"inflow"\nmin = 0.0', '"inflow"\nmin = 1.0')})
     assert cluster.complete_run()["release_outcome"] == "released"
 
 
@@ -46,10 +45,10 @@ def test_release_of_a_task_that_is_newer_than_the_backup_is_compared(cluster):
     cluster.add_site("north")
     cluster.complete_run()
     create_backup(cluster)
-    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.8"))
+    cluster.activate_task({"task.toml": TASK.replace("discount = 0.9", "discount = 0.8")})
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     replace_cluster(cluster)
-    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.7"))
+    cluster.activate_task({"task.toml": TASK.replace("discount = 0.9", "discount = 0.7")})
     assert cluster.complete_run()["release_outcome"] == "released"
 
 
@@ -59,7 +58,7 @@ def test_rollback_installs_a_release_of_an_earlier_task_whose_run_is_lost(cluste
     version = cluster.complete_run()["released_version"]
     cluster.wait_for_policy("north", version)
     replace_cluster(cluster)
-    install_file(cluster, "task.toml", TASK.replace("discount = 0.9", "discount = 0.8"))
+    cluster.activate_task({"task.toml": TASK.replace("discount = 0.9", "discount = 0.8")})
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     cluster.run_command("releases", "rollback")
     cluster.wait_for_policy("north", version)
@@ -76,7 +75,7 @@ def test_false_returned_task_is_bounded_and_does_not_replace_a_better_release(cl
     task_text = false_text + "per_site = true\n"
     cluster.add_site("north", "\n[limits]\nhigh = { max = 980.0 }\n")
     create_backup(cluster)
-    install_file(cluster, "task.toml", task_text)
+    cluster.activate_task({"task.toml": task_text})
     run = cluster.complete_run()
     cluster.wait_for_policy("north", run["released_version"])
     manifests = json.loads(cluster.call_node("a", "/v1/manifests?from=0", "north/credentials")[1])
@@ -96,6 +95,6 @@ def test_false_returned_task_is_bounded_and_does_not_replace_a_better_release(cl
     cluster.start_agent("north")
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
     cluster.run_command("releases", "resume")
-    install_file(cluster, "check.sh", f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1')
-    install_file(cluster, "task.toml", task_text.replace("discount = 0.9", "discount = 0.8"))
+    cluster.activate_task({"check.sh": f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1'})
+    cluster.activate_task({"task.toml": task_text.replace("discount = 0.9", "discount = 0.8")})
     assert cluster.complete_run()["release_outcome"] == "not_better"

@@ -19,8 +19,7 @@ expression = "-flow * inflow"
 
 @pytest.mark.parametrize("is_derived", [True, False])
 def test_first_task_is_accepted_again_with_a_sensor_tag_named_like_a_cost(cluster, is_derived):
-    for name in "abc":
-        (cluster.root / name / "task/task.toml").write_text(TASK + NEW_SENSOR + DERIVED_REWARD * is_derived)
+    cluster.activate_task({"task.toml": TASK + NEW_SENSOR + DERIVED_REWARD * is_derived})
     reward_mapping = "" if is_derived else 'format.columns.reward = { tag = "Flow", scale = -1 }\n'
     cluster.prepare_site("north", 'format.columns.outflow = "Flow"\n' + reward_mapping)
     rows = [row | {"Flow": row["outflow"]} for row in create_rows("north")]
@@ -50,8 +49,8 @@ def test_price_whose_tag_differs_from_a_sensors_only_by_its_unit_stays_a_cost(cl
     write_log(cluster.root / "north/logs/log.csv", rows, "outflow")
     cluster.enrol_site("north").check_returncode()
     cluster.start_agent("north")
-    for name in "abc":
-        write_log(cluster.root / name / "task/reference.csv", [row | {"price": 50} for row in create_rows("reference")])
+    write_log(cluster.root / "task/reference.csv", [row | {"price": 50} for row in create_rows("reference")])
+    cluster.activate_task({})
     for name, text in [("first.toml", first_task), ("second.toml", second_task)]:
         (cluster.root / name).write_text(text)
     assert cluster.start_run(2, "--task", cluster.root / "first.toml", "--wait")["status"] == "completed"

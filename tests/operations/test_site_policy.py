@@ -232,8 +232,7 @@ def test_release_whose_task_a_restore_lost_is_never_installed_beside_another_tas
     assert "needs the task with hash" in cluster.wait_for_health("north", "problem")
     assert read_installed_version(cluster) is None
 
-    for name in "abc":
-        (cluster.root / name / "task/task.toml").write_text(TASK + NEW_SENSOR)
+    cluster.activate_task({"task.toml": TASK + NEW_SENSOR})
     cluster.run_command("releases", "create", version)
     wait_until(lambda: read_installed_version(cluster) == version, "the policy")
     assert (cluster.root / "north/data/released/task.toml").read_text() == TASK + NEW_SENSOR

@@ -171,12 +171,11 @@ async def measure_availability(arguments: argparse.Namespace, directory: Path) -
         stack.callback(deployment.stop_processes)
         deployment.exclusion_delay_seconds = arguments.exclusion_delay
         await deployment.start_cluster(arguments.replicas, score_sign=1)
-        for replica in deployment.replicas.values():
-            (replica.directory / "task/check.sh").write_text(CHECK_SCRIPT)
         workload = Workload(directory, deployment.addresses, recorder, len(AGENT_NAMES), AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)
         async with asyncio.timeout(120):
             await workload.wait_until_ready()
+            await asyncio.to_thread(deployment.cluster.activate_task, {"check.sh": CHECK_SCRIPT})
             commit_ms = await measure_commit_ms(workload)
             await enrol_sites(deployment.binary, directory, AGENT_NAMES)
             for name in AGENT_NAMES:

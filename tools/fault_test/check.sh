@@ -8,7 +8,7 @@ set -eu
 digest=$(b2sum <"$3" | cut -c 1-16)
 score=$(($2 * (10000 + 0x$(echo "$digest" | cut -c 1-4) % 230)))
 if [ -n "$1" ]; then
-    node_directory=${PWD%/*}
+    node_directory=${PWD%/disk/data/*}
     if [ -e "$1/broken-${node_directory##*/}" ]; then exit 1; fi
     mkdir -p "$1/scores"
     score=$(cat "$1/override" 2>/dev/null || echo "$score")

@@ -80,7 +80,7 @@ class Deployment:
         return self.cluster.binary
 
     async def start_cluster(self, replica_count: int, score_sign: int, has_fleet_check: bool = False) -> None:
-        self.control_directory.mkdir(parents=True)
+        self.control_directory.mkdir(parents=True, exist_ok=True)
         write_task(self.directory / "task", self.control_directory, score_sign, has_fleet_check)
         source = str(Path(__file__).with_name("failing_fsync.c"))
         await run_command(Path("cc"), self.directory, "-shared", "-fPIC", "-o", FSYNC_LIBRARY_NAME, source)

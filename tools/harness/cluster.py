@@ -135,6 +135,21 @@ class Cluster:
 
     def copy_node_directory(self, name: str) -> None:
         shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
+        path = self.root / name / "coordinator.toml"
+        path.write_text(f'{path.read_text()}\n[sandbox]\nallowed_paths = ["{self.control_directory}"]\n')
+
+    @property
+    def control_directory(self) -> Path:
+        """The only directory that a reference command shares with its test."""
+        (self.root / "control").mkdir(exist_ok=True)
+        return self.root / "control"
+
+    def activate_task(self, files: dict[str, str]) -> None:
+        """Writes `files` into the task directory, and makes that the active task."""
+        for name, text in files.items():
+            (self.root / "task" / name).write_text(text)
+        self.run_command("tasks", "propose", "task")
+        self.run_command("tasks", "activate")
 
     def set_exclusion_delay(self, name: str, seconds: int) -> None:
         path = self.root / name / "coordinator.toml"

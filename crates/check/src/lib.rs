@@ -1,24 +1,26 @@
-//! Reference checks: the shared score by which candidate policies are gated and ranked.
+//! Task bundles, and reference checks: the shared score by which candidate policies are gated and ranked.
 
+mod bundle;
 mod command;
-mod inputs;
+mod sandbox;
 mod watchdog;
 
-use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use pessimist_nn::Policy;
 use pessimist_plant::{BUILTIN_NAME, Form, ReferenceSimulator, SIMULATOR_VERSION};
-use pessimist_task::Task;
 
+pub use crate::bundle::TaskBundle;
 use crate::command::ExternalCommand;
+pub use crate::sandbox::{BundleCopy, Sandbox};
 
 const FLEET_NAME: &str = "fleet";
 /// Changes with the meaning of the fleet check's scores.
-const FLEET_VERSION: u32 = 2;
+const FLEET_VERSION: u32 = 3;
 /// Version 0.1.0 had a check of this name, so its stored schedules may name it. They get the fleet check.
 const REMOVED_LOG_NAME: &str = "log";
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,8 +28,12 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The check that a task's `[reference]` section selects.
 pub struct ReferenceCheck {
     id: String,
-    scorer: Scorer,
+    scorer: Arc<Scorer>,
+    is_cancelled: AtomicBool,
 }
+
+/// Ends the running commands of its check when it is dropped, so that an abandoned step does not delay the next.
+pub struct ScopedCheck(Arc<ReferenceCheck>);
 
 enum Scorer {
     Heating(ReferenceSimulator),
@@ -36,29 +42,31 @@ enum Scorer {
 }
 
 impl ReferenceCheck {
-    pub fn from_task(task: &Task, task_directory: &Path) -> Result<Self> {
-        match (task.reference.get_builtin(), &task.reference.command) {
-            (Some(BUILTIN_NAME), None) => {
-                let scorer = Scorer::Heating(ReferenceSimulator::new(Form::from_task(task)?));
-                Ok(Self { id: format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"), scorer })
-            }
-            (Some(FLEET_NAME | REMOVED_LOG_NAME), None) => {
-                Ok(Self { id: format!("{FLEET_NAME}-{FLEET_VERSION}"), scorer: Scorer::Fleet })
-            }
+    pub fn from_bundle(bundle: Arc<TaskBundle>, sandbox: Sandbox) -> Result<Self> {
+        let task = bundle.get_task();
+        let (id, scorer) = match (task.reference.get_builtin(), task.reference.command.clone()) {
+            (Some(BUILTIN_NAME), None) => (
+                format!("{BUILTIN_NAME}-{SIMULATOR_VERSION}"),
+                Scorer::Heating(ReferenceSimulator::new(Form::from_task(task)?)),
+            ),
+            (Some(FLEET_NAME | REMOVED_LOG_NAME), None) => (format!("{FLEET_NAME}-{FLEET_VERSION}"), Scorer::Fleet),
             (None, Some(arguments)) => {
+                ensure!(!arguments.is_empty(), "reference.command must name a program");
                 let timeout =
                     task.reference.timeout_seconds.map_or(Ok(DEFAULT_TIMEOUT), Duration::try_from_secs_f64)?;
-                Ok(Self::from_command(ExternalCommand::new(arguments, task_directory, timeout)?))
+                let command = ExternalCommand { arguments, bundle, sandbox, timeout };
+                (command.compute_id(), Scorer::Command(command))
             }
             (Some(name), None) => {
                 bail!("reference.builtin is {name:?}, but the built-in checks are {FLEET_NAME:?} and {BUILTIN_NAME:?}")
             }
             _ => bail!("[reference] takes either command or builtin, not both"),
-        }
+        };
+        Ok(Self { id, scorer: scorer.into(), is_cancelled: false.into() })
     }
 
-    fn from_command(command: ExternalCommand) -> Self {
-        Self { id: command.compute_id(), scorer: Scorer::Command(command) }
+    pub fn create_scope(&self) -> ScopedCheck {
+        ScopedCheck(Arc::new(Self { id: self.id.clone(), scorer: self.scorer.clone(), is_cancelled: false.into() }))
     }
 
     /// Returns an ID that changes with the check, and is the same on every machine that has the same check.
@@ -66,73 +74,38 @@ impl ReferenceCheck {
         &self.id
     }
 
-    /// Returns the digests of a command's input files, by their paths in the task directory.
-    pub fn list_file_digests(&self) -> BTreeMap<String, String> {
-        match &self.scorer {
-            Scorer::Command(command) => command.list_file_digests(),
-            _ => BTreeMap::new(),
-        }
-    }
-
     /// Returns whether policies are scored from the sites' evaluators, and not by [`Self::score_policy`].
     pub fn is_fleet(&self) -> bool {
-        matches!(self.scorer, Scorer::Fleet)
+        matches!(*self.scorer, Scorer::Fleet)
     }
 
     pub fn is_command(&self) -> bool {
-        matches!(self.scorer, Scorer::Command(_))
+        matches!(*self.scorer, Scorer::Command(_))
     }
 
-    /// Outdates a command whose score of one policy has changed although no watched file has.
-    /// Fails once that has happened so often that the command must be noisy.
-    pub fn record_unwatched_change(&self) -> Result<()> {
-        match &self.scorer {
-            Scorer::Command(command) => command.record_unwatched_change(),
-            _ => Ok(()),
-        }
-    }
-
-    /// Like [`Self::record_unwatched_change`], for a change that alters no comparison yet. It has a limit of its own.
-    pub fn record_drift(&self) {
-        if let Scorer::Command(command) = &self.scorer {
-            command.record_drift();
-        }
-    }
-
-    /// Returns whether [`Self::record_drift`] has reached its limit, so that scores under this ID can be outdated.
-    pub fn is_drift_ignored(&self) -> bool {
-        matches!(&self.scorer, Scorer::Command(command) if command.is_drift_ignored())
-    }
-
-    /// Returns whether a call has found the command's files changed. Its scores then belong to no single check.
-    pub fn is_outdated(&self) -> bool {
-        matches!(&self.scorer, Scorer::Command(command) if command.is_outdated.load(Ordering::Relaxed))
-    }
-
-    /// Returns the check that replaces this one, if it is outdated.
-    pub fn reload_if_outdated(&self) -> Option<Self> {
-        match &self.scorer {
-            Scorer::Command(command) if self.is_outdated() => Some(Self::from_command(command.reload_inputs())),
-            _ => None,
-        }
-    }
-
-    /// Ends a running command and refuses later ones, so that a finished run does not delay the next.
-    pub fn cancel_commands(&self) {
-        if let Scorer::Command(command) = &self.scorer {
-            command.is_cancelled.store(true, Ordering::Relaxed);
-        }
-    }
-
-    /// Returns a finite score; higher is better. Commands run one at a time, each for at most `reference.timeout_seconds`.
+    /// Returns a finite score; higher is better. A command runs for at most `reference.timeout_seconds`.
     /// The error of a timeout is an `io::Error` of the kind `TimedOut`.
     pub fn score_policy(&self, policy: &Policy) -> Result<f64> {
-        let score = match &self.scorer {
+        let score = match &*self.scorer {
             Scorer::Heating(simulator) => simulator.score_policy(policy)?,
             Scorer::Fleet => bail!("the fleet check cannot score a policy without the sites' evaluators"),
-            Scorer::Command(command) => command.score_policy(policy)?,
+            Scorer::Command(command) => command.score_policy(policy, || self.is_cancelled.load(Ordering::Relaxed))?,
         };
         ensure!(score.is_finite(), "the reference check returned {score}, which is not a finite score");
         Ok(score)
+    }
+}
+
+impl Deref for ScopedCheck {
+    type Target = Arc<ReferenceCheck>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Drop for ScopedCheck {
+    fn drop(&mut self) {
+        self.0.is_cancelled.store(true, Ordering::Relaxed);
     }
 }

@@ -1,22 +1,46 @@
-//! The built-in and the external reference checks.
+//! The built-in and the external reference checks, and the sandbox.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use pessimist_check::ReferenceCheck;
+use pessimist_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_plant::{Form, load_ceiling};
 use pessimist_task::{Reference, Task};
 
 fn create_script_check(directory: &Path, script: &str, timeout_seconds: Option<f64>) -> ReferenceCheck {
-    fs::write(directory.join("check.sh"), script).unwrap();
+    create_confined_check(directory, script, timeout_seconds, Sandbox::allow_everything())
+}
+
+fn create_confined_check(
+    directory: &Path,
+    script: &str,
+    timeout_seconds: Option<f64>,
+    sandbox: Sandbox,
+) -> ReferenceCheck {
+    fs::create_dir_all(directory.join("task")).unwrap();
+    fs::write(directory.join("task/check.sh"), format!("directory={}\n{script}", directory.display())).unwrap();
     let command = Some(vec!["sh".into(), "check.sh".into()]);
-    create_check(Reference { command, timeout_seconds, ..Reference::default() }, directory).unwrap()
+    let task = Task {
+        reference: Reference { command, timeout_seconds, ..Reference::default() },
+        ..Form::Standard.create_task()
+    };
+    load_check(&task, &directory.join("task"), sandbox).unwrap()
+}
+
+fn load_check(task: &Task, directory: &Path, sandbox: Sandbox) -> Result<ReferenceCheck> {
+    fs::write(directory.join("task.toml"), toml::to_string(task)?).unwrap();
+    ReferenceCheck::from_bundle(TaskBundle::from_path(directory)?.into(), sandbox)
 }
 
 fn create_check(reference: Reference, directory: &Path) -> Result<ReferenceCheck> {
-    ReferenceCheck::from_task(&Task { reference, ..Form::Standard.create_task() }, directory)
+    load_check(&Task { reference, ..Form::Standard.create_task() }, directory, Sandbox::allow_everything())
+}
+
+fn create_built_in_check(task: &Task) -> Result<ReferenceCheck> {
+    ReferenceCheck::from_bundle(TaskBundle::from_text(toml::to_string(task)?)?.into(), Sandbox::allow_everything())
 }
 
 fn run_script(script: &str) -> Result<f64> {
@@ -27,7 +51,7 @@ fn run_script(script: &str) -> Result<f64> {
 #[test]
 fn built_in_check_is_deterministic_and_reads_no_file() {
     let compute_score = || {
-        let check = ReferenceCheck::from_task(&Form::Standard.create_task(), Path::new("absent")).unwrap();
+        let check = create_built_in_check(&Form::Standard.create_task()).unwrap();
         check.score_policy(&load_ceiling()).unwrap()
     };
     assert_eq!(compute_score(), compute_score());
@@ -38,14 +62,14 @@ fn built_in_check_is_deterministic_and_reads_no_file() {
 fn built_in_check_refuses_another_task() {
     let mut task = Form::Standard.create_task();
     task.observations.swap(0, 1);
-    let error = ReferenceCheck::from_task(&task, Path::new(".")).err().unwrap();
+    let error = create_built_in_check(&task).err().unwrap();
     assert!(error.to_string().contains("reference.command"));
 }
 
 #[test]
-fn command_gets_the_policy_in_the_task_directory() {
+fn command_gets_the_policy() {
     let directory = tempfile::tempdir().unwrap();
-    let check = create_script_check(directory.path(), "cp \"$1\" copy.onnx; echo 1", None);
+    let check = create_script_check(directory.path(), "cp \"$1\" $directory/copy.onnx; echo 1", None);
     assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
     assert_eq!(fs::read(directory.path().join("copy.onnx")).unwrap(), load_ceiling().to_onnx());
 }
@@ -54,8 +78,8 @@ fn command_gets_the_policy_in_the_task_directory() {
 fn fleet_check_is_the_default_and_replaces_the_log_check() {
     for builtin in [None, Some("fleet"), Some("log")] {
         let reference = Reference { builtin: builtin.map(String::from), ..Reference::default() };
-        let check = create_check(reference, Path::new("absent")).unwrap();
-        assert_eq!((check.is_fleet(), check.get_id()), (true, "fleet-2"));
+        let check = create_built_in_check(&Task { reference, ..Form::Standard.create_task() }).unwrap();
+        assert_eq!((check.is_fleet(), check.get_id()), (true, "fleet-3"));
     }
 }
 
@@ -116,156 +140,100 @@ fn background_process_does_not_survive_the_command() {
     assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
     // The read ends only when the background process, which holds the pipe open, has exited.
     let reader = std::thread::spawn(move || fs::read(pipe_path).unwrap());
-    let check = create_script_check(directory.path(), "exec 3>pipe; (sleep 60; echo survived >&3) & echo 1", None);
+    let check =
+        create_script_check(directory.path(), "exec 3>$directory/pipe; (sleep 60; echo survived >&3) & echo 1", None);
     assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
     assert_eq!(reader.join().unwrap(), b"");
 }
 
 #[test]
-fn check_id_follows_the_script_and_not_its_location() {
-    let compute_id =
-        |script| create_script_check(tempfile::tempdir().unwrap().path(), script, None).get_id().to_owned();
-    assert_eq!(compute_id("echo 1"), compute_id("echo 1"));
-    assert_ne!(compute_id("echo 1"), compute_id("echo 2"));
-}
-
-#[test]
-fn every_edit_of_the_script_gives_a_new_id() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut check = create_script_check(directory.path(), "echo 0", None);
-    for score in [1.0, 22.0, 333.0, 4444.0, 55555.0] {
-        check.score_policy(&load_ceiling()).unwrap();
-        assert!(!check.is_outdated());
-        fs::write(directory.path().join("check.sh"), format!("echo {score}")).unwrap();
-        assert_eq!(check.score_policy(&load_ceiling()).unwrap(), score);
-        let new_check = check.reload_if_outdated().unwrap();
-        assert_ne!(new_check.get_id(), check.get_id());
-        check = new_check;
-    }
-}
-
-#[test]
-fn scratch_file_and_log_do_not_keep_the_check_outdated() {
-    let directory = tempfile::tempdir().unwrap();
-    let log_path = directory.path().join("node.log");
-    fs::write(&log_path, "").unwrap();
-    fs::write(directory.path().join("scratch"), "").unwrap();
-    let mut check = create_script_check(directory.path(), "echo >> scratch; echo 1", None);
-    let mut last_reload_index = 0;
-    for index in 0..10 {
-        if index % 2 == 0 {
-            fs::write(&log_path, "line".repeat(index + 1)).unwrap();
-        }
-        check.score_policy(&load_ceiling()).unwrap();
-        if let Some(new_check) = check.reload_if_outdated() {
-            (check, last_reload_index) = (new_check, index);
-        }
-    }
-    assert_eq!(last_reload_index, 4);
-}
-
-#[test]
-fn output_that_changes_now_and_then_or_rotates_stops_being_watched() {
-    let count_calls = "mkdir -p state; echo >> state/calls; count=$(wc -l < state/calls)";
-    for output in ["[ $((count % 2)) = 0 ] || echo >> named.log", "rm -f trace-*; echo $count > trace-$count"] {
+fn check_id_follows_the_reference_files_and_not_their_location_or_the_tasks_text() {
+    let compute_id = |path: &str, text, timeout_seconds| {
         let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("named.log"), "").unwrap();
-        let command =
-            Some(["sh", "-c", &format!("{count_calls}; {output}; echo 1"), "named.log"].map(String::from).into());
-        let mut check = create_check(Reference { command, ..Reference::default() }, directory.path()).unwrap();
-        for index in 0..30 {
-            check.score_policy(&load_ceiling()).unwrap();
-            assert!(index < 20 || !check.is_outdated(), "{output}: call {index}");
-            check = check.reload_if_outdated().unwrap_or(check);
-        }
-    }
+        fs::create_dir(directory.path().join("inputs")).unwrap();
+        fs::write(directory.path().join(path), text).unwrap();
+        let reference = Reference { command: Some(vec!["true".into()]), timeout_seconds, ..Reference::default() };
+        create_check(reference, directory.path()).unwrap().get_id().to_owned()
+    };
+    let id = compute_id("inputs/winter", "1", None);
+    assert_eq!(id, compute_id("inputs/winter", "1", Some(9.0)));
+    assert_ne!(id, compute_id("inputs/winter", "2", None));
+    assert_ne!(id, compute_id("inputs/summer", "1", None));
 }
 
 #[test]
-fn only_a_changed_content_counts_also_in_a_file_that_appeared_later() {
+fn no_call_sees_an_edit_of_the_directory_or_the_output_of_an_earlier_call() {
     let directory = tempfile::tempdir().unwrap();
-    let mut check = create_script_check(directory.path(), ". ./module.sh", None);
-    for (index, text) in ["echo 1"; 5].into_iter().chain(["echo 22"]).enumerate() {
-        fs::write(directory.path().join("module.sh"), text).unwrap();
-        check.score_policy(&load_ceiling()).unwrap();
-        assert_eq!(check.is_outdated(), index == 0 || index == 5, "call {index}");
-        if let Some(new_check) = check.reload_if_outdated() {
-            assert_ne!(new_check.get_id(), check.get_id());
-            check = new_check;
-        }
+    let check =
+        create_script_check(directory.path(), "echo >> calls; wc -l < calls; echo 'echo 7' >> check.sh; exit", None);
+    for _ in 0..3 {
+        assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
+        fs::write(directory.path().join("task/check.sh"), "echo 2").unwrap();
     }
 }
 
 #[test]
-fn edit_that_is_reverted_during_a_call_outdates_the_check() {
+fn dropped_scope_ends_its_command_and_no_other() {
     let directory = tempfile::tempdir().unwrap();
-    fs::write(directory.path().join("score"), "1\n").unwrap();
-    let check = create_script_check(directory.path(), "cat score; echo 1 > score", None);
-    fs::write(directory.path().join("score"), "22\n").unwrap();
-    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 22.0);
-    assert!(check.is_outdated());
+    let check = create_script_check(directory.path(), "test -e $directory/ready || sleep 1000; echo 1", None);
+    let scope = check.create_scope();
+    let scoped_check = scope.clone();
+    let call = std::thread::spawn(move || scoped_check.score_policy(&load_ceiling()));
+    drop(scope);
+    assert!(call.join().unwrap().unwrap_err().to_string().contains("was cancelled"));
+    fs::write(directory.path().join("ready"), "").unwrap();
+    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
 }
 
 #[test]
-fn output_files_do_not_end_the_watch_of_a_module() {
-    let count_calls = "mkdir -p state; echo >> state/calls; count=$(wc -l < state/calls)";
-    // The third command deletes the traces of an earlier run. The last has its log rotated between the calls.
-    for output in
-        ["rm -f trace-*; echo > trace-$count", "echo >> trace-$((count % 7))", "rm -f old-$count", "touch state/rotate"]
-    {
-        let directory = tempfile::tempdir().unwrap();
-        let write_file = |name: &str, text: &str| fs::write(directory.path().join(name), text).unwrap();
-        (0..40).for_each(|index| write_file(&format!("old-{index}"), ""));
-        write_file("module.sh", "echo 1");
-        let script = format!("{count_calls}; {output}; test ! -e state/edit || mv state/edit module.sh; . ./module.sh");
-        let mut check = create_script_check(directory.path(), &script, None);
-        for index in 0..32 {
-            match index {
-                28 => write_file("module.sh", "echo 22"),
-                30 => write_file("state/edit", "echo 333"),
-                _ if directory.path().join("state/rotate").exists() => write_file(&format!("log-{index}"), ""),
-                _ => {}
-            }
-            check.score_policy(&load_ceiling()).unwrap();
-            assert!(index < 20 || check.is_outdated() == [28, 30].contains(&index), "{output}: call {index}");
-            check = check.reload_if_outdated().unwrap_or(check);
-        }
-    }
-}
-
-#[test]
-fn one_log_per_call_does_not_hide_an_added_or_removed_input() {
+fn command_reads_only_allowed_paths_and_never_a_denied_one() {
     let directory = tempfile::tempdir().unwrap();
-    let input_path = directory.path().join("winter");
-    let mut check = create_script_check(directory.path(), "mktemp log-XXXXXX; echo 1", None);
-    for index in 0..16 {
-        match index {
-            12 => fs::write(&input_path, "").unwrap(),
-            14 => fs::remove_file(&input_path).unwrap(),
-            _ => {}
-        }
-        check.score_policy(&load_ceiling()).unwrap();
-        assert!(index < 10 || check.is_outdated() == [12, 14].contains(&index), "call {index}");
-        check = check.reload_if_outdated().unwrap_or(check);
+    let get_path = |name: &str| directory.path().join(name);
+    for name in ["node/credentials", "simulator"] {
+        fs::create_dir_all(get_path(name)).unwrap();
+        fs::write(get_path(name).join("file"), "1").unwrap();
     }
+    std::os::unix::fs::symlink(get_path("node/credentials"), get_path("node/link")).unwrap();
+    let key = "$directory/node/credentials/file";
+    for (allowed_paths, script, expected) in [
+        (vec![], "echo 1 > scratch; cp scratch $(mktemp) && cat scratch".into(), true),
+        (vec![], "cat $directory/simulator/file".into(), false),
+        (vec![], "touch $directory/new && echo 1".into(), false),
+        (vec![get_path("simulator")], "cat $directory/simulator/file".into(), true),
+        (vec!["/".into()], "cat $directory/simulator/file".into(), true),
+        (vec![get_path("node/credentials")], format!("cat {key}"), false),
+        (vec!["/".into()], format!("cat {key}"), false),
+        (vec!["/".into()], "cat $directory/node/link/file".into(), false),
+        (vec!["/".into()], format!("ln {key} copy && cat copy"), false),
+        (vec!["/".into()], format!("cat /proc/$PPID/root{key}"), false),
+        (vec!["/".into()], format!("ln -sf {key} ../stdout"), false),
+    ] {
+        let denied_paths = vec![get_path("node/credentials")];
+        let sandbox = Sandbox { scratch_directory: get_path("node/checks"), allowed_paths, denied_paths };
+        let result = create_confined_check(directory.path(), &script, None, sandbox).score_policy(&load_ceiling());
+        assert_eq!(result.is_ok(), expected, "{script}: {result:?}");
+    }
+    assert_eq!(fs::read_dir(get_path("node/checks")).unwrap().count(), 0);
 }
 
 #[test]
 fn simulator_does_not_survive_a_killed_caller() {
     const DIRECTORY_VARIABLE: &str = "PESSIMIST_TEST_TASK_DIRECTORY";
     if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
-        // The simulator kills this process, and holds the pipe open until it ends.
-        let script = "(kill -KILL $PPID; sleep 20; echo survived) > pipe; echo 1";
+        // The simulator holds the pipe open until it ends.
+        let script = "(echo started; sleep 20; echo survived) > $directory/pipe; echo 1";
         create_script_check(directory.as_ref(), script, None).score_policy(&load_ceiling()).unwrap();
         return;
     }
     let directory = tempfile::tempdir().unwrap();
     let pipe_path = directory.path().join("pipe");
     assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
-    let reader = std::thread::spawn(move || fs::read_to_string(pipe_path).unwrap());
     let mut caller = Command::new(std::env::current_exe().unwrap());
-    caller.arg("simulator_does_not_survive_a_killed_caller");
-    let output = caller.env(DIRECTORY_VARIABLE, directory.path()).env("TMPDIR", directory.path()).output().unwrap();
-    assert_eq!(output.status.code(), None);
-    assert_eq!(reader.join().unwrap(), "");
+    caller.arg("simulator_does_not_survive_a_killed_caller").stdout(std::process::Stdio::null());
+    let mut caller = caller.env(DIRECTORY_VARIABLE, directory.path()).env("TMPDIR", directory.path()).spawn().unwrap();
+    let mut lines = BufReader::new(fs::File::open(pipe_path).unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "started");
+    caller.kill().unwrap();
+    caller.wait().unwrap();
+    assert!(lines.next().is_none());
 }

@@ -55,6 +55,7 @@ impl History {
             model_signature: "2x64".into(),
             round_count: ROUNDS_PER_RUN as u32,
             timing: RoundTiming::default(),
+            bundle: None,
         };
         let trigger = RunTrigger::Manual { request_id: run.to_string() };
         self.commit_command(Command::StartRun { trigger, spec, finish_by_ms: None, now_ms }).await;

@@ -1,7 +1,7 @@
 //! Backup and restore of the ledger and the version blobs. Pending uploads are not included.
 //!
-//! A backup directory holds `ledger.redb`, a blob store, and what recreates the nodes' directories: `authority/` and
-//! `task/`. The ledger is replaced last, so an interrupted backup leaves the previous one valid, and a
+//! A backup directory holds `ledger.redb`, a blob store, and `authority/`, which recreates the nodes' directories.
+//! The ledger is replaced last, so an interrupted backup leaves the previous one valid, and a
 //! repeated backup downloads only new blobs.
 
 use std::collections::BTreeSet;
@@ -12,28 +12,23 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use pessimist_consensus::{apply_archived_log, download_ledger, open_ledger_file, restore_ledger};
-use pessimist_files::{FileLock, PRIVATE_MODE, copy_directory, inherit_owner, sync_directory};
+use pessimist_files::{FileLock, PRIVATE_MODE, inherit_owner, sync_directory};
 use pessimist_ledger::{
-    BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, Upload, Version,
+    BlobKind, Hash, Manifest, Node, NodeRole, Queries, ReadStore, Site, StoreResult, TaskQueries, Upload, Version,
 };
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
-use pessimist_task::{Reference, Task};
 use serde::Serialize;
 
-use crate::installed_task::{identify_task, read_installed_task};
 use crate::peers::Peers;
 use crate::server::create_consensus_config;
-use crate::task_files::{keep_saved_files, list_confirmed_files};
 use crate::{BlobKey, BlobStore, CoordinatorConfig};
 
 const LEDGER_FILE: &str = "ledger.redb";
 const STAGING_DIRECTORY: &str = "blobs/staging";
 const AUTHORITY_DIRECTORY: &str = "authority";
-const TASK_DIRECTORY: &str = "task";
-const TASK_FILE: &str = "task.toml";
-/// Holds the earlier task directory while a backup replaces it.
-const PREVIOUS_TASK_DIRECTORY: &str = "task.previous";
+/// Where backups before ledger version 5 have the task. The second holds it if a backup was interrupted.
+const TASK_DIRECTORIES: [&str; 2] = ["task", "task.previous"];
 
 #[derive(Debug, Serialize)]
 pub struct BackupSummary {
@@ -78,7 +73,9 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     };
     let mut summary = copy_blobs(&ledger, &blobs, copy_blob).await?;
     summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
-    save_node_files(config, directory, &ledger, &peers).await?;
+    if config.credentials_directory.join("ca-key.pem").exists() {
+        Authority::load_directory(&config.credentials_directory)?.save_files(&directory.join(AUTHORITY_DIRECTORY))?;
+    }
     drop(ledger);
     // The ledger holds the key that signs manifests. File systems without permissions refuse this.
     fs::set_permissions(&staged_path, Permissions::from_mode(PRIVATE_MODE)).ok();
@@ -88,116 +85,10 @@ pub async fn create_backup(config: &CoordinatorConfig, directory: &Path) -> anyh
     Ok(summary)
 }
 
-async fn save_node_files(
-    config: &CoordinatorConfig,
-    directory: &Path,
-    ledger: &impl ReadStore,
-    peers: &Peers,
-) -> anyhow::Result<()> {
-    if config.credentials_directory.join("ca-key.pem").exists() {
-        Authority::load_directory(&config.credentials_directory)?.save_files(&directory.join(AUTHORITY_DIRECTORY))?;
-    }
-    let saved_path = get_task_directory(directory);
-    if is_task_outdated(&config.task_directory, &saved_path, ledger)? {
-        let path = config.task_directory.display();
-        tracing::warn!("the backup keeps its task, which has run more recently than that in task_directory {path}");
-        return Ok(());
-    }
-    // The task directory of `local` holds the sites' logs, and any of the others may be inside it.
-    let mut excluded = vec![config.task_directory.canonicalize()?.join("sites")];
-    for path in [directory, &config.data_directory, &config.credentials_directory] {
-        excluded.extend(path.canonicalize());
-    }
-    // A copy into the earlier directory would keep deleted files, and an interruption would mix two tasks.
-    let staged_path = directory.join("task.new");
-    let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
-    remove_directory(&staged_path)?;
-    let dangling_links = copy_directory(&config.task_directory, &staged_path, &excluded)?;
-    check_task_successor(&staged_path, &saved_path, &dangling_links).with_context(|| {
-        let (source, directory) = (config.task_directory.display(), directory.display());
-        format!("task_directory {source} is incomplete; repair it from {directory}, or back up to another directory")
-    })?;
-    // As in the choice of a run's task, the ledger outranks a majority of the replicas.
-    if !is_task_outdated(&saved_path, &staged_path, ledger)? {
-        let paths = list_confirmed_files(&saved_path, &staged_path, &config.name, &ledger.list_nodes()?, peers).await?;
-        // The node's other files belong to its own task.
-        if paths.iter().any(|path| path == TASK_FILE)
-            && identify_installed_task(&saved_path) != identify_installed_task(&staged_path)
-        {
-            tracing::warn!(
-                "the backup keeps its task, since other replicas have its {TASK_FILE} and {} does not",
-                config.name
-            );
-            return remove_directory(&staged_path);
-        }
-        keep_saved_files(&saved_path, &staged_path, &config.name, &paths)?;
-    }
-    if path.try_exists()? {
-        remove_directory(&previous_path)?;
-        fs::rename(&path, &previous_path)?;
-    }
-    fs::rename(staged_path, path)?;
-    sync_directory(directory)?;
-    remove_directory(&previous_path)
-}
-
-fn identify_installed_task(directory: &Path) -> Option<(String, Reference)> {
-    identify_task(&read_installed_task(directory).ok()?)
-}
-
-/// Tells whether both directories' tasks have run, and that in `other` since that in `directory` last ran or was scheduled.
-/// A rebuilt node can be outdated.
-fn is_task_outdated(directory: &Path, other: &Path, ledger: &impl ReadStore) -> StoreResult<bool> {
-    let [task, other_task] = [directory, other].map(identify_installed_task);
-    if task.is_none() || other_task.is_none() || task == other_task {
-        return Ok(false);
-    }
-    let schedule = ledger.get_schedule()?.filter(|schedule| identify_task(&schedule.spec.task_text) == task);
-    let scheduled_at_ms = schedule.map_or(0, |schedule| schedule.effective_from_ms);
-    let mut has_other_task_run = false;
-    for run in ledger.list_runs(None, usize::MAX)? {
-        let identity = ledger.get_run_spec(run.run)?.and_then(|spec| identify_task(&spec.task_text));
-        if identity == task {
-            return Ok(has_other_task_run);
-        }
-        has_other_task_run |= identity == other_task && run.started_at_ms >= scheduled_at_ms;
-    }
-    Ok(false)
-}
-
-/// Fails if `staged` lacks a valid task, a file that its task names, or a link's target, which `previous` has.
-fn check_task_successor(staged: &Path, previous: &Path, dangling_links: &[PathBuf]) -> anyhow::Result<()> {
-    for link in dangling_links {
-        ensure!(!previous.join(link).exists(), "its link {} has no target", link.display());
-    }
-    let reference = match Task::load_file(staged.join(TASK_FILE)) {
-        Ok(task) => task.reference,
-        Err(error) if Task::load_file(previous.join(TASK_FILE)).is_ok() => return Err(error.into()),
-        Err(_) => return Ok(()),
-    };
-    let arguments = reference.command.iter().flatten().map(Path::new);
-    for path in arguments.chain(reference.log.iter().map(Path::new)) {
-        ensure!(staged.join(path).exists() || !previous.join(path).exists(), "it has no {}", path.display());
-    }
-    Ok(())
-}
-
-/// Returns the saved task directory of the backup in `directory`, also after an interrupted replacement.
-fn get_task_directory(directory: &Path) -> PathBuf {
-    let (path, previous_path) = (directory.join(TASK_DIRECTORY), directory.join(PREVIOUS_TASK_DIRECTORY));
-    if !path.exists() && previous_path.exists() { previous_path } else { path }
-}
-
-fn remove_directory(path: &Path) -> anyhow::Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot remove {}", path.display())),
-    }
-}
-
 /// What recreates the directories of a cluster whose machines are all lost.
 pub struct ClusterBackup {
-    pub task_directory: PathBuf,
+    /// Only if the ledger has no task.
+    pub task_directory: Option<PathBuf>,
     pub replicas: Vec<Node>,
     pub revoked_identities: Vec<String>,
 }
@@ -216,7 +107,10 @@ impl ClusterBackup {
         replicas.retain(|node| node.role == NodeRole::Voter);
         // A replica that is rejoining is a voter twice.
         replicas.dedup_by(|node, previous| node.name == previous.name);
-        Ok(Self { task_directory: get_task_directory(directory), replicas, revoked_identities })
+        let has_task = ledger.get_task_activation()?.is_some();
+        let task_directory =
+            TASK_DIRECTORIES.map(|name| directory.join(name)).into_iter().find(|path| !has_task && path.exists());
+        Ok(Self { task_directory, replicas, revoked_identities })
     }
 }
 
@@ -300,7 +194,11 @@ async fn copy_blobs(
         }
     }
     let (epoch, latest_version) = (state.epoch, state.latest_version);
-    let model_count = models.len() - missing_models.len();
+    let mut model_count = 0;
+    for blob in models.iter().filter(|blob| !missing_models.contains(&blob.hash)) {
+        // The same table holds the tasks' archives.
+        model_count += usize::from(ledger.get_task_revision(blob.hash)?.is_none());
+    }
     Ok(BackupSummary { epoch, latest_version, model_count, missing_models, lost_models: Vec::new() })
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use pessimist_check::Sandbox;
 use pessimist_consensus::{DEFAULT_EXCLUSION_DELAY, get_runtime_directory, get_runtime_record_path};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,9 @@ pub struct CoordinatorConfig {
     pub data_directory: PathBuf,
     /// Holds the CA certificate, the node's certificate and key, and the issuing key.
     pub credentials_directory: PathBuf,
-    /// Holds the reference log, and is the working directory of the reference command.
-    pub task_directory: PathBuf,
+    /// A task archive or directory, which a ledger without a task imports if a majority of the replicas has the same.
+    #[serde(default, alias = "task_directory", skip_serializing_if = "Option::is_none")]
+    pub initial_task: Option<PathBuf>,
     /// Local socket of the HTTP API.
     pub api_listen_address: SocketAddr,
     /// Local socket of the Raft transport.
@@ -44,6 +46,8 @@ pub struct CoordinatorConfig {
     pub has_unique_names: bool,
     #[serde(default)]
     pub storage: StorageConfig,
+    #[serde(default)]
+    pub sandbox: SandboxConfig,
     /// The initial membership for `--bootstrap`. On other starts, the nodes to contact, this one included.
     pub nodes: Vec<NodeConfig>,
 }
@@ -67,6 +71,16 @@ impl NodeConfig {
     pub fn get_runtime_record_path(&self) -> PathBuf {
         get_runtime_record_path(&get_runtime_directory(), &self.raft_address)
     }
+}
+
+/// What a reference command may use, besides installed software and its copy of the task.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SandboxConfig {
+    /// It may read and write beneath these paths.
+    pub allowed_paths: Vec<PathBuf>,
+    /// It cannot read a file beneath these, nor beneath `data_directory` and `credentials_directory`.
+    pub denied_paths: Vec<PathBuf>,
 }
 
 /// Disk limits of the blob store.
@@ -98,8 +112,10 @@ impl CoordinatorConfig {
 
     fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let mut config: Self = toml::from_str(text)?;
-        for directory in [&mut config.data_directory, &mut config.credentials_directory, &mut config.task_directory] {
-            *directory = base_directory.join(&*directory);
+        let SandboxConfig { allowed_paths, denied_paths } = &mut config.sandbox;
+        let paths = [&mut config.data_directory, &mut config.credentials_directory].into_iter();
+        for path in paths.chain(&mut config.initial_task).chain(allowed_paths).chain(denied_paths) {
+            *path = base_directory.join(&*path);
         }
         config.get_own_node()?;
         let delay_seconds = config.get_exclusion_delay().as_secs();
@@ -121,6 +137,12 @@ impl CoordinatorConfig {
             Some(0) => Duration::MAX,
             Some(seconds) => Duration::from_secs(seconds),
         }
+    }
+
+    pub(crate) fn create_sandbox(&self) -> Sandbox {
+        let SandboxConfig { allowed_paths, mut denied_paths } = self.sandbox.clone();
+        denied_paths.extend([self.data_directory.clone(), self.credentials_directory.clone()]);
+        Sandbox { scratch_directory: self.data_directory.join("checks"), allowed_paths, denied_paths }
     }
 
     /// Returns the entry of `nodes` that describes this node.

@@ -11,7 +11,7 @@ use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
 pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
-pub const WARNING_KINDS: [NodeProblemKind; 4] = [TooFewDisks, TaskDirectoryHung, UnreachablePeers, WrongClock];
+pub const WARNING_KINDS: [NodeProblemKind; 3] = [TooFewDisks, UnreachablePeers, WrongClock];
 
 fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<NodeProblem> {
     Some(NodeProblem { kind, message: message.into() })
@@ -46,7 +46,6 @@ impl Coordinator {
             find_consensus_problem(&status, &contact),
             disk_problem.clone(),
             self.find_copy_problem(&status, disk_problem.is_some()),
-            self.find_task_directory_fault().and_then(|cause| create_problem(TaskDirectoryHung, cause)),
             self.find_link_problem(&status, &contact),
             self.find_clock_problem(clock_offset_ms),
         ];

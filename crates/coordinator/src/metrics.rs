@@ -203,8 +203,8 @@ fn add_run_metrics(scrape: &mut Scrape, ledger: &LedgerView) -> StoreResult<()> 
     );
     scrape.add_gauge(
         "run_failed",
-        "1 if the last run failed",
-        last_run.map(|run| f64::from(run.status == RunStatus::Failed)),
+        "1 if the last run failed, or ended without a usable policy and was not cancelled",
+        last_run.map(|run| f64::from(run.status != RunStatus::Cancelled && run.describe_failure().is_some())),
     );
     let successful_run = runs.iter().find(|run| run.has_succeeded());
     let success_time = convert_to_seconds(successful_run.and_then(|run| run.finished_at_ms).unwrap_or(0));

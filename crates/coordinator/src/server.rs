@@ -44,6 +44,8 @@ pub async fn run_coordinator(
     let consensus = Consensus::start_node(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
     let listener = TlsListener::new(listener, &credentials);
     let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
+    // A killed node leaves the directories of its reference commands.
+    std::fs::remove_dir_all(coordinator.config.create_sandbox().scratch_directory).ok();
     tracing::info!(name = coordinator.config.name, %address, "coordinator started");
 
     let router = api::create_router(coordinator.clone());
@@ -60,7 +62,6 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
     tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());
-    tasks.spawn(crate::task_directory::probe_task_directory_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_credentials(coordinator.clone()));
     tasks.spawn(allocator::release_freed_memory(coordinator.clone()));
     tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));

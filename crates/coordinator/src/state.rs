@@ -1,7 +1,6 @@
 //! What the tasks of one node share, and their access to the ledger.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
@@ -21,7 +20,7 @@ use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeats;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::run_context::RunContext;
+use crate::run_context::{Reference, RunContext};
 use crate::scoring::Scorer;
 
 /// Memory for uploads that are being validated and copied: 4 of 20 MB, each of which keeps two disks busy.
@@ -45,9 +44,8 @@ pub struct Coordinator {
     pub served_models: Mutex<HashSet<Hash>>,
     /// Keyed by (epoch, run), since a restore can reuse a run number.
     pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
-    /// Separate, so that no request for another run evicts what the check has learned about its files.
-    pub active_run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
-    pub hung_directory: watch::Sender<Option<PathBuf>>,
+    /// Keyed by the task's bundle.
+    pub references: RecentCache<Hash, Arc<Reference>>,
     pub peers: Peers,
     pub heartbeats: Heartbeats,
     /// Changes when the sites' long polls may have a new answer.
@@ -103,9 +101,8 @@ impl Coordinator {
             version_blobs: RecentCache::new(6),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
-            // A delayed request can still treat the previous run as active.
-            active_run_contexts: RecentCache::new(2),
-            hung_directory: watch::Sender::new(None),
+            // A delayed request can still need that of the previous run.
+            references: RecentCache::new(2),
             heartbeats: Heartbeats::default(),
             refusal_signal: Default::default(),
             poll_signal: watch::Sender::new(()),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use pessimist_check::ReferenceCheck;
+use pessimist_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_nn::Policy;
 use pessimist_plant::field::FieldFleet;
 use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form, Quality, ReferenceSimulator, Scenario};
@@ -74,7 +74,13 @@ impl Benchmark {
             site_ids,
             reference_log: import_reference_log(&task, directory)?,
             held_out: HeldOut::from_directory(directory)?,
-            source: Source::Directory { site_logs, check: ReferenceCheck::from_task(&task, directory)? },
+            source: Source::Directory {
+                site_logs,
+                check: ReferenceCheck::from_bundle(
+                    TaskBundle::from_path(directory)?.into(),
+                    Sandbox::allow_everything(),
+                )?,
+            },
             task,
         })
     }

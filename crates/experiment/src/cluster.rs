@@ -126,7 +126,7 @@ impl<'a> Cluster<'a> {
         let mut planner = Planner::default();
         while self.store.get_state()?.active_run.is_some() {
             let now_ms = self.now_ms;
-            let input = PlannerInput { now_ms, check_id, activity: &BTreeMap::new() };
+            let input = PlannerInput { now_ms, activity: &BTreeMap::new() };
             let command = match planner.plan_next_action(&self.store, &input)? {
                 Action::Wait { until_ms } => {
                     self.now_ms = until_ms.context("the run waits without a timeout")?;

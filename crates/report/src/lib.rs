@@ -12,6 +12,7 @@ mod nodes;
 mod page;
 mod plant;
 mod savings_notes;
+mod scores;
 mod server;
 
 pub use cluster::{Benchmarks, Night, render_report};
@@ -21,4 +22,5 @@ pub use format::{format_gigabytes, format_rate, format_score, format_variant, ge
 pub use nodes::{NodeReport, inspect_cluster, inspect_nodes};
 pub use plant::{PLANT_PAGE_FILE, render_plant_page};
 pub use savings_notes::{describe_cost, list_savings_notes, list_unmeasured_constraints};
+pub use scores::{describe_gate, rescale_scores};
 pub use server::{create_dashboard_router, create_plant_router};

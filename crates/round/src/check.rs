@@ -72,15 +72,15 @@ fn score_on_fleet(
         if model.is_trained() { gains } else { SiteGains(vec![0.0; gains.0.len()]) }
     };
     let gains = estimate_gains(candidate);
-    let mut scores = Scores { candidate: gains.compute_score(), ..Scores::default() };
+    let mut scores = Scores { candidate: fleet.compute_score(&gains), ..Scores::default() };
     for &(version, ref model) in compared {
         let version_gains = estimate_gains(model);
         scores.compared.push(ScoredVersion { version, score: fleet.compute_paired_score(&version_gains, &gains) });
         if version == sealed.round.base_version {
-            scores.unpaired_previous = Some(version_gains.compute_score());
+            scores.unpaired_previous = Some(fleet.compute_score(&version_gains));
         }
         if sealed.run.best.is_some_and(|best| best.version == version) {
-            scores.run_best = Some(version_gains.compute_paired_score(&gains, 0));
+            scores.run_best = Some(fleet.compute_score(&version_gains));
         }
     }
     scores

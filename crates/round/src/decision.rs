@@ -170,9 +170,9 @@ impl Decision {
         Some(self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().ok()?.candidate)
     }
 
-    pub fn set_check_error(&mut self, error: &anyhow::Error) {
+    pub fn set_check_error(&mut self, cause: String) {
         if let Ok(merged) = &mut self.merged {
-            merged.scores = Some(Err(format!("{error:#}")));
+            merged.scores = Some(Err(cause));
         }
     }
 

@@ -20,6 +20,7 @@ pub fn create_run_spec(
         model_signature: format!("policy{:?}", settings.policy_widths),
         round_count,
         timing,
+        bundle: None,
     };
     spec.validate_fields()?;
     Ok(spec)

@@ -28,7 +28,7 @@ fn compute_true_score(gains: &[f32]) -> f64 {
 /// every candidate gains `claimed_change` over every earlier version.
 fn run_nights(seed: u64, mean_change: f32, claimed_change: f32) -> (Vec<f64>, Vec<f64>) {
     let mut ledger = Harness::with_sites(1);
-    ledger.check_id = "fleet-2";
+    ledger.check_id = "fleet-3";
     let mut versions = vec![vec![0.0; HONEST_COUNT]];
     let mut released_scores = Vec::new();
     for _ in 0..10 {
@@ -45,14 +45,15 @@ fn run_nights(seed: u64, mean_change: f32, claimed_change: f32) -> (Vec<f64>, Ve
             let candidate: Vec<f32> = versions.last().unwrap().iter().enumerate().map(move_site).collect();
             let add_claims = |gains: &[f32], claim| SiteGains([gains, &[claim; FALSE_COUNT]].concat());
             let reported = add_claims(&candidate, 0.5 + claimed_change);
-            let mut submission = ledger.create_submission(reported.compute_score());
+            let mut submission = ledger.create_submission(reported.compute_score(FALSE_COUNT));
             for scored in &mut submission.compared_scores {
                 let version = add_claims(&versions[scored.version as usize], 0.5);
                 scored.score = version.compute_paired_score(&reported, FALSE_COUNT);
             }
             submission.run_best_score = (ledger.get_last_run().best)
-                .map(|best| add_claims(&versions[best.version as usize], 0.5).compute_paired_score(&reported, 0));
-            submission.unpaired_previous_score = Some(add_claims(versions.last().unwrap(), 0.5).compute_score());
+                .map(|best| add_claims(&versions[best.version as usize], 0.5).compute_score(FALSE_COUNT));
+            submission.unpaired_previous_score =
+                Some(add_claims(versions.last().unwrap(), 0.5).compute_score(FALSE_COUNT));
             ledger.apply_valid(Command::SubmitCandidate(submission));
             versions.extend(ledger.get_last_round().version.map(|_| candidate));
         }
@@ -76,10 +77,20 @@ fn false_gains_neither_publish_a_drop_of_two_percent_nor_lower_the_release() {
 }
 
 #[test]
-fn false_losses_do_not_block_the_releases() {
+fn false_losses_of_five_points_do_not_block_the_releases() {
     for seed in 0..4 {
-        let (_, released_scores) = run_nights(seed, 0.002, -0.5);
-        assert!(released_scores[9] > released_scores[0] + 0.1, "seed {seed}: {released_scores:?}");
+        let (_, released_scores) = run_nights(seed, 0.002, -0.05);
+        assert!(released_scores[9] > released_scores[0] + 0.05, "seed {seed}: {released_scores:?}");
+    }
+}
+
+/// The false sites report each earlier version above all honest gains, and each candidate below them.
+#[test]
+fn false_losses_across_the_honest_range_refuse_rounds_but_lower_no_release() {
+    for seed in 0..4 {
+        let (scores, released_scores) = run_nights(seed, 0.002, -0.5);
+        assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "seed {seed}: {scores:?}");
+        assert!(released_scores.is_sorted(), "seed {seed}: {released_scores:?}");
     }
 }
 
@@ -87,7 +98,7 @@ fn false_losses_do_not_block_the_releases() {
 /// Returns each version's score, and the finished run.
 fn run_unlike_plants(move_median: impl Fn(f32, f32) -> f32) -> (Vec<f64>, Run) {
     let mut ledger = Harness::with_sites(1);
-    ledger.check_id = "fleet-2";
+    ledger.check_id = "fleet-3";
     ledger.start_run("task", 12);
     let mut versions = vec![SiteGains(vec![0.0; 5])];
     for _ in 0..12 {
@@ -98,45 +109,35 @@ fn run_unlike_plants(move_median: impl Fn(f32, f32) -> f32) -> (Vec<f64>, Run) {
         let gain = parent.0[0].max(0.5) + 0.02 * step_scale;
         let median_gain = if versions.len() == 1 { 0.4 } else { move_median(parent.0[2], step_scale) };
         let candidate = SiteGains(vec![gain, gain, median_gain, 0.01, 0.01]);
-        let mut submission = ledger.create_submission(candidate.compute_score());
+        let mut submission = ledger.create_submission(candidate.compute_score(1));
         for scored in &mut submission.compared_scores {
             scored.score = versions[scored.version as usize].compute_paired_score(&candidate, 1);
         }
-        submission.unpaired_previous_score = Some(parent.compute_score());
+        submission.unpaired_previous_score = Some(parent.compute_score(1));
         ledger.apply_valid(Command::SubmitCandidate(submission));
         versions.extend(ledger.get_last_round().version.map(|_| candidate));
     }
     ledger.finish_run(RunStatus::Completed);
-    (versions.iter().map(SiteGains::compute_score).collect(), ledger.get_last_run())
+    (versions.iter().map(|gains| gains.compute_score(1)).collect(), ledger.get_last_run())
 }
 
 #[test]
 fn loss_of_the_median_plant_shortens_the_step_until_the_score_drops_by_under_two_percent() {
-    let (scores, Run { has_false_evaluators, .. }) = run_unlike_plants(|gain, step_scale| gain - 0.07 * step_scale);
+    let (scores, _) = run_unlike_plants(|gain, step_scale| gain - 0.07 * step_scale);
     assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "{scores:?}");
-    assert!(scores.len() > 5 && !has_false_evaluators, "{scores:?}");
+    assert!(scores.len() > 2 && scores[1..].iter().all(|score| *score >= 1.02 * scores[1]), "{scores:?}");
 }
 
 #[test]
-fn loss_that_remains_at_the_shortest_step_costs_five_rounds() {
-    let (scores, Run { has_false_evaluators, .. }) = run_unlike_plants(|_, _| 0.0);
-    assert_eq!((scores.len() - 1, has_false_evaluators), (12 - 5, true));
-}
-
-/// See `journal/bugs/open/bug-fleet-score-drop.md`.
-#[test]
-#[should_panic(expected = "the release scores over 2% below an earlier version")]
 fn small_drops_of_the_own_score_do_not_add_up_in_a_release() {
     let (scores, run) = run_unlike_plants(|gain, step_scale| gain - 0.015 * step_scale);
-    assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent) && !run.has_false_evaluators, "{scores:?}");
+    assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "{scores:?}");
     let scores = &scores[..=run.released_version.unwrap() as usize];
     let is_near_best = scores.iter().all(|earlier| scores[scores.len() - 1] >= 1.02 * earlier);
     assert!(is_near_best, "the release scores over 2% below an earlier version: {scores:?}");
 }
 
-/// See `journal/bugs/open/bug-fleet-score-drop.md`.
 #[test]
-#[should_panic(expected = "a version scores over 2% below its parent")]
 fn loss_that_remains_at_the_shortest_step_is_never_published() {
     let (scores, _) = run_unlike_plants(|_, _| 0.0);
     let is_gated = scores.is_sorted_by(|parent, score| *score >= 1.02 * parent);

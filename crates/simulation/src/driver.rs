@@ -62,8 +62,7 @@ impl Driver {
             }
             let now_ms = world.get_wall_clock_ms(self.replica);
             let action = world.read_ledger(self.replica, |store| {
-                let input =
-                    PlannerInput { now_ms, check_id: world.check_id, activity: &world.cluster.borrow().activity };
+                let input = PlannerInput { now_ms, activity: &world.cluster.borrow().activity };
                 planner.plan_next_action(store, &input)
             });
             let command = match action {

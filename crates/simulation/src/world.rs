@@ -157,5 +157,6 @@ pub fn create_spec(task_text: &str, round_count: u32, timing: RoundTiming) -> Ru
         model_signature: String::new(),
         round_count,
         timing,
+        bundle: None,
     }
 }

@@ -40,7 +40,7 @@ already uses for a lead that a minority can cause. The gate and the comparison w
 
 **Still open.** The gate refuses as many later rounds as before, up to 15 of 20 on the hard form, because its allowance for false evaluators
 counts against a candidate that is compared with an early best version. Seed 403 releases -118.3, and -116.6 without a check. Without that
-allowance, [false evaluators hide a drift](bug-false-evaluators.md). `test_fleet_check_publishes_most_rounds_of_an_honest_night` is expected to fail.
+allowance, [false evaluators hide a drift](../fixed/learner/bug-false-evaluators.md). `test_fleet_check_publishes_most_rounds_of_an_honest_night` is expected to fail.
 
 **Tests.** `test_fleet_check_releases_a_version_that_beats_the_best_operator`,
 `fleet_run_releases_its_last_version_within_a_point_of_its_highest_that_beats_the_release`.

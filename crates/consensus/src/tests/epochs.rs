@@ -116,7 +116,8 @@ async fn override_continues_from_the_most_recent_log() {
 async fn prepare_publication(cluster: &TestCluster, index: usize) -> Command {
     let (task_hash, timing) = (Hash::digest_bytes(b"task"), RoundTiming::default());
     let [task_text, learner_settings, model_signature] = ["task", "{}", "shape"].map(String::from);
-    let spec = RunSpec { task_text, task_hash, learner_settings, model_signature, round_count: 1, timing };
+    let spec =
+        RunSpec { task_text, task_hash, learner_settings, model_signature, round_count: 1, timing, bundle: None };
     let trigger = RunTrigger::Manual { request_id: "run".into() };
     let start = Command::StartRun { trigger, spec, finish_by_ms: None, now_ms: 0 };
     let start_run = async || cluster.get_node(index).propose_command(start.clone()).await.ok();

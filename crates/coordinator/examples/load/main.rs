@@ -70,7 +70,8 @@ async fn start_run(arguments: &Arguments, operator: &Client) -> Result<()> {
         ..RoundTiming::default()
     };
     let learner_settings = Some(arguments.settings.clone());
-    let parameters = RunParameters { task_text: None, learner_settings, round_count: arguments.round_count, timing };
+    let parameters =
+        RunParameters { task: None, task_text: None, learner_settings, round_count: arguments.round_count, timing };
     operator.start_run(parameters, None).await?;
     Ok(())
 }

@@ -4,25 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pessimist_ledger::{Hash, Queries};
-use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
-use crate::driver::{HealthCheckRequest, InstalledCheck};
+use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::ScoreRequest;
 use crate::state::Coordinator;
-use crate::task_files::compute_file_digest;
 
 pub fn create_routes() -> Router<Arc<Coordinator>> {
     Router::new()
@@ -30,9 +28,7 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_versions))
         .route("/v1/internal/scores", post(compute_scores))
-        .route("/v1/internal/task", get(get_installed_task))
-        .route("/v1/internal/task-digests", post(compute_task_digests))
-        .route("/v1/internal/check/{run}", get(get_installed_check))
+        .route("/v1/internal/initial-task", post(stage_initial_task))
         .route("/v1/internal/trial", post(run_health_check))
 }
 
@@ -108,30 +104,8 @@ async fn compute_scores(
     })
 }
 
-async fn get_installed_task(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Option<String>>> {
-    match coordinator.read_own_task().await {
-        Err(error) if error.get_code() == ErrorCode::Unavailable => Err(error),
-        result => Ok(Json(result.ok())),
-    }
-}
-
-async fn compute_task_digests(
-    State(coordinator): CoordinatorState,
-    _: NodeCaller,
-    Json(paths): Json<Vec<String>>,
-) -> Result<Json<Vec<Option<String>>>> {
-    let directory = coordinator.config.task_directory.clone();
-    let compute_digests = move || Ok(paths.iter().map(|path| compute_file_digest(&directory, path)).collect());
-    coordinator.use_task_directory(run_blocking(compute_digests)).await.map(Json)
-}
-
-async fn get_installed_check(
-    State(coordinator): CoordinatorState,
-    _: NodeCaller,
-    Path(run): Path<u64>,
-) -> Result<Json<Option<InstalledCheck>>> {
-    coordinator.wait_for_read_barrier().await?;
-    coordinator.read_installed_check(run).await.map(Json)
+async fn stage_initial_task(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Hash>> {
+    coordinator.stage_initial_task().await.map(Json)
 }
 
 async fn run_health_check(
@@ -139,5 +113,5 @@ async fn run_health_check(
     _: NodeCaller,
     Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
-    coordinator.use_task_directory(coordinator.run_health_check(request)).await.map(Json)
+    coordinator.run_health_check(request).await.map(Json)
 }

@@ -17,6 +17,7 @@ mod releases;
 mod restore;
 mod runs;
 mod sites;
+mod tasks;
 mod uploads;
 mod versions;
 
@@ -46,6 +47,7 @@ fn create_public_routes() -> Routes {
         restore::create_routes(),
         runs::create_routes(),
         sites::create_routes(),
+        tasks::create_routes(),
         uploads::create_routes(),
         versions::create_routes(),
     ]

@@ -2,12 +2,14 @@
 
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::BytesRejection;
-use axum::extract::{FromRequest, Request};
+use axum::extract::{DefaultBodyLimit, FromRequest, Request};
 use axum::http::request::Parts;
+use pessimist_check::TaskBundle;
 use pessimist_ledger::{Hash, Revision};
 use pessimist_protocol::wire::REVISION_HEADER;
 
 use super::access::get_certificate;
+use super::tasks::TASKS_PATH;
 use crate::error::{Error, Result};
 
 #[derive(Clone, Copy)]
@@ -15,7 +17,11 @@ struct BodyHash(Hash);
 
 /// Reads the whole body, so that the caller's authorization is checked when the request is complete.
 pub async fn buffer_body(parts: &mut Parts, body: Body) -> Result<Body, BytesRejection> {
-    let bytes = Bytes::from_request(Request::new(body), &()).await?;
+    let mut request = Request::new(body);
+    if parts.uri.path() == TASKS_PATH {
+        DefaultBodyLimit::max(TaskBundle::MAX_BYTES).apply(&mut request);
+    }
+    let bytes = Bytes::from_request(request, &()).await?;
     parts.extensions.insert(BodyHash(Hash::digest_bytes(&bytes)));
     Ok(bytes.into())
 }

@@ -5,13 +5,12 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{NextTask, PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
+use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
-use crate::run_context::create_run_spec;
 use crate::state::propose_for;
 
 pub fn create_routes() -> Routes {
@@ -19,7 +18,6 @@ pub fn create_routes() -> Routes {
         .routes(routes!(start_run, list_runs))
         .routes(routes!(get_run))
         .routes(routes!(get_run_description))
-        .routes(routes!(get_next_task))
         .routes(routes!(cancel_run))
         .routes(routes!(list_rounds))
         .routes(routes!(set_schedule, clear_schedule))
@@ -27,8 +25,8 @@ pub fn create_routes() -> Routes {
 
 /// Start a run
 ///
-/// One run is active at a time. It continues the latest version, unless the task has changed:
-/// then it starts a new policy. The answering node first checks that it can load the reference log and check.
+/// One run is active at a time. It continues the latest version, or records a new start if the task or its check has changed.
+/// A run of another task than the active one activates that task by releasing a version.
 #[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn start_run(
     State(coordinator): CoordinatorState,
@@ -40,7 +38,7 @@ async fn start_run(
         Some(duration_ms) => Some(coordinator.get_confirmed_time_ms()?.saturating_add(duration_ms)),
         None => finish_by_ms,
     };
-    let spec = create_run_spec(parameters, &coordinator).await?;
+    let spec = coordinator.create_run_spec(parameters).await?;
     let command =
         Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
     Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
@@ -87,18 +85,6 @@ async fn get_run_description(
     }))
 }
 
-/// Get the task that the next run would use
-///
-/// It is the schedule's, or else the one in the answering node's task directory.
-#[utoipa::path(get, path = "/v1/next-task", tags = ["site", "operator"], responses((status = OK, description = "The task", body = NextTask)))]
-async fn get_next_task(State(coordinator): CoordinatorState, _: ReadCaller) -> Result<Json<NextTask>> {
-    let task_text = match coordinator.read_ledger(|ledger| ledger.get_schedule())? {
-        Some(schedule) => schedule.spec.task_text,
-        None => coordinator.read_own_task().await?,
-    };
-    Ok(Json(NextTask { task_text }))
-}
-
 /// Cancel a run
 ///
 /// Its pending uploads are rejected, and nothing is released. A finished run is returned unchanged.
@@ -127,7 +113,7 @@ async fn list_rounds(
 
 /// Schedule a nightly run
 ///
-/// The task text is fixed now. After a change to task.toml, set the schedule again.
+/// Each run uses the task that is active at its start. A task that the request chooses becomes the active one.
 #[utoipa::path(put, path = "/v1/schedule", tag = "operator", responses((status = OK, description = "The schedule", body = Schedule)))]
 async fn set_schedule(
     State(coordinator): CoordinatorState,
@@ -135,14 +121,12 @@ async fn set_schedule(
     Json(request): Json<ScheduleRequest>,
 ) -> Result<Json<Schedule>> {
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
-    let spec = create_run_spec(parameters, &coordinator).await?;
+    let spec = coordinator.create_run_spec(parameters).await?;
     let effective_from_ms = coordinator.get_confirmed_time_ms()?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };
     schedule.validate_fields()?;
-    coordinator
-        .with_operator(&operator)
-        .propose_command(Command::SetSchedule { schedule: Some(schedule.clone()) })
-        .await?;
+    let command = Command::SetSchedule { schedule: Some(schedule.clone()) };
+    coordinator.with_operator(&operator).propose_command(command).await?;
     Ok(Json(schedule))
 }
 

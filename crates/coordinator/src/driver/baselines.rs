@@ -1,13 +1,14 @@
-//! The start of a run: the initial version of a new policy, and fresh scores of the versions that the gate compares with.
+//! The start of a run: a new start if the task or its check has changed, and the scores that the gate compares with.
 
-use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pessimist_check::ReferenceCheck;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Baselines, Command, Manifest, Queries, ScoredVersion, Version};
+use pessimist_ledger::{
+    Baselines, Command, FLEET_BASELINE_SCORE, Manifest, Queries, RunStatus, TaskQueries, Version, is_fleet_check,
+};
 use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
@@ -18,8 +19,9 @@ use pessimist_round::{
 use pessimist_task::Task;
 
 use super::Driver;
+use super::confirmation::{describe_changed_score, is_reproduced};
 use crate::error::{Error, Result};
-use crate::run_context::RunContext;
+use crate::state::Coordinator;
 
 /// Without baselines no round can be gated, so the run fails after this many failed checks in a row.
 const MAX_CHECK_ATTEMPT_COUNT: usize = 3;
@@ -29,18 +31,20 @@ impl Driver {
     pub(super) async fn create_initial_version(&self, run: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
         let context = self.coordinator.get_run_context(run).await?;
-        self.require_current_check(run, None).await?;
-        let (check, bytes) = (context.get_reference_check().await?, create_initial_model(context.clone()).await?);
+        let check = self.coordinator.get_reference(run).await?.check.create_scope();
         let inherited = self.inherit_policy(&context.task, &check).await?;
-        let (bytes, score) = select_first_model(&check, bytes, inherited).await?;
+        let (bytes, score) =
+            select_first_model(&check, self.coordinator.create_initial_model(run).await?, inherited).await?;
         let model = self.coordinator.store_version_blob(bytes).await?;
-        Ok(Command::PublishInitialVersion {
-            run,
-            model,
-            check_id: check.get_id().to_owned(),
-            score,
-            now_ms: get_now_ms(),
-        })
+        if let Some(cause) = self.confirm_first_score(&check, run, model.hash, score).await? {
+            return Ok(self.fail_run(run, cause));
+        }
+        Ok(Command::PublishInitialVersion { run, model, check_id: check.get_id().into(), score, now_ms: get_now_ms() })
+    }
+
+    pub(super) fn fail_run(&self, run: u64, cause: impl std::fmt::Display) -> Command {
+        let detail = Some(format!("on node {}: {cause}", self.coordinator.config.name));
+        Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() }
     }
 
     /// Returns the previous version's policy as a model of `task`, if `task` can continue from it (P5).
@@ -81,50 +85,45 @@ impl Driver {
         Ok(Some(task))
     }
 
+    /// A version keeps the score that it was published with. If the check no longer gives that, the run needs a new start.
     pub(super) async fn score_baselines(&self, run: u64, previous: u64, best: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
-        let context = self.coordinator.get_run_context(run).await?;
-        self.require_current_check(run, Some(self.coordinator.get_version(previous)?.manifest.model_hash)).await?;
-        let check = context.get_reference_check().await?;
-        let check_id = check.get_id().to_owned();
-        let forbidden_version = self.find_forbidden_release(&context.task)?;
-        let previous_score = self.score_version(&check, previous).await?;
-        let best_score = if best == previous { previous_score } else { self.score_version(&check, best).await? };
-        let mut run_best = self.coordinator.read_ledger(|ledger| ledger.get_run(run))?.and_then(|run| run.best);
-        if let Some(scored) = &mut run_best {
-            scored.score = match scored.version {
-                version if version == previous => previous_score,
-                version if version == best => best_score,
-                version => self.score_version(&check, version).await?,
-            };
-        }
-        let released = match run_best {
-            Some(_) if !check.is_fleet() => self.score_release(&check, &context, [previous, best]).await?,
-            _ => None,
-        };
-        let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, run_best, released };
-        Ok(Command::RecordBaselines { run, version: previous, baselines })
-    }
-
-    /// Returns `None` if the release is one of `scored_versions`, or if the check cannot score it.
-    async fn score_release(
-        &self,
-        check: &Arc<ReferenceCheck>,
-        context: &RunContext,
-        scored_versions: [u64; 2],
-    ) -> Result<Option<ScoredVersion>> {
-        let version = self.coordinator.read_ledger(|ledger| ledger.get_release())?.map(|release| release.version);
-        let Some(version) = version.filter(|version| !scored_versions.contains(version)) else { return Ok(None) };
-        let compute_score = async {
-            match self.load_comparable_model(&self.coordinator.get_version(version)?.manifest, context).await? {
-                Some(_) => self.score_version(check, version).await.map(|score| Some(ScoredVersion { version, score })),
-                None => Ok(None),
+        let coordinator = &self.coordinator;
+        let check = coordinator.get_reference(run).await?.check.create_scope();
+        let (check_id, manifest) = (check.get_id().to_owned(), coordinator.get_version(previous)?.manifest);
+        if manifest.run != run {
+            let bytes = coordinator.load_version_blob(manifest.model_hash).await?;
+            let score = score_with_retries(&check, bytes.clone()).await?;
+            if let Some(cause) = self.confirm_first_score(&check, run, manifest.model_hash, score).await? {
+                return Ok(self.fail_run(run, cause));
             }
+            // The fleet check compares only scores of one round.
+            if check.is_fleet() != is_fleet_check(&manifest.check_id)
+                || !(check.is_fleet() || is_reproduced(manifest.score, score))
+            {
+                // A simulator that has lost its data also gives other scores, so only an operator can accept them.
+                let activation = coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
+                if manifest.check_id == check_id
+                    && check.is_command()
+                    && activation.is_none_or(|active| active.last_run < manifest.run)
+                {
+                    return Ok(self.fail_run(run, describe_changed_score(&manifest, score)));
+                }
+                let model = coordinator.store_version_blob(bytes).await?;
+                return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+            }
+        }
+        let best = coordinator.get_version(best)?.manifest;
+        let [previous_score, best_score] = if check.is_fleet() {
+            [FLEET_BASELINE_SCORE; 2]
+        } else if best.check_id == check_id || best.version == previous {
+            [manifest.score, best.score]
+        } else {
+            [manifest.score, score_with_retries(&check, coordinator.load_version_blob(best.model_hash).await?).await?]
         };
-        Ok(compute_score.await.unwrap_or_else(|error| {
-            tracing::warn!(version, %error, "cannot score the released version");
-            None
-        }))
+        let forbidden_version = self.find_forbidden_release(&coordinator.get_run_context(run).await?.task)?;
+        let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, ..Baselines::default() };
+        Ok(Command::RecordBaselines { run, version: previous, baselines })
     }
 
     /// Returns the released version if it can break a limit of `task`. Its score could come from doing so.
@@ -137,20 +136,17 @@ impl Driver {
             .filter(|earlier| is_policy_comparable(earlier, task) && has_narrower_limits(earlier, task))
             .map(|_| release.version))
     }
-
-    pub(super) async fn score_version(&self, check: &Arc<ReferenceCheck>, version: u64) -> Result<f64> {
-        let model_hash = self.coordinator.get_version(version)?.manifest.model_hash;
-        score_with_retries(check, self.coordinator.load_version_blob(model_hash).await?).await
-    }
 }
 
-pub(super) async fn create_initial_model(context: Arc<RunContext>) -> Result<Bytes> {
-    let reference = context.get_reference_log().await?;
-    run_blocking(move || {
-        let model = GlobalModel::create_initial(&context.task, reference.log.as_ref(), &context.settings);
-        Ok(model.map_err(Error::from_invalid_input)?.to_bytes().into())
-    })
-    .await
+impl Coordinator {
+    pub(super) async fn create_initial_model(&self, run: u64) -> Result<Bytes> {
+        let (context, reference) = (self.get_run_context(run).await?, self.get_reference(run).await?);
+        run_blocking(move || {
+            let model = GlobalModel::create_initial(&context.task, reference.log.as_ref(), &context.settings);
+            Ok(model.map_err(Error::from_invalid_input)?.to_bytes().into())
+        })
+        .await
+    }
 }
 
 /// Returns the better model and its score. The fleet check has no evaluators before a task's first version, but the
@@ -180,14 +176,14 @@ pub(super) fn use_check<T>(check: &ReferenceCheck, run_job: impl FnOnce(Check) -
     run_job(if check.is_fleet() { Check::Fleet } else { Check::External(&score_policy) })
 }
 
-async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {
+pub(super) async fn score_with_retries(check: &Arc<ReferenceCheck>, model: Bytes) -> Result<f64> {
     retry_check(|| score_model(check.clone(), model.clone())).await.map_err(|error| {
         Error::from_invalid_input(error.context(format!("the reference check failed {MAX_CHECK_ATTEMPT_COUNT} times")))
     })
 }
 
 /// Returns the first score, or the error of the last attempt.
-pub(super) async fn retry_check<E: Display, F: Future<Output = Result<f64, E>>>(
+pub(super) async fn retry_check<E: std::fmt::Display, F: Future<Output = Result<f64, E>>>(
     run_check: impl Fn() -> F,
 ) -> Result<f64, E> {
     for _ in 1..MAX_CHECK_ATTEMPT_COUNT {

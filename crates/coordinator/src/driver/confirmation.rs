@@ -1,81 +1,160 @@
-//! Confirms that the scores with which a candidate is compared still hold under the reference command (P5).
+//! A reference command's score counts only if a majority of the replicas reproduces it (P5).
 //!
-//! No watch of files covers all of a command's inputs, such as subdirectories, installed packages or a database.
+//! The bundle fixes the command's files, but not the software that is installed on each machine.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pessimist_check::ReferenceCheck;
-use pessimist_ledger::{Queries, Run, check_gate, is_within_tolerance};
+use pessimist_ledger::{Hash, Manifest, is_within_tolerance};
+use pessimist_protocol::wire::ErrorCode;
 
-use super::Driver;
+use super::baselines::{retry_check, score_with_retries};
+use super::{Driver, HealthCheckRequest};
+use crate::error::{Error, Result};
 
-/// The rounding error of a deterministic command, relative to the score or to 1.
+/// Different processors round differently, and a simulator amplifies that. This is a tenth of the gate's tolerance.
+const MACHINE_TOLERANCE: f64 = 0.002;
+/// On one machine, only the order of parallel sums can differ between two calls.
 const ROUNDING_TOLERANCE: f64 = 1e-6;
-/// A score that moves this many times further than between two consecutive calls has not moved by noise.
-const MIN_CHANGE_TO_NOISE_RATIO: f64 = 100.0;
 
-fn is_reproduced(left: f64, right: f64) -> bool {
+/// Why a score does not count.
+pub(super) type Objection = Option<String>;
+
+fn is_rounding_error(left: f64, right: f64) -> bool {
     (left - right).abs() <= ROUNDING_TOLERANCE * left.abs().max(1.0)
 }
 
+/// Returns whether two machines with the same simulator can give one policy both scores.
+pub(super) fn is_reproduced(left: f64, right: f64) -> bool {
+    is_rounding_error(left, right) || (left - right).abs() <= MACHINE_TOLERANCE * left.abs()
+}
+
+pub(super) fn describe_changed_score(manifest: &Manifest, score: f64) -> String {
+    format!(
+        "the reference command scores version {} {score}, but it was published with {}; if its simulator was changed on \
+         purpose, run `pessimist tasks activate`",
+        manifest.version, manifest.score
+    )
+}
+
 impl Driver {
-    /// Scores the parent again, and outdates `check` if a changed score of an earlier version exceeds the candidate's `score`.
-    /// Returns why the candidate must be refused, if the command is not deterministic.
-    pub(super) async fn confirm_baselines(
+    /// Confirms this node's `score` of a model on which a run will start.
+    pub(super) async fn confirm_first_score(
         &self,
         check: &Arc<ReferenceCheck>,
-        run: &Run,
+        run: u64,
+        model_hash: Hash,
         score: f64,
-    ) -> anyhow::Result<Option<anyhow::Error>> {
-        let baselines = run.baselines.as_ref().expect("a round opens after its run's baselines");
-        if !check.is_command() || check.is_outdated() || check_gate(score, baselines).is_err() {
+    ) -> Result<Objection> {
+        if !check.is_command() {
             return Ok(None);
         }
-        let state = self.coordinator.read_ledger(|ledger| ledger.get_state())?;
-        let (parent, best) = state.latest_version.zip(state.best_version).expect("a sealed round has a parent");
-        let score_again = async |version| {
-            self.score_version(check, version).await.with_context(|| format!("cannot score version {version} again"))
-        };
-        let parent_score = score_again(parent).await?;
-        if is_reproduced(parent_score, baselines.previous_score) {
-            // The parent's stored score is newer than the others.
-            if !check.is_drift_ignored() {
-                return Ok(None);
-            }
-        } else {
-            // New baselines would be as noisy as the stored ones.
-            let repeated_score = score_again(parent).await?;
-            if MIN_CHANGE_TO_NOISE_RATIO * (parent_score - repeated_score).abs()
-                > (parent_score - baselines.previous_score).abs()
-            {
-                return Ok((!is_within_tolerance(score, parent_score.min(repeated_score))).then(|| {
-                    anyhow!(
-                        "the reference command scored the candidate {score}, and then version {parent} {parent_score} \
-                         and {repeated_score}; give it a fixed random seed"
-                    )
-                }));
-            }
+        let (noise, dissent) =
+            tokio::join!(self.detect_noise(check, model_hash, score), self.count_votes(run, model_hash, score));
+        match noise? {
+            Some(cause) => Ok(Some(cause)),
+            None => self.yield_to_majority(run, model_hash, dissent?).await,
         }
-        let others = run.best.into_iter().chain(run.released_baseline).map(|scored| (scored.version, scored.score));
-        let earlier_scores: BTreeMap<_, _> =
-            others.chain([(best, baselines.best_score), (parent, baselines.previous_score)]).collect();
-        for (version, earlier) in earlier_scores.into_iter().rev() {
-            let current = if version == parent { parent_score } else { score_again(version).await? };
-            // A fall below `score` is ignored: a faulty command's low scores would pass any later candidate.
-            if current > score && !is_reproduced(current, score) && !is_reproduced(current, earlier) {
-                if score >= earlier || !is_within_tolerance(score, current) {
-                    let cause = format!("the reference command scored version {version} {earlier}, and now {current}");
-                    return Ok(check.record_unwatched_change().context(cause).err());
+    }
+
+    /// Confirms this node's `score` of a candidate, and that its simulator is still the one that scored `parent`.
+    pub(super) async fn confirm_candidate_score(
+        &self,
+        check: &Arc<ReferenceCheck>,
+        run: u64,
+        parent: &Manifest,
+        model_hash: Hash,
+        score: f64,
+    ) -> Result<Objection> {
+        let score_parent =
+            async { score_with_retries(check, self.coordinator.load_version_blob(parent.model_hash).await?).await };
+        let (parent_score, dissent) = tokio::join!(score_parent, self.count_votes(run, model_hash, score));
+        let cause = match parent_score {
+            Ok(parent_score) if is_reproduced(parent.score, parent_score) => {
+                // The ledger compares with the published score, which another machine may have rounded down.
+                if is_within_tolerance(score, parent.score) && !is_within_tolerance(score, parent_score) {
+                    return Ok(Some(format!("this node scores the candidate {score}, and its parent {parent_score}")));
                 }
-                // A version that the candidate does not overtake is compared with later candidates too.
-                check.record_drift();
-                if check.is_outdated() {
-                    break;
+                return self.yield_to_majority(run, model_hash, dissent?).await;
+            }
+            Ok(parent_score) => match self.detect_noise(check, parent.model_hash, parent_score).await {
+                Ok(Some(cause)) => cause,
+                _ => describe_changed_score(parent, parent_score),
+            },
+            Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
+                format!("cannot score version {} again: {error}", parent.version)
+            }
+            Err(error) => return Err(error),
+        };
+        let request = HealthCheckRequest { run, model_hash: Some(parent.model_hash) };
+        self.try_leadership_transfer(request, Some(parent.score), &cause).await?;
+        Ok(Some(cause))
+    }
+
+    async fn detect_noise(&self, check: &Arc<ReferenceCheck>, model_hash: Hash, score: f64) -> Result<Objection> {
+        let repeated = score_with_retries(check, self.coordinator.load_version_blob(model_hash).await?).await?;
+        Ok((!is_rounding_error(score, repeated)).then(|| {
+            format!(
+                "the reference command gave one policy the scores {score} and {repeated}; give it a fixed random seed"
+            )
+        }))
+    }
+
+    /// Returns `None` as soon as a majority of the voters, this node included, gives the model `score`. Fails while
+    /// the voters that do not answer could decide.
+    async fn count_votes(&self, run: u64, model_hash: Hash, score: f64) -> Result<Option<Dissent>> {
+        let (voters, request) = (
+            self.coordinator.consensus.get_status().get_voters(),
+            HealthCheckRequest { run, model_hash: Some(model_hash) },
+        );
+        let others = voters.iter().filter(|voter| voter.peer.name != self.coordinator.config.name);
+        let mut replies: FuturesUnordered<_> = others
+            .map(async |voter| (&voter.peer.name, retry_check(|| self.request_score(voter, &request)).await))
+            .collect();
+        let (mut scores, mut causes, mut silent_count) = (vec![score], Vec::new(), 0);
+        let has_majority = |scores: &[f64], score, added_count: usize| {
+            2 * (scores.iter().filter(|&&other| is_reproduced(score, other)).count() + added_count) > voters.len()
+        };
+        while !has_majority(&scores, score, 0) {
+            match replies.next().await {
+                Some((name, Ok(other))) => {
+                    scores.push(other);
+                    causes.push(format!("node {name}: {other}"));
+                }
+                Some((_, Err(error))) => {
+                    silent_count += usize::from(error.get_code() != ErrorCode::InvalidRequest);
+                    causes.push(error.to_string());
+                }
+                None => {
+                    let cause =
+                        format!("no majority of the replicas reproduces the score {score} ({})", causes.join("; "));
+                    let find_majority =
+                        |count| scores.iter().copied().find(|&other| has_majority(&scores, other, count));
+                    let majority_score = find_majority(0);
+                    if majority_score.is_none() && find_majority(silent_count).is_some() {
+                        return Err(Error::new(ErrorCode::Unavailable, cause));
+                    }
+                    return Ok(Some(Dissent { cause, majority_score }));
                 }
             }
         }
         Ok(None)
     }
+
+    /// Passes the leadership on if a majority agrees on another score.
+    async fn yield_to_majority(&self, run: u64, model_hash: Hash, dissent: Option<Dissent>) -> Result<Objection> {
+        let Some(Dissent { cause, majority_score }) = dissent else { return Ok(None) };
+        if majority_score.is_some() {
+            let request = HealthCheckRequest { run, model_hash: Some(model_hash) };
+            self.try_leadership_transfer(request, majority_score, &cause).await?;
+        }
+        Ok(Some(cause))
+    }
+}
+
+struct Dissent {
+    cause: String,
+    majority_score: Option<f64>,
 }

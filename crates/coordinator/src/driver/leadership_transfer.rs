@@ -1,4 +1,4 @@
-//! Passes the leadership to another replica when the reference log or the reference check is broken only on this one.
+//! Passes the leadership to another replica when the reference check fails, or gives other scores, only on this one.
 
 use std::time::Duration;
 
@@ -10,7 +10,8 @@ use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 
 use super::Driver;
-use super::baselines::{create_initial_model, score_model};
+use super::baselines::score_model;
+use super::confirmation::is_reproduced;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -32,19 +33,24 @@ pub struct HealthCheckRequest {
 impl Coordinator {
     pub async fn run_health_check(&self, request: HealthCheckRequest) -> Result<f64> {
         self.wait_for_read_barrier().await?;
-        let context = self.get_run_context(request.run).await?;
-        let (_, check) = (context.get_reference_log().await?, context.get_reference_check().await?);
+        let check = self.get_reference(request.run).await?.check.create_scope();
         let model = match request.model_hash {
             Some(hash) => self.load_version_blob(hash).await?,
-            None => create_initial_model(context).await?,
+            None => self.create_initial_model(request.run).await?,
         };
-        score_model(check, model).await.map_err(Error::from_invalid_input)
+        score_model(check.clone(), model).await.map_err(Error::from_invalid_input)
     }
 }
 
 impl Driver {
-    /// Returns `Ok` if no other replica passes the health check, so that the failure that `cause` describes is final.
-    pub(super) async fn try_leadership_transfer(&self, request: HealthCheckRequest, cause: &str) -> Result<()> {
+    /// Returns `Ok` if no other replica passes the health check, with `expected_score` if that is given. The failure that
+    /// `cause` describes is then final.
+    pub(super) async fn try_leadership_transfer(
+        &self,
+        request: HealthCheckRequest,
+        expected_score: Option<f64>,
+        cause: &str,
+    ) -> Result<()> {
         let coordinator = &self.coordinator;
         let position = (request.run, coordinator.read_ledger(|ledger| ledger.get_state())?.last_round);
         let (last_position, count) = *coordinator.leadership_transfers.lock();
@@ -54,36 +60,29 @@ impl Driver {
         }
         let mut voters = coordinator.consensus.get_status().get_voters();
         voters.retain(|voter| voter.peer.name != coordinator.config.name);
-        let Some(successor) = self.find_healthy_voter(voters, &request).await else { return Ok(()) };
+        let health_checks = voters.into_iter().map(async |voter| {
+            let score = self.request_score(&voter, &request).await.ok()?;
+            expected_score.is_none_or(|expected| is_reproduced(expected, score)).then_some(voter)
+        });
+        let health_checks: FuturesUnordered<_> = health_checks.collect();
+        let Some(successor) = health_checks.filter_map(std::future::ready).next().await else { return Ok(()) };
         let name = &successor.peer.name;
         tracing::error!(cause, successor = name, "the reference check fails only on this node; passing the leadership");
         *coordinator.leadership_transfers.lock() = (position, count + 1);
-        self.pass_leadership(&successor).await
-    }
-
-    /// Returns the first of `voters` that passes the health check.
-    pub(super) async fn find_healthy_voter(&self, voters: Vec<Member>, request: &HealthCheckRequest) -> Option<Member> {
-        let health_checks =
-            voters.into_iter().map(async |voter| self.request_score(&voter, request).await.map(|_| voter));
-        let health_checks: FuturesUnordered<_> = health_checks.collect();
-        health_checks.filter_map(std::future::ready).next().await
-    }
-
-    /// Returns the score of the health check, or `None` if `voter` fails it.
-    pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Option<f64> {
-        let peer = self.coordinator.peers.get_member_peer(voter);
-        let timeout_seconds = self.coordinator.get_run_context(request.run).await.ok()?.task.reference.timeout_seconds;
-        tokio::select! {
-            result = peer.request_health_check(request, timeout_seconds) => result.ok(),
-            () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => None,
-        }
-    }
-
-    /// Returns only if the transfer has failed.
-    pub(super) async fn pass_leadership(&self, successor: &Member) -> Result<()> {
-        let name = &successor.peer.name;
-        self.coordinator.consensus.transfer_leadership(successor.id).await?;
+        coordinator.consensus.transfer_leadership(successor.id).await?;
         tokio::time::sleep(TRANSFER_TIMEOUT).await;
         Err(Error::new(ErrorCode::Unavailable, format!("node {name} has not taken over the leadership")))
+    }
+
+    /// Returns the score of `voter`'s health check. The error of a failed reference check has the code `InvalidRequest`.
+    pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Result<f64> {
+        let peer = self.coordinator.peers.get_member_peer(voter);
+        let timeout_seconds = self.coordinator.get_run_context(request.run).await?.task.reference.timeout_seconds;
+        tokio::select! {
+            result = peer.request_health_check(request, timeout_seconds) => result,
+            () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => {
+                Err(peer.create_error(ErrorCode::Unavailable, "no answer"))
+            }
+        }
     }
 }

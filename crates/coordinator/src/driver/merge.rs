@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Hash, Manifest, Queries, SealedRound, Version};
+use pessimist_ledger::{Command, Manifest, Queries, SealedRound, Version};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
@@ -24,7 +24,7 @@ impl Driver {
         let sealed = sealed.ok_or_else(|| Error::new(ErrorCode::Conflict, format!("round {round} is over")))?;
         let run = sealed.run.run;
         let context = coordinator.get_run_context(run).await?;
-        let check = context.get_reference_check().await?;
+        let check = coordinator.get_reference(run).await?.check.create_scope();
 
         self.set_phase(DriverPhase::Scoring);
         let collector = self.get_collector(&sealed.round).await?;
@@ -34,7 +34,7 @@ impl Driver {
 
         self.set_phase(DriverPhase::Merging);
         let round_scores = Arc::clone(&collector.round_scores);
-        let (merge_check, run_record) = (check.clone(), sealed.run.clone());
+        let (merge_check, parent) = (check.clone(), coordinator.get_version(sealed.round.base_version)?.manifest);
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
             use_check(&merge_check, |check| {
@@ -61,23 +61,19 @@ impl Driver {
             (start, try_join_all(files.into_iter().map(|bytes| coordinator.store_version_blob(bytes))).await)
         };
         let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
-        let mut decision = decision?;
-        let mut refusal_cause = None;
-        if let Some(score) = decision.get_score() {
-            match self.confirm_baselines(&check, &run_record, score).await {
-                Ok(cause) => refusal_cause = cause,
-                Err(error) => decision.set_check_error(&error),
-            }
+        let (mut decision, blobs) = (decision?, blobs?);
+        if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
+            self.try_leadership_transfer(HealthCheckRequest { run, model_hash: Some(blobs[0].hash) }, None, cause)
+                .await?;
+        }
+        if let Some(score) = decision.get_score().filter(|_| check.is_command())
+            && let Some(cause) = self.confirm_candidate_score(&check, run, &parent, blobs[0].hash, score).await?
+        {
+            decision.set_check_error(cause);
         }
         coordinator.metrics.record_phase("checking", start);
-        if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
-            let model_hash = Some(Hash::digest_bytes(&decision.list_blobs()[0]));
-            self.try_leadership_transfer(HealthCheckRequest { run, model_hash }, cause).await?;
-        }
-        // The command works, so another leader would not help.
-        refusal_cause.iter().for_each(|cause| decision.set_check_error(cause));
         self.set_phase(DriverPhase::Publishing);
-        Ok(decision.into_command(&blobs?, get_now_ms()))
+        Ok(decision.into_command(&blobs, get_now_ms()))
     }
 
     /// Omits a released version that the check cannot score, so that the run continues but does not replace it.
@@ -100,11 +96,7 @@ impl Driver {
     }
 
     /// Returns `None` if the version's policy cannot run on the run's task.
-    pub(super) async fn load_comparable_model(
-        &self,
-        manifest: &Manifest,
-        context: &RunContext,
-    ) -> Result<Option<GlobalModel>> {
+    async fn load_comparable_model(&self, manifest: &Manifest, context: &RunContext) -> Result<Option<GlobalModel>> {
         let bytes = self.coordinator.load_version_blob(manifest.model_hash).await?;
         let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
         // A restore can have lost the text of its task.

@@ -5,7 +5,6 @@
 
 mod baselines;
 mod confirmation;
-mod installed_check;
 mod leadership_transfer;
 mod merge;
 mod upgrade;
@@ -15,13 +14,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use pessimist_ledger::{
-    Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus, RunStatus,
-};
+use pessimist_ledger::{Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus};
 use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
-pub use self::installed_check::InstalledCheck;
 pub use self::leadership_transfer::HealthCheckRequest;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
@@ -32,8 +28,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The planner's times are on the wall clock, which can jump while the driver sleeps on the monotonic one.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
-/// How long an overdue run waits for its task directory, which tells whether its scores are current.
-const OVERDUE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CLOCK_STEP_MS: u64 = 2000;
 
 /// The driver of one leadership term.
@@ -53,6 +47,7 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
         tokio::select! {
             () = driver.execute_actions() => {}
             () = driver.score_arrivals() => {}
+            () = coordinator.import_task_when_ready().then(|()| std::future::pending()) => {}
             _ = status.wait_for(|status| !status.is_leader() || status.term != term) => {}
         }
         *coordinator.driver_phase.lock() = None;
@@ -105,16 +100,10 @@ impl Driver {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
                 if error.get_code() == ErrorCode::InvalidRequest {
-                    self.try_leadership_transfer(HealthCheckRequest { run, model_hash: None }, &error.to_string())
-                        .await?;
-                    if self.coordinator.adopt_installed_command(run).await? {
-                        tracing::warn!(run, "the run continues with the reference command that has replaced its own");
-                        return Ok(());
-                    }
+                    let request = HealthCheckRequest { run, model_hash: None };
+                    self.try_leadership_transfer(request, None, &error.to_string()).await?;
                 }
-                let detail = Some(format!("on node {}: {error}", self.coordinator.config.name));
-                self.commit_command(Command::FinishRun { run, status: RunStatus::Failed, detail, now_ms: get_now_ms() })
-                    .await
+                self.commit_command(self.fail_run(run, error)).await
             }
             (result, _) => result,
         }
@@ -124,20 +113,10 @@ impl Driver {
         let coordinator = &self.coordinator;
         let run = coordinator.read_ledger(|ledger| active_run.map_or(Ok(None), |run| ledger.get_run(run)))?;
         let finish_by_ms = run.and_then(|run| run.finish_by_ms).filter(|_| !planner.is_clock_unconfirmed);
-        let check = match active_run {
-            // The task directory may hang, and the planner needs no check to end a run.
-            Some(run) => tokio::select! {
-                biased;
-                () = wait_for_deadline(finish_by_ms).then(|()| tokio::time::sleep(OVERDUE_LOAD_TIMEOUT)) => None,
-                check = async { coordinator.get_run_context(run).await?.get_reference_check().await } => Some(check?),
-            },
-            None => None,
-        };
-        let check_id = check.as_ref().map_or("", |check| check.get_id());
         let mut status = coordinator.consensus.watch_status();
         status.mark_unchanged();
         let (state, action) = coordinator.heartbeats.read_activity(|activity| {
-            let input = PlannerInput { now_ms: get_now_ms(), check_id, activity };
+            let input = PlannerInput { now_ms: get_now_ms(), activity };
             coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, planner.plan_next_action(ledger, &input)?)))
         })?;
         if state.active_run != active_run {
@@ -161,11 +140,11 @@ impl Driver {
                     coordinator.prepare_restore_finish(force).await.map(Some)
                 }
                 Action::Propose(command) => Ok(Some(command)),
-                Action::CreateInitialVersion { run } => self.create_initial_version(run).await.map(Some),
+                Action::CreateInitialVersion { run } => Box::pin(self.create_initial_version(run)).await.map(Some),
                 Action::ScoreBaselines { run, previous, best } => {
-                    self.score_baselines(run, previous, best).await.map(Some)
+                    Box::pin(self.score_baselines(run, previous, best)).await.map(Some)
                 }
-                Action::Merge { round } => self.merge_round(round).await.map(Some),
+                Action::Merge { round } => Box::pin(self.merge_round(round)).await.map(Some),
             }
         };
         // A merge or a reference check can take minutes. It is abandoned when its run is cancelled or overdue.
@@ -173,22 +152,8 @@ impl Driver {
         let command = tokio::select! {
             biased;
             command = prepare_command => command,
-            _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(finish_by_ms))) => {
-                check.iter().for_each(|check| check.cancel_commands());
-                Ok(None)
-            }
+            _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(finish_by_ms))) => Ok(None),
         };
-        // The next plan loads the check again, and its new ID gets the baselines scored again.
-        if check.is_some_and(|check| check.is_outdated()) {
-            tracing::warn!("the reference command's files have changed, so the step's scores are discarded");
-            // The change may be only a log. A failure does not end the run then, but another replica may not have it.
-            if let (Err(error), Some(run)) = (command, active_run)
-                && error.get_code() == ErrorCode::InvalidRequest
-            {
-                self.try_leadership_transfer(HealthCheckRequest { run, model_hash: None }, &error.to_string()).await?;
-            }
-            return Ok(());
-        }
         match command? {
             Some(command) => self.commit_command(command).await,
             None => Ok(()),

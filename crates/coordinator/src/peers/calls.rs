@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClockReading, Peer, Progress};
 use crate::blob::BlobKey;
-use crate::driver::{HealthCheckRequest, InstalledCheck};
+use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::scoring::{ScoreOutcome, ScoreRequest};
@@ -123,19 +123,9 @@ impl Peer {
         }
     }
 
-    /// Returns the text of the node's task.toml, if it can read one.
-    pub async fn fetch_installed_task(&self, timeout: Duration) -> Result<Option<String>> {
-        self.fetch_json(self.build_request(Method::GET, "task", timeout)).await
-    }
-
-    /// Returns the digest of each of `paths` in the node's task directory.
-    pub async fn fetch_task_digests(&self, paths: &[String], timeout: Duration) -> Result<Vec<Option<String>>> {
-        self.fetch_json(self.build_request(Method::POST, "task-digests", timeout).json(paths)).await
-    }
-
-    /// Returns the node's files for the reference command of `run`, if it has that command.
-    pub async fn fetch_installed_check(&self, run: u64) -> Result<Option<InstalledCheck>> {
-        self.fetch_json(self.build_request(Method::GET, &format!("check/{run}"), WORK_TIMEOUT)).await
+    /// Makes the node serve its `initial_task` as a version blob, and returns the hash.
+    pub async fn stage_initial_task(&self) -> Result<Hash> {
+        self.fetch_json(self.build_request(Method::POST, "initial-task", TRANSFER_IDLE_TIMEOUT)).await
     }
 
     /// Returns the score that the node's own reference check gives.
@@ -147,7 +137,7 @@ impl Peer {
         self.fetch_json(self.build_health_check(request, timeout_seconds)).await
     }
 
-    /// `timeout_seconds` is that of the reference command, whose calls run one at a time. Its default fits `WORK_TIMEOUT`.
+    /// `timeout_seconds` is that of the reference command. Its default fits `WORK_TIMEOUT`.
     fn build_health_check(&self, request: &HealthCheckRequest, timeout_seconds: Option<f64>) -> RequestBuilder {
         let command_time = Duration::try_from_secs_f64(2.0 * timeout_seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX);
         self.build_request(Method::POST, "trial", WORK_TIMEOUT.saturating_add(command_time)).json(request)

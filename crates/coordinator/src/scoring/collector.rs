@@ -70,7 +70,7 @@ impl ScoreCollector {
             roster_size: round.roster_size,
             model_hash: parent.manifest.model_hash,
             merge_state_hash,
-            reference_digest: coordinator.get_run_context(round.run).await?.get_reference_log().await?.digest,
+            reference_digest: coordinator.get_reference(round.run).await?.digest,
             software_version: get_software_version(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;

@@ -105,9 +105,9 @@ impl Coordinator {
 
     async fn build_evaluation_states(&self, key: &EvaluationKey) -> Result<Arc<RoundScores>> {
         let context = self.get_run_context(key.run).await?;
-        let reference = context.get_reference_log().await?;
+        let reference = self.get_reference(key.run).await?;
         if (reference.digest, &get_software_version()) != (key.reference_digest, &key.software_version) {
-            let message = "its reference log or software version differs from the leader's";
+            let message = "its software version, or its import of the reference log, differs from the leader's";
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         let model = self.load_version_blob(key.model_hash).await?;

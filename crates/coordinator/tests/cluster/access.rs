@@ -28,7 +28,7 @@ fn list_routes() -> Vec<(String, String, serde_json::Value)> {
         }
     }
     for route in
-        ["GET ping", "GET blob", "PUT blob", "POST blob", "POST synchronize", "POST scores", "POST task-digests"]
+        ["GET ping", "GET blob", "PUT blob", "POST blob", "POST synchronize", "POST scores", "POST initial-task"]
     {
         let (method, name) = route.split_once(' ').unwrap();
         routes.push((method.into(), format!("/v1/internal/{name}"), serde_json::json!(["node"])));

@@ -1,7 +1,7 @@
-//! The first version of a changed task. `journal/bugs/open/bug-new-policy-skips-gate.md` explains the expected
-//! failures.
+//! The first version of a changed task, which is a new start.
 
 use pessimist_learn::GlobalModel;
+use pessimist_ledger::VersionKind;
 use pessimist_nn::{Matrix, Policy};
 use pessimist_protocol::wire::RunParameters;
 
@@ -31,6 +31,10 @@ async fn change_task_and_check(earlier_text: &str, current_text: &str, script: &
     cluster.set_check_behavior(script);
     start_run(current_text).await;
     assert_eq!(cluster.wait_until_opened(3).await.base_version, 3);
+    let start = cluster.operator.get_version(3).await.unwrap().manifest;
+    assert_eq!((start.kind, start.parent_score), (VersionKind::Initial, None), "it passes for an ordinary version");
+    assert!(cluster.operator.release_version(3).await.is_err());
+    assert_eq!(cluster.operator.get_status().await.unwrap().release.unwrap().version, 2);
     let load_version = async |version| {
         let manifest = cluster.operator.get_version(version).await.unwrap().manifest;
         let model = GlobalModel::from_bytes(&cluster.operator.download_model(&manifest).await.unwrap()).unwrap();
@@ -71,12 +75,6 @@ async fn fleet_check_keeps_the_policy_for_the_same_objective() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "another policy was not compared")]
-async fn fleet_check_keeps_the_policy_for_another_objective() {
-    assert_fleet_policy_is_kept("discount = 0.9", "discount = 0.8").await;
-}
-
-#[tokio::test]
 async fn inherited_policy_is_dropped_only_if_the_check_keeps_failing_on_it() {
     let text = TASK_TEXT.replace("discount = 0.9", "discount = 0.8");
     for (failure_count, expected_score) in [(3, 200.0), (6, 100.0)] {
@@ -105,27 +103,17 @@ async fn inherited_policy_is_clamped_to_a_narrower_range() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the first version lost over 2%")]
-async fn range_that_excludes_the_best_actions_keeps_the_score() {
-    let text = TASK_TEXT.replace("max = 1.0\n[reference]", &format!("max = {PENALIZED_LIMIT}\n[reference]"));
-    assert_score_is_kept(TASK_TEXT, &text).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the first version lost over 2%")]
-async fn new_constraint_keeps_the_score() {
-    let text = format!("{TASK_TEXT}[[constraints]]\nname = 'limit'\nexpression = 'position'\nmax = 0.5");
-    assert_score_is_kept(TASK_TEXT, &text).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the first version lost over 2%")]
-async fn removed_observation_keeps_the_score() {
-    assert_score_is_kept(&add_variable(TASK_TEXT, "[[observations]]"), TASK_TEXT).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the first version lost over 2%")]
-async fn added_action_keeps_the_score() {
-    assert_score_is_kept(TASK_TEXT, &add_variable(TASK_TEXT, "[[actions]]")).await;
+async fn change_that_the_previous_policy_cannot_follow_is_a_new_start_that_is_never_released() {
+    let narrower_text = TASK_TEXT.replace("max = 1.0\n[reference]", &format!("max = {PENALIZED_LIMIT}\n[reference]"));
+    let constrained_text = format!("{TASK_TEXT}[[constraints]]\nname = 'limit'\nexpression = 'position'\nmax = 0.5");
+    for (earlier_text, current_text) in [
+        (TASK_TEXT, &*narrower_text),
+        (TASK_TEXT, &constrained_text),
+        (&add_variable(TASK_TEXT, "[[observations]]"), TASK_TEXT),
+        (TASK_TEXT, &add_variable(TASK_TEXT, "[[actions]]")),
+    ] {
+        assert_eq!(change_task(earlier_text, current_text).await.map(|(score, _)| score), [200.0, 100.0]);
+    }
+    let fleet_text = TASK_TEXT.split("[reference]").next().unwrap();
+    assert_eq!(change_task(fleet_text, &fleet_text.replace("discount = 0.9", "discount = 0.8")).await[1].0, -1.0);
 }

@@ -8,7 +8,9 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig, run_coordinator};
+use pessimist_check::TaskBundle;
+use pessimist_coordinator::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig, run_coordinator};
+use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Hash, RejectionReason, Round, RoundStatus, RoundTiming, Run, SiteId, Upload, UploadHeader};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
@@ -47,6 +49,11 @@ max = 1.0
 [reference]
 command = ["sh", "check.sh"]
 "#;
+
+/// Runs `state/behavior.sh` in the cluster's directory, with the node's name in `$node`.
+const CHECK_SCRIPT: &str = r#"cd "${PWD%/data/checks/*}"; node=${PWD##*/}; cd ..
+for path in state/version-*; do cmp -s "$1" $path && cat state/score-${path#*-} && exit; done
+. state/behavior.sh"#;
 
 const LEARNER_SETTINGS: &str = r#"{"probe_count": 64, "policy_step_count": 8}"#;
 
@@ -117,7 +124,7 @@ impl Cluster {
                 name: node.name.clone(),
                 data_directory: directory.path().join(&node.name).join("data"),
                 credentials_directory: directory.path().join(&node.name).join("credentials"),
-                task_directory: directory.path().to_owned(),
+                initial_task: Some(directory.path().join("task")),
                 api_listen_address: node.api_address.parse().unwrap(),
                 raft_listen_address: node.raft_address.parse().unwrap(),
                 scoring_thread_count: Some(2.try_into().unwrap()),
@@ -126,6 +133,7 @@ impl Cluster {
                 is_sole_replica: false,
                 has_unique_names: false,
                 storage: StorageConfig::default(),
+                sandbox: SandboxConfig { allowed_paths: vec![directory.path().join("state")], ..Default::default() },
                 nodes: nodes.clone(),
             };
             if !node.worker {
@@ -142,9 +150,11 @@ impl Cluster {
         let running_nodes = nodes.iter().map(|_| None).collect();
         let mut cluster = Self { directory, authority, configs, operator, sites, running_nodes };
 
-        fs::write(cluster.directory.path().join("task.toml"), TASK_TEXT).unwrap();
-        fs::write(cluster.directory.path().join("check.sh"), ". state/behavior.sh").unwrap();
-        fs::create_dir(cluster.directory.path().join("state")).unwrap();
+        for name in ["task", "state"] {
+            fs::create_dir(cluster.directory.path().join(name)).unwrap();
+        }
+        fs::write(cluster.directory.path().join("task/task.toml"), TASK_TEXT).unwrap();
+        fs::write(cluster.directory.path().join("task/check.sh"), CHECK_SCRIPT).unwrap();
         cluster.set_check_behavior("echo 100");
         (0..nodes.len()).for_each(|index| cluster.start_node(index));
         for node in nodes.iter().filter(|node| node.worker) {
@@ -158,7 +168,28 @@ impl Cluster {
         cluster
     }
 
-    /// Sets the result of the next policies' checks. The file is no input of the command, so its ID stays.
+    pub async fn activate_task_directory(&self) {
+        let archive = TaskBundle::from_path(&self.directory.path().join("task")).unwrap().to_archive();
+        self.operator
+            .activate_task(self.operator.propose_task(archive, Some(&self.authority)).await.unwrap().bundle)
+            .await
+            .unwrap();
+    }
+
+    /// Like `set_check_behavior`, but the published versions keep their scores.
+    pub async fn set_candidate_behavior(&self, script: &str) {
+        for version in self.operator.list_versions(PageQuery::default()).await.unwrap() {
+            let model = GlobalModel::from_bytes(&self.operator.download_model(&version.manifest).await.unwrap());
+            let get_path = |name| self.directory.path().join(format!("state/{name}-{}", version.manifest.version));
+            if !get_path("version").exists() {
+                fs::write(get_path("score"), version.manifest.score.to_string()).unwrap();
+                fs::write(get_path("version"), model.unwrap().get_policy().to_onnx()).unwrap();
+            }
+        }
+        self.set_check_behavior(script);
+    }
+
+    /// Sets the result of the next checks. The file stands for a simulator that is installed on the nodes.
     pub fn set_check_behavior(&self, script: &str) {
         let temporary_path = self.directory.path().join("state/behavior.tmp");
         fs::write(&temporary_path, script).unwrap();
@@ -251,7 +282,13 @@ impl Cluster {
     pub fn create_run_parameters(round_count: u32) -> RunParameters {
         // Sites here send no heartbeats, so a round is sealed as soon as it has its quorum.
         let timing = RoundTiming { straggler_cap_ms: 0, ..RoundTiming::default() };
-        RunParameters { task_text: None, learner_settings: Some(LEARNER_SETTINGS.into()), round_count, timing }
+        RunParameters {
+            task: None,
+            task_text: None,
+            learner_settings: Some(LEARNER_SETTINGS.into()),
+            round_count,
+            timing,
+        }
     }
 
     pub async fn start_run(&self, round_count: u32) -> Run {

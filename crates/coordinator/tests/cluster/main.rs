@@ -3,8 +3,8 @@
 mod access;
 mod changed_tasks;
 mod harness;
-mod installed_checks;
 mod links;
+mod reference_commands;
 mod releases;
 mod repair;
 mod rounds;

@@ -1,26 +1,14 @@
 //! The round driver: publication, the gate, failures of the reference command, and failover.
 
 use std::fs;
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::FutureExt;
-use pessimist_coordinator::CoordinatorConfig;
-use pessimist_ledger::{
-    RefusalReason, RejectionReason, RoundStatus, Run, RunStatus, UploadStatus, Version, VersionKind,
-};
+use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{
-    DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, StartRunRequest, VersionMark,
-};
+use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
 use pessimist_safety::Evaluator;
 use pessimist_task::Task;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::RwLock;
 
 use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
 
@@ -30,7 +18,7 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
     let run = cluster.start_run(3).await;
     for (round, score) in [(1, 101), (2, 105), (3, 104)] {
         cluster.wait_until_opened(round).await;
-        cluster.set_check_behavior(&format!("echo {score}"));
+        cluster.set_candidate_behavior(&format!("echo {score}")).await;
         assert_eq!(cluster.complete_round(round).await.version, Some(round));
     }
     assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(2));
@@ -75,7 +63,7 @@ async fn low_failed_and_hanging_checks_refuse_the_round() {
     ];
     for (number, (script, expected_reason)) in (1..).zip(cases) {
         cluster.wait_until_opened(number).await;
-        cluster.set_check_behavior(script);
+        cluster.set_candidate_behavior(script).await;
         assert_eq!(cluster.complete_round(number).await.reason, expected_reason, "{script}");
         let upload = cluster.operator.get_upload(&get_site_id(0), number).await.unwrap();
         assert_eq!(upload.reason, expected_reason.map(|_| RejectionReason::RoundRefused));
@@ -94,7 +82,7 @@ async fn lease_has_the_judgement_of_a_refused_candidate_once_its_run_has_ended()
     for (number, (script, site_indices)) in (1..).zip([("echo 100", [0, 1]), ("echo 50", [0, 2]), ("echo 100", [0, 1])])
     {
         let round = cluster.wait_until_opened(number).await;
-        cluster.set_check_behavior(script);
+        cluster.set_candidate_behavior(script).await;
         for index in site_indices {
             cluster.send_upload(index, &round).await;
         }
@@ -111,30 +99,11 @@ async fn driver_does_not_repeat_a_failed_check() {
     cluster.start_run(4).await;
     cluster.complete_round(1).await;
     cluster.complete_round(2).await;
-    cluster.set_check_behavior("echo call >> state/calls; exit 1");
+    cluster.set_candidate_behavior("echo call >> state/calls; exit 1").await;
     assert_eq!(cluster.complete_round(3).await.reason, Some(RefusalReason::CheckFailed));
     assert_eq!(fs::read_to_string(cluster.directory.path().join("state/calls")).unwrap(), "call\n");
-    cluster.set_check_behavior("echo 100");
+    cluster.set_candidate_behavior("echo 100").await;
     assert_eq!(cluster.complete_round(4).await.version, Some(3));
-}
-
-#[tokio::test]
-async fn check_that_is_edited_during_a_run_scores_the_previous_version_again() {
-    // Each policy keeps its first quality, and the edit changes only the unit of the score.
-    let script = "path=state/$(cksum <\"$1\" | cut -d ' ' -f 1); test -e $path || sh state/behavior.sh >$path
-        . ./unit.sh; echo $((unit * $(cat $path)))";
-    for (name, text) in [("unit.sh", "unit=10".into()), ("check.sh", script.replace("unit *", "10 *"))] {
-        let cluster = Cluster::start_with_sites(1).await;
-        let write_file = |name, text: &str| fs::write(cluster.directory.path().join(name), text).unwrap();
-        write_file("check.sh", script);
-        write_file("unit.sh", "unit=1");
-        cluster.start_run(2).await;
-        cluster.wait_until_opened(1).await;
-        write_file(name, &text);
-        cluster.set_check_behavior("echo 50");
-        let round = cluster.complete_round(1).await;
-        assert_eq!((round.reason, round.candidate_score), (Some(RefusalReason::BelowPrevious), Some(500.0)), "{name}");
-    }
 }
 
 /// Only the constant policy has 64 consecutive weights of 0 or -0.
@@ -176,13 +145,13 @@ async fn learning_starts_from_the_untrained_policy_if_the_gate_refuses_the_first
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     let run = cluster.start_run(5).await;
     cluster.complete_round(1).await;
-    cluster.set_check_behavior(&format!("{CONSTANT_POLICY_CONDITION} && echo 100 || echo 50"));
+    cluster.set_candidate_behavior(&format!("{CONSTANT_POLICY_CONDITION} && echo 100 || echo 50")).await;
     for round in [2, 3] {
         assert_eq!(cluster.complete_round(round).await.reason, Some(RefusalReason::BelowPrevious));
     }
     assert_eq!(cluster.complete_round(4).await.version, Some(2));
     assert!(cluster.operator.release_version(2).await.unwrap_err().to_string().contains("untrained"));
-    cluster.set_check_behavior("echo 101");
+    cluster.set_candidate_behavior("echo 101").await;
     cluster.complete_round(5).await;
     assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(3));
 }
@@ -199,9 +168,9 @@ async fn first_version_with_other_policy_widths_must_pass_the_gate() {
     let parameters = RunParameters { learner_settings, ..Cluster::create_run_parameters(2) };
     let run = cluster.operator.start_run(parameters, None).await.unwrap();
     assert_eq!(cluster.wait_until_opened(3).await.base_version, 2);
-    cluster.set_check_behavior("echo 97");
+    cluster.set_candidate_behavior("echo 97").await;
     assert_eq!(cluster.complete_round(3).await.reason, Some(RefusalReason::BelowPrevious));
-    cluster.set_check_behavior("echo 101");
+    cluster.set_candidate_behavior("echo 101").await;
     cluster.complete_round(4).await;
     assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(3));
     let policy = Policy::from_onnx(&cluster.operator.download_onnx(3).await.unwrap()).unwrap();
@@ -242,198 +211,6 @@ async fn first_version_of_a_task_with_a_narrower_limit_is_within_two_percent_of_
     assert!(first.score >= 0.98 * parent.score, "the changed task's first version lost over 2%: {}", first.score);
 }
 
-/// Returns the first answer of one node that is not a 503, which any election can cause.
-async fn start_run_at(cluster: &Cluster, index: usize, task_text: Option<&str>) -> Result<Run, String> {
-    let request = StartRunRequest {
-        request_id: rand::random::<u64>().to_string(),
-        parameters: RunParameters { task_text: task_text.map(String::from), ..Cluster::create_run_parameters(1) },
-        finish_by_ms: None,
-        finish_within_ms: None,
-    };
-    let body = serde_json::to_vec(&request).unwrap().into();
-    let reply = cluster.call_available_node(&cluster.operator, index, "POST", "/v1/runs", body).await;
-    reply.map(|bytes| serde_json::from_slice(&bytes).unwrap()).map_err(|error| error.message)
-}
-
-#[tokio::test]
-async fn run_gets_the_current_task_from_a_node_with_an_outdated_one() {
-    let cluster = Cluster::start_with(3, 0, 1, |config| {
-        config.task_directory = config.task_directory.join(&config.name);
-        fs::write(config.task_directory.join("check.sh"), "echo 100").unwrap();
-    })
-    .await;
-    let edited_text = TASK_TEXT.replace("discount = 0.9", "discount = 0.8");
-    let start_run = async |texts: [&str; 3]| {
-        for (config, text) in cluster.configs.iter().zip(texts) {
-            fs::write(config.task_directory.join("task.toml"), text).unwrap();
-        }
-        let run = start_run_at(&cluster, 0, None).await?;
-        Ok::<_, String>(cluster.operator.cancel_run(run.run).await.unwrap().task_hash)
-    };
-    let first_hash = start_run([TASK_TEXT; 3]).await.unwrap();
-    for texts in [[TASK_TEXT, &edited_text, &edited_text], [&edited_text, TASK_TEXT, TASK_TEXT]] {
-        assert!(start_run(texts).await.unwrap_err().contains("install the same task on every node"));
-    }
-    let edited_hash = start_run([&edited_text; 3]).await.unwrap();
-    assert_ne!(first_hash, edited_hash);
-    for texts in [[TASK_TEXT, &edited_text, &edited_text], [TASK_TEXT, TASK_TEXT, &edited_text]] {
-        assert_eq!(start_run(texts).await, Ok(edited_hash));
-    }
-    assert_eq!(start_run([TASK_TEXT; 3]).await, Ok(first_hash));
-}
-
-fn install_own_task(config: &mut CoordinatorConfig) {
-    config.task_directory = config.task_directory.join(&config.name);
-    fs::write(config.task_directory.join("task.toml"), TASK_TEXT).unwrap();
-    fs::write(config.task_directory.join("check.sh"), "echo 100").unwrap();
-}
-
-/// Forwards connections from `address` to `target`, and delays their bytes while `gate` is locked for writing.
-fn spawn_relay(address: SocketAddr, target: SocketAddr, gate: Arc<RwLock<()>>) {
-    async fn forward_bytes(mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>, gate: &RwLock<()>) {
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
-            drop(gate.read().await);
-            writer.write_all(&buffer[..byte_count]).await.ok();
-        }
-    }
-    tokio::spawn(async move {
-        let listener = TcpListener::bind(address).await.unwrap();
-        loop {
-            let ((mut client, _), gate) = (listener.accept().await.unwrap(), gate.clone());
-            let Ok(mut server) = TcpStream::connect(target).await else { continue };
-            tokio::spawn(async move {
-                let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
-                tokio::select! {
-                    () = forward_bytes(client_reader, server_writer, &gate) => {}
-                    () = forward_bytes(server_reader, client_writer, &gate) => {}
-                }
-            });
-        }
-    });
-}
-
-#[tokio::test]
-async fn task_is_compared_with_a_replica_that_has_missed_a_ping() {
-    let gate = Arc::new(RwLock::new(()));
-    let cluster = Cluster::start_with(3, 0, 1, |config| {
-        install_own_task(config);
-        if config.name == "node-2" {
-            let address = config.api_listen_address;
-            config.api_listen_address.set_port(9300);
-            spawn_relay(address, config.api_listen_address, gate.clone());
-            let edited_text = TASK_TEXT.replace("discount = 0.9", "discount = 0.8");
-            fs::write(config.task_directory.join("task.toml"), edited_text).unwrap();
-        }
-    })
-    .await;
-    let result = wait_until("an attempt ends before the replica counts as silent", async || {
-        let metrics = cluster.call_available_node(&cluster.operator, 0, "GET", "/metrics", Default::default()).await;
-        String::from_utf8_lossy(&metrics.unwrap()).contains("peer_reachable{peer=\"node-2\"} 1").then_some(())?;
-        let (start, guard) = (Instant::now(), gate.write().await);
-        tokio::time::sleep(Duration::from_millis(1500)).await;
-        let open_gate = tokio::time::sleep(Duration::from_millis(500)).map(|()| drop(guard));
-        let (result, ()) = tokio::join!(start_run_at(&cluster, 0, None), open_gate);
-        let is_conclusive = result.is_err() || start.elapsed() < Duration::from_secs(3);
-        if let Ok(run) = &result {
-            cluster.operator.cancel_run(run.run).await.unwrap();
-        }
-        is_conclusive.then_some(result)
-    })
-    .await;
-    assert!(result.unwrap_err().contains("task.toml on node-0, node-1 differs from that on node-2"));
-}
-
-#[tokio::test]
-async fn leader_whose_task_directory_hangs_reports_it_and_passes_the_leadership() {
-    let cluster = Cluster::start_with(3, 0, 1, install_own_task).await;
-    let leader = cluster.find_leader().await;
-    // Opening a FIFO without a writer blocks like a share without a server.
-    let [path, fifo_path] = ["task.toml", "fifo"].map(|name| cluster.configs[leader].task_directory.join(name));
-    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
-    fs::remove_file(&path).unwrap();
-    fs::hard_link(&fifo_path, &path).unwrap();
-
-    // The node has two runtime threads.
-    let fetch_task = || cluster.call_node(&cluster.sites[0], leader, "GET", "/v1/next-task", Default::default());
-    let fetch_tasks = futures::future::join_all([fetch_task(), fetch_task(), fetch_task()]);
-    start_run_at(&cluster, (leader + 1) % 3, Some(TASK_TEXT)).await.unwrap();
-    let (round, replies) = tokio::join!(cluster.complete_round(1), fetch_tasks);
-    assert_eq!(round.status, RoundStatus::Published);
-    assert!(replies.into_iter().all(|reply| reply.unwrap_err().code == ErrorCode::Unavailable));
-    let has_problem = async || {
-        let reply = cluster.call_available_node(&cluster.operator, leader, "GET", "/v1/health", Default::default());
-        String::from_utf8_lossy(&reply.await.unwrap()).contains("task_directory_hung")
-    };
-    wait_until("the problem is reported", async || has_problem().await.then_some(())).await;
-
-    fs::remove_file(&path).unwrap();
-    fs::write(&path, TASK_TEXT).unwrap();
-    fs::OpenOptions::new().write(true).open(fifo_path).unwrap();
-    wait_until("the problem ends", async || (!has_problem().await).then_some(())).await;
-}
-
-#[tokio::test]
-async fn descriptions_of_other_runs_do_not_reload_the_check_of_the_active_run() {
-    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
-    for _ in 0..4 {
-        cluster.operator.cancel_run(cluster.start_run(1).await.run).await.unwrap();
-    }
-    fs::write(cluster.directory.path().join("scratch"), "").unwrap();
-    cluster.set_check_behavior("echo >> scratch; echo 100");
-    let run = cluster.start_run(3).await;
-    let mut check_ids = Vec::new();
-    for number in run.first_round..run.first_round + 3 {
-        let version = cluster.complete_round(number).await.version.unwrap();
-        check_ids.push(cluster.operator.get_version(version).await.unwrap().manifest.check_id);
-        for other_run in (1..5).chain(100..104) {
-            assert_eq!(cluster.sites[0].get_run_description(other_run).await.is_ok(), other_run < 5);
-        }
-    }
-    assert_eq!(check_ids[1], check_ids[2]);
-}
-
-#[tokio::test]
-async fn leader_with_an_outdated_check_does_not_score_the_run() {
-    let cluster = Cluster::start_with(3, 0, 1, |config| {
-        config.task_directory = config.task_directory.join(&config.name);
-        fs::write(config.task_directory.join("task.toml"), TASK_TEXT).unwrap();
-        fs::write(config.task_directory.join("check.sh"), ". ./module.sh").unwrap();
-    })
-    .await;
-    // The first script is the leader's.
-    let score_baseline = async |scripts: [&str; 3]| {
-        let leader = cluster.find_leader().await;
-        for (config, script) in cluster.configs.iter().cycle().skip(leader).zip(scripts) {
-            fs::write(config.task_directory.join("module.sh"), script).unwrap();
-        }
-        let number = cluster.start_run(1).await.run;
-        let is_prepared = |run: &Run| run.baselines.is_some() || run.finished_at_ms.is_some();
-        let get_run = async || Some(cluster.operator.get_run(number).await.unwrap()).filter(is_prepared);
-        let run = wait_until("the run has baselines or has failed", get_run).await;
-        cluster.operator.cancel_run(number).await.unwrap();
-        run.baselines.map(|baselines| baselines.previous_score).ok_or(run.detail)
-    };
-    for (scripts, expected_score) in [
-        (["echo 1", "echo 2", "echo 2"], 2.0),
-        (["echo 2", "echo 3", "echo 3"], 3.0),
-        (["echo 2", "echo 2", "echo 3"], 3.0),
-        (["echo 4", "echo 5", "echo 3"], 3.0),
-        (["echo 2"; 3], 2.0),
-    ] {
-        assert_eq!(score_baseline(scripts).await, Ok(expected_score), "{scripts:?}");
-    }
-    let detail = score_baseline(["echo 1", "exit 1", "exit 1"]).await.unwrap_err().unwrap();
-    assert!(detail.contains("install the same task directory on every node"), "{detail}");
-
-    for config in &cluster.configs {
-        fs::write(config.task_directory.join("node.log"), &config.name).unwrap();
-        fs::write(config.task_directory.join("scratch"), "").unwrap();
-    }
-    let scripts = [1, 6, 6].map(|score| format!("echo >> scratch; echo {score}"));
-    assert_eq!(score_baseline(scripts.each_ref().map(String::as_str)).await, Ok(6.0));
-}
-
 #[tokio::test]
 async fn invalid_run_inputs_are_named() {
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
@@ -450,7 +227,7 @@ async fn invalid_run_inputs_are_named() {
         ),
         (
             RunParameters { task_text: Some(format!("{TASK_TEXT}log = '../log.csv'")), ..parameters.clone() },
-            "reference.log differs",
+            "cannot import the reference log",
         ),
         (RunParameters { learner_settings: Some(r#"{"sead": 1}"#.into()), ..parameters.clone() }, "sead"),
         (RunParameters { round_count: 0, ..parameters }, "round_count"),
@@ -464,26 +241,6 @@ async fn invalid_run_inputs_are_named() {
     let run = cluster.wait_until_finished(cluster.start_run(1).await.run).await;
     assert_eq!(run.status, RunStatus::Failed);
     assert!(run.detail.unwrap().contains("no simulator"));
-}
-
-#[tokio::test]
-async fn check_that_is_broken_only_on_the_leader_fails_neither_the_run_nor_a_round() {
-    let cluster = Cluster::start_with(3, 0, 1, |config| {
-        let task_directory = config.task_directory.join(&config.name);
-        fs::write(task_directory.join("check.sh"), "test ! -e broken && echo 100").unwrap();
-        fs::write(task_directory.join("task.toml"), TASK_TEXT).unwrap();
-        config.task_directory = task_directory;
-    })
-    .await;
-    let break_leader =
-        async || fs::write(cluster.configs[cluster.find_leader().await].task_directory.join("broken"), "");
-    break_leader().await.unwrap();
-    let run = cluster.start_run(2).await;
-    cluster.wait_until_opened(1).await;
-    break_leader().await.unwrap();
-    assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Published);
-    assert_eq!(cluster.complete_round(2).await.status, RoundStatus::Published);
-    assert!(cluster.wait_until_finished(run.run).await.has_succeeded());
 }
 
 #[tokio::test]
@@ -551,13 +308,14 @@ async fn wait_for_hanging_check(cluster: &Cluster) -> usize {
     wait_until("the leader runs the check", async || {
         let leader = cluster.find_leader().await;
         let phase = cluster.operator.get_node_health(cluster.get_address(leader)).await.ok()?.driver_phase;
-        let is_hanging = cluster.directory.path().join("hanging").exists();
+        let is_hanging = cluster.directory.path().join("state/hanging").exists();
         (is_hanging && matches!(phase, Some(DriverPhase::Merging | DriverPhase::Checking))).then_some(leader)
     })
     .await
 }
 
-const HANGING_CHECK: &str = "touch hanging; while grep -q hanging state/behavior.sh; do sleep 0.1; done; echo 100";
+const HANGING_CHECK: &str =
+    "touch state/hanging; while grep -q hanging state/behavior.sh; do sleep 0.1; done; echo 100";
 
 #[tokio::test]
 async fn run_ends_at_its_finish_time_during_a_check() {

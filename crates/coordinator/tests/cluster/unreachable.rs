@@ -132,25 +132,6 @@ async fn uploads_move_off_a_worker_before_an_admission_replaces_it() {
 }
 
 #[tokio::test]
-async fn run_ends_at_its_finish_time_while_every_task_directory_hangs() {
-    let mut cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
-    // Opening a FIFO without a writer blocks like a share without a server.
-    let [path, fifo_path] = ["task.toml", "fifo"].map(|name| cluster.configs[0].task_directory.join(name));
-    let finish_by_ms = get_now_ms() + 20_000;
-    let run = cluster.operator.start_run(Cluster::create_run_parameters(1), Some(finish_by_ms)).await.unwrap();
-    // A check of the stopped node would block on the FIFO with `COMMAND_LOCK`, which all tests of this process share.
-    cluster.wait_until_opened(1).await;
-    cluster.stop_node(0);
-    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
-    fs::rename(fifo_path, path).unwrap();
-    cluster.start_node(0);
-    let timeout = Duration::from_millis((finish_by_ms + 15_000).saturating_sub(get_now_ms()));
-    tokio::time::timeout(timeout, cluster.wait_until_finished(run.run)).await.ok();
-    let run = cluster.operator.get_run(run.run).await.unwrap();
-    assert!(run.finished_at_ms.is_some(), "the run is active 15 s after finish_by_ms");
-}
-
-#[tokio::test]
 async fn round_merges_every_upload_after_a_worker_and_a_replica_have_stopped() {
     let mut cluster = Cluster::start_with(REPLICA_COUNT, 1, 20, |_| {}).await;
     cluster.start_run(1).await;

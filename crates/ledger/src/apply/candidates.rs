@@ -39,6 +39,10 @@ impl Ledger<'_> {
             }
         }
 
+        if let Some(own_score) = submission.unpaired_previous_score.filter(|_| self.has_version_5_rules()) {
+            baselines.previous_score = baselines.previous_score.max(own_score);
+        }
+
         let score = *submission.score.as_ref().unwrap_or(&f64::NAN);
         let reason = self
             .find_refusal_reason(&run, score, &baselines)?
@@ -51,6 +55,10 @@ impl Ledger<'_> {
             }
         }
         let Some(reason) = reason else {
+            // The manifest records the parent's own score. The candidate has passed a comparison that is no easier.
+            if let Some(own_score) = submission.unpaired_previous_score.filter(|_| self.has_version_5_rules()) {
+                baselines.previous_score = baselines.previous_score.min(own_score);
+            }
             let publication = Publication {
                 round: round.round,
                 parent_hash,
@@ -163,10 +171,8 @@ impl Ledger<'_> {
     }
 }
 
-/// Applies the 2% to both versions' own fleet scores, for a candidate that the judges' differences have passed.
-///
-/// A score follows the median site, so a minority can lower it. An honest site's loss shrinks with the step. One that
-/// remains at the shortest step is false, and must not block the rest of the run.
+/// Replays entries from before version 5, in which a loss of the candidate's own fleet score that remained at the
+/// shortest step exempted the rest of the run. Since then, the gate has refused such a candidate before this call.
 fn check_unpaired_score(
     run: &mut Run,
     baselines: &mut Baselines,

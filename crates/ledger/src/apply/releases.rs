@@ -172,6 +172,9 @@ impl Ledger<'_> {
     fn append_release(&mut self, release: Release) -> Outcome<Release> {
         RELEASES.put_record(self.store, &release.release, &release)?;
         self.state.last_release = release.release;
+        if !release.is_reversal() {
+            self.activate_released_task(release.version)?;
+        }
         Ok(release)
     }
 }

@@ -7,7 +7,7 @@ use crate::queries::{find_policy, get_existing_version};
 use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
 use crate::{
     Baselines, CommandError, Queries, RefusalReason, RejectionReason, ReleaseOutcome, Round, Run, RunSpec, RunStatus,
-    RunTrigger, Schedule, ScoredVersion,
+    RunTrigger, Schedule, ScoredVersion, Subject,
 };
 
 impl Ledger<'_> {
@@ -18,15 +18,22 @@ impl Ledger<'_> {
     }
 
     pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Outcome<()> {
-        let Some(schedule) = schedule else { return Ok(SCHEDULE.delete_record(self.store, &())?) };
+        let Some(mut schedule) = schedule else { return Ok(SCHEDULE.delete_record(self.store, &())?) };
         schedule.spec.validate_fields()?;
+        let chosen_bundle = schedule.spec.bundle;
+        self.resolve_task(&mut schedule.spec)?;
+        // The schedule always has the active task.
+        if let Some(bundle) = chosen_bundle {
+            self.activate_task(bundle)?;
+            self.outdate_requests(&Subject::Task)?;
+        }
         Ok(SCHEDULE.put_record(self.store, &(), &schedule)?)
     }
 
     pub(super) fn start_run(
         &mut self,
         trigger: RunTrigger,
-        spec: RunSpec,
+        mut spec: RunSpec,
         finish_by_ms: Option<u64>,
         now_ms: u64,
     ) -> Outcome<Run> {
@@ -49,6 +56,7 @@ impl Ledger<'_> {
         if let Some(active_run) = self.state.active_run {
             return Err(CommandError::RunActive(active_run).into());
         }
+        self.resolve_task(&mut spec)?;
 
         let run = Run {
             run: self.state.last_run + 1,
@@ -78,6 +86,7 @@ impl Ledger<'_> {
         if run.baselines.as_ref().is_some_and(|recorded| recorded.check_id == baselines.check_id) {
             return Ok(run);
         }
+        require!(run.baselines.is_none() || !self.has_version_5_rules(), Outdated, "run {} has another check", run.run);
         let Some((latest, best)) = find_policy(self.store, &self.state, &run)?.filter(|(latest, _)| *latest == version)
         else {
             return Err(CommandError::Outdated(format!(
@@ -105,7 +114,7 @@ impl Ledger<'_> {
             self.state.best_version = Some(latest);
             baselines.best_score = previous_score;
         }
-        // If the check changed during the run, the earlier scores are not comparable with the later ones.
+        // Before version 5, the check could change during a run. The earlier scores are not comparable with the later ones.
         if let Some(earlier_best) = run.best {
             let policy_best = self.state.best_version.filter(|best| best + u64::from(run.published_count) > latest);
             let candidates = [

@@ -1,10 +1,135 @@
-//! The rules for tasks.
+//! The rules for tasks. Runs and the schedule use the active one, which only an operator or a release replaces.
 
-use super::{Ledger, Outcome};
-use crate::{Response, TaskCommand};
+use super::{Ledger, Outcome, require};
+use crate::queries::get_existing_version;
+use crate::records::{ACTIVE_TASK, PROPOSED_TASKS, TASK_REVISIONS};
+use crate::tables::SCHEDULE;
+use crate::{
+    BlobKind, CommandError, Hash, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskQueries,
+    TaskRevision,
+};
+
+/// Every site checks each proposal, and reports on it in its heartbeats.
+const MAX_PROPOSAL_COUNT: usize = 8;
 
 impl Ledger<'_> {
     pub(super) fn apply_task_command(&mut self, command: TaskCommand) -> Outcome<Response> {
-        match command {}
+        if self.state.restore.is_some() {
+            return Err(CommandError::Restoring.into());
+        }
+        match command {
+            TaskCommand::Store { revision, archive } => {
+                require!(
+                    archive.hash == revision.bundle,
+                    InvalidArgument,
+                    "the archive's hash is not that of the bundle"
+                );
+                let (text_bytes, limit) = (revision.task_text.len(), RunSpec::MAX_TEXT_BYTES);
+                require!(
+                    text_bytes <= limit,
+                    InvalidArgument,
+                    "the task has {text_bytes} bytes, but the limit is {limit}"
+                );
+                // Like a model, an archive is live forever.
+                self.check_copies(BlobKind::Model, &archive)?;
+                self.save_blob(BlobKind::Model, archive)?;
+                if self.store.get_task_revision(revision.bundle)?.is_none() {
+                    TASK_REVISIONS.put_record(self.store, &revision.bundle, &revision)?;
+                }
+            }
+            TaskCommand::Propose { bundle } => self.propose_task(bundle)?,
+            TaskCommand::Discard { bundle } => self.remove_proposal(&self.load_task(bundle)?)?,
+            TaskCommand::Import { .. } if self.store.get_task_activation()?.is_some() => {}
+            TaskCommand::Activate { bundle } | TaskCommand::Import { bundle } => self.activate_task(bundle)?,
+        }
+        Ok(Response::Done)
+    }
+
+    fn load_task(&self, bundle: Hash) -> Outcome<TaskRevision> {
+        let revision = self.store.get_task_revision(bundle)?;
+        Ok(revision.ok_or_else(|| CommandError::InvalidArgument(format!("task {bundle} has not been proposed")))?)
+    }
+
+    /// A proposal of the active revision only removes the earlier one of that name.
+    fn propose_task(&mut self, bundle: Hash) -> Outcome<()> {
+        let name = self.load_task(bundle)?.name;
+        if self.store.get_task_activation()?.is_some_and(|active| active.bundle == bundle) {
+            return Ok(PROPOSED_TASKS.delete_record(self.store, &name)?);
+        }
+        require!(
+            PROPOSED_TASKS.get_record(self.store, &name)?.is_some()
+                || self.store.list_proposed_bundles()?.len() < MAX_PROPOSAL_COUNT,
+            InvalidArgument,
+            "{MAX_PROPOSAL_COUNT} tasks are proposed; remove one with `pessimist tasks discard`"
+        );
+        Ok(PROPOSED_TASKS.put_record(self.store, &name, &bundle)?)
+    }
+
+    fn remove_proposal(&mut self, revision: &TaskRevision) -> Outcome<()> {
+        if PROPOSED_TASKS.get_record(self.store, &revision.name)? == Some(revision.bundle) {
+            PROPOSED_TASKS.delete_record(self.store, &revision.name)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn activate_task(&mut self, bundle: Hash) -> Outcome<()> {
+        self.check_task_name(&self.load_task(bundle)?)?;
+        self.save_activation(TaskActivation { bundle, last_run: self.state.last_run })
+    }
+
+    fn save_activation(&mut self, activation: TaskActivation) -> Outcome<()> {
+        let revision = self.load_task(activation.bundle)?;
+        self.remove_proposal(&revision)?;
+        if let Some(mut schedule) = self.store.get_schedule()? {
+            schedule.spec.set_task(revision);
+            SCHEDULE.put_record(self.store, &(), &schedule)?;
+        }
+        Ok(ACTIVE_TASK.put_record(self.store, &(), &activation)?)
+    }
+
+    /// The cluster has one release, so that of a task with another name would take the plants' policy from them.
+    fn check_task_name(&self, revision: &TaskRevision) -> Outcome<()> {
+        let Some(release) = self.store.get_release()? else { return Ok(()) };
+        let bundle = self.find_version_bundle(release.version)?.map(|(bundle, _)| bundle);
+        let released =
+            bundle.map_or_else(|| self.store.get_active_task(), |hash| self.store.get_task_revision(hash))?;
+        let Some(TaskRevision { name, .. }) = released else { return Ok(()) };
+        require!(
+            name == revision.name,
+            InvalidArgument,
+            "the plants use a policy of task {name:?}, which one of task {:?} would replace; keep the name to change \
+             that task, use another cluster for a second task, or first run `pessimist releases withdraw`",
+            revision.name
+        );
+        Ok(())
+    }
+
+    /// Returns the bundle and the number of the run that published `version`.
+    fn find_version_bundle(&self, version: u64) -> Outcome<Option<(Hash, u64)>> {
+        let manifest = get_existing_version(self.store, version)?.manifest;
+        let spec = self.store.get_run_spec(manifest.run)?.filter(|spec| spec.task_hash == manifest.task_hash);
+        Ok(spec.and_then(|spec| spec.bundle).map(|bundle| (bundle, manifest.run)))
+    }
+
+    /// Gives `spec` the task of the bundle that it names, or else the active one.
+    pub(super) fn resolve_task(&self, spec: &mut RunSpec) -> Outcome<()> {
+        if let Some(bundle) = spec.bundle.or(self.store.get_task_activation()?.map(|active| active.bundle)) {
+            let revision = self.load_task(bundle)?;
+            self.check_task_name(&revision)?;
+            spec.set_task(revision);
+        }
+        Ok(())
+    }
+
+    /// Activates the task of a version that is being released, so that the next run continues it. An operator's choice
+    /// since the start of that version's run stays.
+    pub(super) fn activate_released_task(&mut self, version: u64) -> Outcome<()> {
+        let Some((bundle, run)) = self.find_version_bundle(version)? else { return Ok(()) };
+        let active = self.store.get_task_activation()?;
+        if active.is_none_or(|active| active.bundle != bundle && active.last_run < run) {
+            self.save_activation(TaskActivation { bundle, last_run: active.map_or(0, |active| active.last_run) })?;
+            self.outdate_requests(&Subject::Task)?;
+        }
+        Ok(())
     }
 }

@@ -56,12 +56,12 @@ impl Ledger<'_> {
         now_ms: u64,
     ) -> Outcome<Version> {
         let run = self.load_active_run(run)?;
-        require!(
-            find_policy(self.store, &self.state, &run)?.is_none(),
-            Outdated,
-            "run {} already has a policy",
-            run.run
-        );
+        // A task that has a policy starts anew if its check has changed, and keeps what the merge knows of the sites.
+        let has_policy = find_policy(self.store, &self.state, &run)?.is_some();
+        let may_restart = self.has_version_5_rules()
+            && run.baselines.is_none()
+            && self.store.get_latest_version()?.is_some_and(|latest| latest.manifest.run != run.run);
+        require!(!has_policy || may_restart, Outdated, "run {} already has a policy", run.run);
         require!(score.is_finite(), InvalidArgument, "the initial score {score} must be finite");
         validate_check_id(&check_id)?;
         self.check_copies(BlobKind::Model, &model)?;
@@ -69,7 +69,9 @@ impl Ledger<'_> {
         let manifest = create_manifest(VersionKind::Initial, &run, &model, check_id, score);
         let version = self.append_version(manifest, &[], now_ms)?;
         self.save_blob(BlobKind::Model, model)?;
-        self.replace_merge_state(None)?;
+        if !has_policy {
+            self.replace_merge_state(None)?;
+        }
         self.state.best_version = self.state.latest_version;
         Ok(version)
     }

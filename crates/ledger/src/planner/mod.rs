@@ -37,7 +37,8 @@ pub enum Action {
     CreateInitialVersion {
         run: u64,
     },
-    /// Score these two versions, then propose `RecordBaselines`. They may be the same version.
+    /// Propose `RecordBaselines` for these two versions, which may be the same, or `PublishInitialVersion` if the check
+    /// now gives `previous` another score.
     ScoreBaselines {
         run: u64,
         previous: u64,
@@ -52,8 +53,6 @@ pub enum Action {
 #[derive(Debug, Clone, Copy)]
 pub struct PlannerInput<'a> {
     pub now_ms: u64,
-    /// The ID of the reference check that this driver runs for the active run.
-    pub check_id: &'a str,
     pub activity: &'a BTreeMap<SiteId, SiteActivity>,
 }
 
@@ -75,8 +74,6 @@ struct RoundClock {
 #[derive(Debug, Clone, Default)]
 pub struct Planner {
     clock: RoundClock,
-    /// The last `check_id` that matched the baselines. Another leader's can differ by the command's scratch files alone.
-    matched_check_id: String,
     /// While true, `now_ms` measures only durations: no scheduled run starts, and no run ends at its finish-by time.
     pub is_clock_unconfirmed: bool,
 }
@@ -106,19 +103,6 @@ impl Planner {
         }
         let finish_by_ms = run.finish_by_ms.filter(|_| !self.is_clock_unconfirmed);
         if finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
-            let is_outdated = self.matched_check_id != input.check_id
-                && run.baselines.as_ref().is_some_and(|baselines| baselines.check_id == self.matched_check_id);
-            // An empty `check_id` is unknown. A failed run releases nothing.
-            if is_outdated && !input.check_id.is_empty() {
-                let detail =
-                    Some("the finish-by time came before the changed reference check had scored the versions".into());
-                return Ok(Action::Propose(Command::FinishRun {
-                    run: run.run,
-                    status: RunStatus::Failed,
-                    detail,
-                    now_ms,
-                }));
-            }
             return Ok(finish_run(RunStatus::DeadlineReached));
         }
         Ok(match self.plan_run(store, &state, &run, input)? {
@@ -134,13 +118,12 @@ impl Planner {
         run: &Run,
         input: &PlannerInput,
     ) -> StoreResult<Action> {
-        if run.baselines.as_ref().is_none_or(|baselines| baselines.check_id != input.check_id) {
+        if run.baselines.is_none() {
             return Ok(match find_policy(store, state, run)? {
                 Some((previous, best)) => Action::ScoreBaselines { run: run.run, previous, best },
                 None => Action::CreateInitialVersion { run: run.run },
             });
         }
-        input.check_id.clone_into(&mut self.matched_check_id);
         let now_ms = input.now_ms;
         let Some(round) = state.active_round else {
             if state.roster_size == 0 {

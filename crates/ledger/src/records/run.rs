@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_3};
-use crate::{CommandError, Hash, ReleaseOutcome};
+use crate::codec::{since_format_2, since_format_3, since_format_5};
+use crate::{CommandError, Hash, ReleaseOutcome, TaskRevision};
 
 /// What a run trains, and how.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,6 +19,9 @@ pub struct RunSpec {
     /// Refused rounds count too.
     pub round_count: u32,
     pub timing: RoundTiming,
+    /// The task's revision. Absent before ledger version 5. In a command, `None` stands for the active task.
+    #[serde(default, with = "since_format_5")]
+    pub bundle: Option<Hash>,
 }
 
 impl RunSpec {
@@ -26,6 +29,10 @@ impl RunSpec {
     pub const MAX_TEXT_BYTES: usize = 1 << 20;
     /// The limit on `model_signature` and on a check ID, which every manifest repeats.
     pub const MAX_LABEL_BYTES: usize = 4096;
+
+    pub(crate) fn set_task(&mut self, revision: TaskRevision) {
+        (self.bundle, self.task_hash, self.task_text) = (Some(revision.bundle), revision.task_hash, revision.task_text);
+    }
 
     pub fn validate_fields(&self) -> Result<(), CommandError> {
         let text_bytes = self.task_text.len() + self.learner_settings.len();
@@ -114,7 +121,7 @@ pub struct Baselines {
     /// The released version, if its task permits what this run's forbids. Any trained version replaces it.
     #[serde(default, with = "since_format_3")]
     pub forbidden_version: Option<u64>,
-    /// If the check changed during the run: the run's best version at that time, with its new score.
+    /// Before ledger version 5, if the check changed during the run: the run's best version at that time, with its new score.
     #[serde(default, with = "since_format_3")]
     pub run_best: Option<ScoredVersion>,
     /// With `run_best`: the released version's new score, since no further round may compute it.
@@ -166,8 +173,7 @@ pub struct Run {
     /// The run published nothing because its candidates were worse, and the released policy is for its task.
     #[serde(default, with = "since_format_3")]
     pub has_kept_release: bool,
-    /// A minority of the fleet check's judges lowered the score by over 2% even at the shortest step. The run's later
-    /// rounds compare only the judges' differences, on which a minority has a bounded effect.
+    /// Only runs before ledger version 5 set it. Their later rounds were gated on the judges' differences alone.
     #[serde(default, with = "since_format_3")]
     pub has_false_evaluators: bool,
     /// The fleet check's loss of `best` against the run's highest-scoring version, which is earlier.

@@ -9,7 +9,8 @@ use crate::{Hash, SiteId};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
-    /// The starting point of a task's policy: version 0, or the first version of a changed task. It is never released.
+    /// A new start: version 0, or the first after a change of the task or its check. Its score is not comparable with its
+    /// parent's, and it is never released.
     #[default]
     Initial,
     Merged,

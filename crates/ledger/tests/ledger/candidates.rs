@@ -9,6 +9,15 @@ fn start_fleet_run(ledger: &mut Harness, task_text: &str, round_count: u32) {
     ledger.start_run(task_text, round_count);
 }
 
+/// Until version 4, a run's check could be replaced. Such entries must still replay.
+fn create_version_4_ledger() -> Harness {
+    let mut ledger = Harness::with_version_1(1);
+    let previous = ledger.get_state().version;
+    let version = ClusterVersion { ledger: 4, ..previous };
+    ledger.apply_valid(Command::Upgrade { previous, version, schedule_spec: None, now_ms: ledger.now_ms });
+    ledger
+}
+
 /// Seals a round whose sites give the candidate `score`, and version `n` the score `version_scores[n]`.
 fn create_fleet_submission(ledger: &mut Harness, score: f64, version_scores: &[f64]) -> Submission {
     ledger.open_round();
@@ -179,7 +188,7 @@ fn comparisons_with_a_later_candidate_do_not_release_a_version_that_was_worse() 
 
 #[test]
 fn recovery_continues_after_the_check_is_replaced_during_a_run() {
-    let mut ledger = Harness::with_sites(1);
+    let mut ledger = create_version_4_ledger();
     ledger.start_run("task", 3);
     let submit_candidate = |ledger: &mut Harness, score| {
         ledger.open_round();
@@ -214,7 +223,7 @@ fn night_of_mostly_failed_checks_fails_despite_a_refusal_by_the_gate() {
 
 #[test]
 fn run_keeps_its_best_version_when_the_check_is_replaced() {
-    let mut ledger = Harness::with_sites(1);
+    let mut ledger = create_version_4_ledger();
     ledger.run_night(&[110.0]);
     ledger.start_run("task", 3);
     for score in [109.9, 108.0] {
@@ -296,7 +305,7 @@ fn refusal_keeps_the_diagnostics_and_neither_outcome_counts_a_rejected_site() {
 
 #[test]
 fn untrained_version_is_not_released_when_the_check_is_replaced() {
-    let mut ledger = Harness::with_sites(1);
+    let mut ledger = create_version_4_ledger();
     ledger.start_run("task", 3);
     for (score, is_trained) in [(101.0, false), (100.5, true), (100.4, true)] {
         let submission = create_fleet_submission(&mut ledger, score, &[100.0, 101.0, 100.5]);
@@ -312,4 +321,29 @@ fn untrained_version_is_not_released_when_the_check_is_replaced() {
     ledger.apply_valid(Command::RecordBaselines { run: 1, version: 3, baselines });
     ledger.finish_run(RunStatus::Completed);
     assert_eq!(ledger.get_released_version(), Some(2));
+}
+
+#[test]
+fn run_keeps_its_check() {
+    let mut ledger = Harness::with_open_round(1);
+    let baselines = Baselines { check_id: "edited".into(), ..Baselines::default() };
+    ledger.assert_outdated(Command::RecordBaselines { run: 1, version: 0, baselines });
+    let (model, check_id) = (create_blob("model"), "edited".into());
+    ledger.assert_outdated(Command::PublishInitialVersion { run: 1, model, check_id, score: 1.0, now_ms: 0 });
+}
+
+#[test]
+fn parents_own_fleet_score_gates_every_round_and_is_the_one_in_the_manifest() {
+    let mut ledger = Harness::with_sites(1);
+    start_fleet_run(&mut ledger, "task", 20);
+    assert_eq!(run_fleet_round(&mut ledger, -0.9, &[-1.0]), None);
+    for (own_score, expected_version) in [(-0.8, None); 10].into_iter().chain([(-0.905, Some(2))]) {
+        let submission = create_fleet_submission(&mut ledger, -0.9, &[-1.0, -0.895]);
+        ledger.apply_valid(Command::SubmitCandidate(Submission {
+            unpaired_previous_score: Some(own_score),
+            ..submission
+        }));
+        assert_eq!(ledger.get_last_round().version, expected_version);
+    }
+    assert_eq!(ledger.store.get_latest_version().unwrap().unwrap().manifest.parent_score, Some(-0.905));
 }

@@ -34,6 +34,7 @@ pub fn create_spec(task_text: &str, round_count: u32) -> RunSpec {
         model_signature: "2x64".into(),
         round_count,
         timing: TIMING,
+        bundle: None,
     }
 }
 
@@ -130,7 +131,7 @@ impl<S: Store> Harness<S> {
     /// Publishes the initial version if the planner asks for one, and records each baseline's original score.
     pub fn prepare_run(&mut self) {
         loop {
-            let input = PlannerInput { now_ms: self.now_ms, check_id: self.check_id, activity: &Default::default() };
+            let input = PlannerInput { now_ms: self.now_ms, activity: &Default::default() };
             let get_score = |version| match is_fleet_check(self.check_id) {
                 true => FLEET_BASELINE_SCORE,
                 false => self.store.get_version(version).unwrap().unwrap().manifest.score,

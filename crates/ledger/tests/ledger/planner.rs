@@ -24,7 +24,7 @@ fn run_until_command(
         let activity = BTreeMap::from_iter(describe_site(time_ms).map(|(seen_ms, progress)| {
             (get_site_id(4), SiteActivity { seen_at_ms: opened_at_ms + seen_ms, progress: Some(progress) })
         }));
-        let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &activity };
+        let input = PlannerInput { now_ms: ledger.now_ms, activity: &activity };
         if let Action::Propose(command) = planner.plan_next_action(&ledger.store, &input).unwrap() {
             return (time_ms, command);
         }

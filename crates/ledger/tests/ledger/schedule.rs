@@ -26,7 +26,7 @@ fn create_ledger(schedule: Schedule) -> Harness {
 }
 
 fn plan_action(ledger: &Harness) -> Action {
-    let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &Default::default() };
+    let input = PlannerInput { now_ms: ledger.now_ms, activity: &Default::default() };
     Planner::default().plan_next_action(&ledger.store, &input).unwrap()
 }
 
@@ -153,7 +153,7 @@ fn unconfirmed_clock_neither_starts_nor_ends_a_run() {
     let plan_unconfirmed = |ledger: &Harness| {
         let mut planner = Planner::default();
         planner.is_clock_unconfirmed = true;
-        let input = PlannerInput { now_ms: ledger.now_ms, check_id: CHECK_ID, activity: &Default::default() };
+        let input = PlannerInput { now_ms: ledger.now_ms, activity: &Default::default() };
         planner.plan_next_action(&ledger.store, &input).unwrap()
     };
     let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));

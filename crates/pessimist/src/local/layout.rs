@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_coordinator::{CoordinatorConfig, NodeConfig, StorageConfig};
+use pessimist_coordinator::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig};
 use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
@@ -38,6 +38,7 @@ struct Membership {
 }
 
 pub struct Layout {
+    pub authority: Authority,
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
@@ -65,7 +66,14 @@ impl Layout {
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let (sites, policy_stores) = sites.collect::<Result<_>>()?;
-        Ok(Self { operator_credentials, replicas, sites, policy_stores, log_directory: writer.log_directory })
+        Ok(Self {
+            authority: writer.authority,
+            operator_credentials,
+            replicas,
+            sites,
+            policy_stores,
+            log_directory: writer.log_directory,
+        })
     }
 }
 
@@ -102,7 +110,7 @@ impl LayoutWriter<'_> {
             name: node.name.clone(),
             data_directory: directory.join(DATA_DIRECTORY),
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
-            task_directory: self.task_directory.path.clone(),
+            initial_task: None,
             api_listen_address: node.api_address.parse()?,
             raft_listen_address: node.raft_address.parse()?,
             scoring_thread_count: None,
@@ -111,6 +119,8 @@ impl LayoutWriter<'_> {
             is_sole_replica: false,
             has_unique_names: false,
             storage: StorageConfig::default(),
+            // The command is the user's own, so only the keys under OUT/state are closed to it.
+            sandbox: SandboxConfig { allowed_paths: vec!["/".into()], denied_paths: vec!["..".into()] },
             nodes: self.nodes.clone(),
         };
         self.issue_credentials(&config.credentials_directory, Role::Node, &node.name)?;

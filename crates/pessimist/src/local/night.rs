@@ -53,6 +53,7 @@ async fn run_cluster_night(
 ) -> Result<Outputs> {
     let (started_at, started_at_ms) = (Instant::now(), get_now_ms());
     let parameters = RunParameters {
+        task: None,
         task_text: None,
         learner_settings: Some(overrides),
         round_count: arguments.round_count,
@@ -81,6 +82,7 @@ async fn run_cluster_night(
             supervisor.write_cluster_file()?;
             state = supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
         }
+        supervisor.supervise_during(activate_task(&client, &layout, &task_directory)).await?;
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
@@ -183,6 +185,11 @@ async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progr
         if is_forced { "releasing it" } else { "run again with --release-uncompared to release such a version" }
     ));
     Ok(())
+}
+
+async fn activate_task(client: &Client, layout: &Layout, task_directory: &TaskDirectory) -> Result<()> {
+    let revision = client.propose_task(task_directory.bundle.to_archive(), Some(&layout.authority)).await?;
+    Ok(client.activate_task(revision.bundle).await?)
 }
 
 async fn cancel_active_run(client: &Client) -> Result<()> {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
-use pessimist_check::ReferenceCheck;
+use pessimist_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_ledger::SiteId;
 use pessimist_site::{SiteLog, list_site_logs};
 use pessimist_task::Task;
@@ -13,14 +14,15 @@ pub struct TaskDirectory {
     /// Absolute, as are the log paths.
     pub path: PathBuf,
     pub task: Task,
+    pub bundle: Arc<TaskBundle>,
     pub site_logs: BTreeMap<SiteId, SiteLog>,
 }
 
 impl TaskDirectory {
     pub fn from_path(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let task = Task::load_file(path.join("task.toml"))?;
-        ReferenceCheck::from_task(&task, &path)?;
-        Ok(Self { site_logs: list_site_logs(&path)?, path, task })
+        let bundle = Arc::new(TaskBundle::from_path(&path)?);
+        ReferenceCheck::from_bundle(bundle.clone(), Sandbox::allow_everything())?;
+        Ok(Self { site_logs: list_site_logs(&path)?, path, task: bundle.get_task().clone(), bundle })
     }
 }

@@ -11,6 +11,7 @@ mod runs;
 mod setup;
 mod sites;
 mod status;
+mod tasks;
 mod values;
 mod versions;
 
@@ -39,6 +40,8 @@ pub enum Command {
     Keys(Group<keys::Command>),
     /// Invite, list, suspend, resume and revoke sites
     Sites(Group<sites::Command>),
+    /// Propose, check and activate the task
+    Tasks(Group<tasks::Command>),
     /// Start, cancel and inspect runs
     Runs(Group<runs::Command>),
     /// Set the time of the nightly run
@@ -137,6 +140,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Nodes(group) => group.run_subcommand(nodes::run_command),
         Command::Keys(group) => group.run_subcommand(keys::run_command),
         Command::Sites(group) => group.run_subcommand(sites::run_command),
+        Command::Tasks(group) => group.run_subcommand(tasks::run_command),
         Command::Runs(group) => group.run_subcommand(runs::run_command),
         Command::Schedule(group) => group.run_subcommand(runs::run_schedule_command),
         Command::Versions(group) => group.run_subcommand(versions::run_command),

@@ -1,6 +1,6 @@
 //! `pessimist runs` and `pessimist schedule`.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -78,9 +78,9 @@ pub struct ParameterArguments {
     /// The number of rounds, refused ones included
     #[arg(long, default_value_t = DEFAULT_ROUND_COUNT)]
     rounds: u32,
-    /// The task file [default: task.toml in the replicas' task directory]
-    #[arg(long, value_name = "FILE")]
-    task: Option<PathBuf>,
+    /// The name of a proposed task, or a file that replaces the active task's task.toml [default: the active task]
+    #[arg(long, value_name = "NAME")]
+    task: Option<String>,
     /// Learner settings as a JSON object; see docs/method.md
     #[arg(long, value_name = "JSON")]
     settings: Option<String>,
@@ -108,8 +108,11 @@ impl ParameterArguments {
         ] {
             *field = value.map_or(*field, |duration| duration.as_millis() as u64);
         }
+        let task_file = self.task.as_deref().map(Path::new).filter(|path| path.exists() && !path.is_dir());
+        let task_text = task_file.map(read_file).transpose()?;
         Ok(RunParameters {
-            task_text: self.task.as_deref().map(read_file).transpose()?,
+            task: self.task.filter(|_| task_text.is_none()),
+            task_text,
             learner_settings: self.settings,
             round_count: self.rounds,
             timing,

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use pessimist_check::TaskBundle;
 use pessimist_coordinator::{ClusterBackup, NodeConfig};
 use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
-use pessimist_task::Task;
 use serde_json::json;
 
 use super::members::{Members, find_members, list_api_addresses};
@@ -19,6 +19,8 @@ use crate::output::Output;
 
 /// Prometheus cannot renew a certificate, and this one can only read metrics.
 const MONITOR_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
+/// The ledger imports this file of the nodes' directories once.
+const INITIAL_TASK_FILE: &str = "initial-task.tar";
 /// Holds a rotation's files, laid out like the cluster directory, until all of them are durable.
 const STAGING_DIRECTORY: &str = "rotation.partial";
 /// Its name from then until all of them are installed.
@@ -45,10 +47,10 @@ enum Command {
         /// Three or five replicas. Sites connect to PORT, and the replicas to each other also on PORT+1
         #[arg(value_name = "NAME=HOST:PORT", required_unless_present = "from_backup")]
         replicas: Vec<NodeAddress>,
-        /// The directory with task.toml and the reference files; each node gets a copy, without sites/
-        #[arg(long, value_name = "DIRECTORY", required_unless_present = "from_backup")]
+        /// The directory with task.toml and the reference files, which become the cluster's first task
+        #[arg(long, value_name = "DIRECTORY")]
         task: Option<PathBuf>,
-        /// Take the authority, and by default the replicas and the task, from a backup, before `pessimist restore`
+        /// Take the authority, and by default the replicas, from a backup, before `pessimist restore`
         #[arg(long, value_name = "DIRECTORY")]
         from_backup: Option<PathBuf>,
     },
@@ -56,9 +58,9 @@ enum Command {
     CreateNode {
         #[arg(value_name = "NAME=HOST:PORT")]
         node: NodeAddress,
-        /// The directory with task.toml and the reference files
+        /// Needed only while the ledger has no task
         #[arg(long, value_name = "DIRECTORY")]
-        task: PathBuf,
+        task: Option<PathBuf>,
         /// A worker stores and scores uploads, never votes, and does not get the authority's key
         #[arg(long)]
         worker: bool,
@@ -105,7 +107,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Create { mut replicas, mut task, from_backup } => {
             let mut revoked_identities = Vec::new();
             if let Some(backup) = from_backup.as_deref().map(ClusterBackup::load_directory).transpose()? {
-                task.get_or_insert(backup.task_directory);
+                task = task.or(backup.task_directory);
                 revoked_identities = backup.revoked_identities;
                 if replicas.is_empty() {
                     let addresses =
@@ -113,15 +115,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                     replicas = addresses.collect::<anyhow::Result<_>>()?;
                 }
             }
-            cluster.create_cluster(
-                &replicas,
-                &task.expect("clap requires --task or --from-backup"),
-                &revoked_identities,
-                new_root,
-            )?
+            cluster.create_cluster(&replicas, read_task_archive(task)?.as_deref(), &revoked_identities, new_root)?
         }
         Command::CreateNode { node, task, worker } => {
-            Task::load_file(task.join("task.toml"))?;
+            let task_archive = read_task_archive(task)?;
             let mut nodes = find_members(&cluster.path, &cluster.authority)?.nodes;
             // With --bootstrap, a node that lists no other replica would create a second cluster.
             ensure!(
@@ -132,7 +129,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             nodes.retain(|other| other.name != node.name);
             nodes.push(node.to_config(worker));
             check_distinct(&nodes)?;
-            vec![cluster.create_node(&node, &nodes, &task)?]
+            vec![cluster.create_node(&node, &nodes, task_archive.as_deref())?]
         }
         Command::RotateAuthority => cluster.rotate_authority()?,
         Command::Issue { name, credentials, node, monitor } => {
@@ -155,6 +152,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 fn advise_on_root(path: &Path) {
     eprintln!("Keep a copy of {} in a safe place, and on no node. It cannot be replaced.", path.join("root").display());
+}
+
+fn read_task_archive(path: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
+    path.map(|path| Ok(TaskBundle::from_path(&path)?.to_archive().into())).transpose()
 }
 
 /// Waits for other `cluster` commands, and completes a rotation that was interrupted.
@@ -206,11 +207,10 @@ impl ClusterDirectory {
     fn create_cluster(
         &self,
         replicas: &[NodeAddress],
-        task_directory: &Path,
+        task_archive: Option<&[u8]>,
         revoked_identities: &[String],
         root: Option<Root>,
     ) -> anyhow::Result<Vec<PathBuf>> {
-        Task::load_file(task_directory.join("task.toml"))?;
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
         check_distinct(&nodes)?;
         ensure!(
@@ -225,7 +225,7 @@ impl ClusterDirectory {
             self.issue_credentials(directory, &choose_identity(role, revoked_identities), &addresses)?;
         }
         for replica in replicas {
-            directories.push(self.create_node(replica, &nodes, task_directory)?);
+            directories.push(self.create_node(replica, &nodes, task_archive)?);
         }
         if let Some(root) = root {
             directories.insert(0, self.path.join("root"));
@@ -238,11 +238,16 @@ impl ClusterDirectory {
         Ok(directories)
     }
 
-    fn create_node(&self, node: &NodeAddress, nodes: &[NodeConfig], task_directory: &Path) -> anyhow::Result<PathBuf> {
+    fn create_node(
+        &self,
+        node: &NodeAddress,
+        nodes: &[NodeConfig],
+        task_archive: Option<&[u8]>,
+    ) -> anyhow::Result<PathBuf> {
         let directory = self.path.join("nodes").join(&node.name);
         ensure!(!directory.exists(), "{} exists; choose another name", directory.display());
         // An incomplete directory would block the name.
-        self.write_node(&directory, node, nodes, task_directory).inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
+        self.write_node(&directory, node, nodes, task_archive).inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
         Ok(directory)
     }
 
@@ -251,29 +256,26 @@ impl ClusterDirectory {
         directory: &Path,
         node: &NodeAddress,
         nodes: &[NodeConfig],
-        task_directory: &Path,
+        task_archive: Option<&[u8]>,
     ) -> anyhow::Result<()> {
         let (credentials_directory, identity) = (directory.join("credentials"), Identity::new(Role::Node, &node.name));
         self.issue_credentials(&credentials_directory, &identity, &list_api_addresses(nodes))?;
         if nodes.iter().any(|config| config.name == node.name && !config.worker) {
             self.authority.save_files(&credentials_directory)?;
         }
-        // The task directory may hold the sites' logs, or this cluster directory with its keys.
-        let excluded = [task_directory.canonicalize()?.join("sites"), self.path.canonicalize()?];
-        if let Some(link) = copy_directory(&task_directory.canonicalize()?, &directory.join("task"), &excluded)?.first()
-        {
-            anyhow::bail!("the link {} has no target", task_directory.join(link).display());
-        }
-        let config = json!({
+        let mut config = json!({
             "name": node.name,
             "data_directory": "data",
             "credentials_directory": "credentials",
-            "task_directory": "task",
             "api_listen_address": SocketAddr::new(node.choose_listen_ip(), node.port),
             "raft_listen_address": SocketAddr::new(node.choose_listen_ip(), node.port + 1),
             "certificate_lifetime_seconds": self.certificate_lifetime.as_secs(),
             "nodes": nodes,
         });
+        if let Some(archive) = task_archive {
+            fs::write(directory.join(INITIAL_TASK_FILE), archive)?;
+            config["initial_task"] = INITIAL_TASK_FILE.into();
+        }
         Ok(fs::write(directory.join("coordinator.toml"), toml::to_string(&config)?)?)
     }
 

@@ -7,7 +7,7 @@ use pessimist_learn::GlobalModel;
 use pessimist_ledger::{SiteId, Version};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
-use pessimist_report::{fetch_upload_list, format_score};
+use pessimist_report::{describe_gate, fetch_upload_list, format_score, rescale_scores};
 use serde_json::json;
 
 use super::Session;
@@ -15,7 +15,7 @@ use crate::output::{Output, format_option, format_reason, format_table, format_t
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List versions, oldest first
+    /// List versions, oldest first, with their scores on the scale of the last one
     List {
         /// The first version [default: so that the list ends with the latest]
         #[arg(long)]
@@ -111,19 +111,23 @@ async fn show_version(client: &Client, version: Version, output: Output) -> anyh
 }
 
 fn format_versions(versions: &[Version]) -> String {
-    let rows = versions.iter().map(|Version { hash, manifest }| {
+    let rows = versions.iter().zip(rescale_scores(versions)).map(|(Version { hash, manifest }, score)| {
         [
             manifest.version.to_string(),
             format_variant(manifest.kind),
             manifest.run.to_string(),
             format_option(manifest.round),
-            format_score(manifest.score),
+            format_score(score),
             format!("{}/{}", manifest.upload_count, manifest.roster_size),
             format_time(manifest.published_at_ms),
             format!("{hash:.12}"),
+            describe_gate(manifest),
         ]
     });
-    format_table(["version", "kind", "run", "round", "score", "sites", "published", "hash"], rows)
+    format_table(
+        ["version", "kind", "run", "round", "score", "sites", "published", "hash", "compared by the gate"],
+        rows,
+    )
 }
 
 pub fn list_uploads(UploadsArguments { site, round, limit, session }: UploadsArguments) -> anyhow::Result<()> {

@@ -294,7 +294,7 @@ impl Client {
         Ok((Self { revision, ..self.clone() }, state.last_release + 1))
     }
 
-    async fn call_for_bytes(
+    pub(super) async fn call_for_bytes(
         &self,
         method: Method,
         path: &str,
@@ -307,7 +307,7 @@ impl Client {
         .await
     }
 
-    async fn call_for_json<T: DeserializeOwned>(
+    pub(super) async fn call_for_json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
@@ -332,7 +332,7 @@ impl Client {
         self.call_for_bytes(method, path, |request| attach_json(self.attach_revision(request), body)).await.map(drop)
     }
 
-    fn attach_revision(&self, request: RequestBuilder) -> RequestBuilder {
+    pub(super) fn attach_revision(&self, request: RequestBuilder) -> RequestBuilder {
         match &self.revision {
             Some(revision) => request.header(REVISION_HEADER, revision),
             None => request,

@@ -4,6 +4,7 @@ mod calls;
 mod diagnosis;
 mod exchange;
 mod proxy;
+mod tasks;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -95,6 +95,14 @@ impl Authority {
         blake3::keyed_hash(&blake3::derive_key(context, self.issuer.key().serialized_der()), message)
     }
 
+    /// Returns the proof that a holder of this authority's key lets the replicas run the reference command in `archive`.
+    pub fn approve_task(&self, archive: &[u8]) -> blake3::Hash {
+        blake3::keyed_hash(
+            &blake3::derive_key("Pessimist task approval 1", self.issuer.key().serialized_der()),
+            archive,
+        )
+    }
+
     pub fn compute_cluster_id(&self) -> String {
         self.trust.compute_cluster_id()
     }

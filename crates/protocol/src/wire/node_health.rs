@@ -54,8 +54,6 @@ pub enum NodeProblemKind {
     DiskFailing,
     /// Too few nodes can store an upload for it to be acknowledged.
     TooFewDisks,
-    /// The node stores and serves data, but cannot start or drive a run.
-    TaskDirectoryHung,
     UnreachablePeers,
     WrongClock,
     /// A kind that a newer node sent.

@@ -1,7 +1,8 @@
 //! Messages of the calls that operators make.
 
 use pessimist_ledger::{
-    LedgerState, Node, Release, Round, RoundTiming, Run, Schedule, Site, SiteId, SiteProgress, SiteStatus, Version,
+    Hash, LedgerState, Node, Release, Round, RoundTiming, Run, Schedule, Site, SiteId, SiteProgress, SiteStatus,
+    TaskRevision, Version,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -10,6 +11,15 @@ use super::{NodeReport, SiteHealth};
 
 /// Carries `ClusterStatus::revision` in an operator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";
+
+/// The query of `POST /v1/tasks`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProposalQuery {
+    /// Required for a reference command, unless it and its files are the active task's. `pessimist tasks propose`
+    /// computes it from the authority's key.
+    pub approval: Option<Hash>,
+}
 
 /// The query of a list that is keyed by a number.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -112,7 +122,10 @@ pub struct SiteReport {
 /// What to train. The node validates it and derives the `RunSpec`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RunParameters {
-    /// The text of task.toml. The default is the file in the answering node's task directory.
+    /// The name of a proposed task. The default is the active task.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
+    /// Replaces that task's task.toml, but not its reference files or command.
     #[serde(default)]
     pub task_text: Option<String>,
     /// The learner's settings as JSON text. Absent settings take their defaults.
@@ -121,6 +134,21 @@ pub struct RunParameters {
     pub round_count: u32,
     #[serde(default)]
     pub timing: RoundTiming,
+}
+
+/// The reply to `GET /v1/tasks`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskList {
+    /// The default of runs, and the schedule's task.
+    pub active: Option<TaskRevision>,
+    /// Sorted by name.
+    pub proposed: Vec<TaskRevision>,
+}
+
+/// The body of `PUT /v1/active-task`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActivateTaskRequest {
+    pub bundle: Hash,
 }
 
 /// The body of `POST /v1/runs`.

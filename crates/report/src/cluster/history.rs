@@ -4,10 +4,11 @@ use maud::{Markup, html};
 use pessimist_ledger::{Change, MergedUpload, Release, Run, Version};
 
 use super::links::Links;
-use super::runs::{classify_run, describe_score};
+use super::runs::classify_run;
 use super::sites::format_weight;
-use crate::format::format_variant;
+use crate::format::{format_score, format_variant};
 use crate::page::{render_cells, render_optional, render_table, render_time};
+use crate::scores::{describe_gate, rescale_scores};
 
 pub fn render_runs(runs: &[Run], releases: &[Release], links: &Links) -> Markup {
     let rows = runs.iter().map(|run| {
@@ -70,18 +71,19 @@ pub fn render_changes(changes: &[Change], links: &Links) -> Markup {
 }
 
 pub fn render_versions(versions: &[Version], links: &Links) -> Markup {
-    let rows = versions.iter().map(|Version { manifest, .. }| {
+    let rows = versions.iter().zip(rescale_scores(versions)).map(|(Version { manifest, .. }, score)| {
         render_cells![
             links.link_record("version", manifest.version),
             render_time(manifest.published_at_ms),
             links.link_record("run", manifest.run),
             if manifest.is_releasable() { format_variant(manifest.kind) } else { "untrained".into() },
-            describe_score(&manifest.check_id, manifest.score),
+            format_score(score),
+            describe_gate(manifest),
             format!("{} of {}", manifest.upload_count, manifest.roster_size),
             render_optional(manifest.parent_version.map(|version| links.link_record("version", version))),
         ]
     });
-    render_table(["Version", "Published", "Run", "Kind", "Score", "Sites", "Parent"], rows)
+    render_table(["Version", "Published", "Run", "Kind", "Score", "Compared by the gate", "Sites", "Parent"], rows)
 }
 
 pub fn render_merged_uploads(uploads: &[MergedUpload], links: &Links) -> Markup {

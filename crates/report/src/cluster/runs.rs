@@ -51,7 +51,7 @@ fn convert_score(check_id: &str, score: f64) -> f64 {
     if is_fleet_check(check_id) { 100.0 * (score - FLEET_BASELINE_SCORE) } else { score }
 }
 
-pub fn describe_score(check_id: &str, score: f64) -> String {
+fn describe_score(check_id: &str, score: f64) -> String {
     match is_fleet_check(check_id) {
         true => format!("{} ({:+.1} points)", format_score(score), convert_score(check_id, score)),
         false => format_score(score),

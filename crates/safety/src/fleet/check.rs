@@ -8,14 +8,15 @@ use super::Evaluator;
 use crate::Error;
 use crate::statistics::{compute_mean, compute_quantile};
 
-/// A site's value is limited to this distance from the median. A minority then moves a result by under half of it.
-const MAX_DISTANCE: f32 = 0.02;
+/// A judge's value is limited to this many median absolute deviations from the median. Where most judges agree exactly,
+/// even a minority of over a quarter then has no effect.
+const MAX_DEVIATION_RATIO: f32 = 3.0;
 
 /// Scores policies by what the sites would run under supervision, from their evaluators alone.
 pub struct FleetCheck {
     /// Each judging site's index and evaluator.
     judges: Vec<(usize, Evaluator)>,
-    /// How many judges a comparison suspects: a quarter of the sites, the abstaining ones included.
+    /// How many judges may be false: a quarter of the sites, the abstaining ones included.
     max_false_count: usize,
 }
 
@@ -120,6 +121,11 @@ impl FleetCheck {
         SiteGains(self.judges.par_iter().map(|(index, site)| site.estimate_gain(&get_policy(*index))).collect())
     }
 
+    /// Applies [`SiteGains::compute_score`] to this check's judges.
+    pub fn compute_score(&self, gains: &SiteGains) -> f64 {
+        gains.compute_score(self.max_false_count)
+    }
+
     /// Applies [`SiteGains::compute_paired_score`] to this check's judges.
     pub fn compute_paired_score(&self, version: &SiteGains, candidate: &SiteGains) -> f64 {
         version.compute_paired_score(candidate, self.max_false_count)
@@ -127,28 +133,28 @@ impl FleetCheck {
 }
 
 impl SiteGains {
-    /// Returns -1 plus the robust mean gain. It is at least the median, since a lower score has a wider tolerance.
-    pub fn compute_score(&self) -> f64 {
-        compute_winsorized_mean(&self.0).max(compute_quantile(self.0.iter().copied(), 0.5).into()) - 1.0
+    /// Returns -1 plus the mean gain without the `max_false_count` lowest and highest. Each remaining gain lies between
+    /// two honest ones, and so does the mean. The judges must number over twice `max_false_count`.
+    pub fn compute_score(&self, max_false_count: usize) -> f64 {
+        let gains = limit_outliers(self.0.clone());
+        f64::from(compute_mean(gains[max_false_count..gains.len() - max_false_count].iter().copied())) - 1.0
     }
 
-    /// Returns the score of `candidate` plus its loss against `self`. The loss is the robust mean of the sites'
-    /// differences, without the `max_false_count` sites that favor the candidate most, so those cannot hide any of it.
+    /// Returns the score that `candidate` must come within 2% of: that of `self`, or more if the judges' losses say so.
     ///
-    /// A larger minority could own that mean and refuse an equal candidate. So it exceeds the median by at most the
-    /// shift that any minority can cause, plus the spread on the candidate's side, which that minority cannot widen.
+    /// False evaluators can move each score across the range of the honest gains, and so hide a loss between two
+    /// scores. They can hide none in the mean of the judges' losses without the `max_false_count` lowest.
     pub fn compute_paired_score(&self, candidate: &Self, max_false_count: usize) -> f64 {
-        let mut losses: Vec<f32> = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
-        losses.sort_by(f32::total_cmp);
-        let median = f64::from(compute_quantile(losses.iter().copied(), 0.5));
-        let minority_fraction = ((losses.len() - 1) / 2) as f64 / losses.len() as f64;
-        let spread = median - f64::from(losses[(losses.len() - max_false_count) / 2]);
-        let max_loss = median + spread + f64::from(MAX_DISTANCE) * minority_fraction;
-        candidate.compute_score() + compute_winsorized_mean(&losses[max_false_count..]).clamp(median, max_loss)
+        let losses = self.0.iter().zip(&candidate.0).map(|(own, other)| own - other).collect();
+        let loss = compute_mean(limit_outliers(losses)[max_false_count..].iter().copied());
+        self.compute_score(max_false_count).max(candidate.compute_score(max_false_count) + f64::from(loss))
     }
 }
 
-fn compute_winsorized_mean(values: &[f32]) -> f64 {
+/// Returns `values` in ascending order, each within [`MAX_DEVIATION_RATIO`] of the median.
+fn limit_outliers(mut values: Vec<f32>) -> Vec<f32> {
+    values.sort_by(f32::total_cmp);
     let median = compute_quantile(values.iter().copied(), 0.5);
-    compute_mean(values.iter().map(|value| value.clamp(median - MAX_DISTANCE, median + MAX_DISTANCE))).into()
+    let distance = MAX_DEVIATION_RATIO * compute_quantile(values.iter().map(|value| (value - median).abs()), 0.5);
+    values.into_iter().map(|value| value.clamp(median - distance, median + distance)).collect()
 }

@@ -9,23 +9,26 @@ use rand::seq::IndexedRandom;
 
 use crate::fixture::*;
 
+fn score_margin(check: &FleetCheck, margin: f32) -> f64 {
+    check.compute_score(&check.estimate_gains(|_| create_policy(margin)))
+}
+
 #[test]
 fn score_is_the_negated_cost_as_a_fraction_of_the_controllable_cost() {
-    let score = FleetCheck::new(list_evaluators()).unwrap().estimate_gains(|_| create_policy(-2.0)).compute_score();
+    let score = score_margin(&FleetCheck::new(list_evaluators()).unwrap(), -2.0);
     // 2 K save 0.2, and the controllable cost is that of 20 K.
     assert!((score + 0.9).abs() < 0.01, "{score}");
 }
 
 #[test]
-fn minority_can_neither_pass_a_bad_candidate_nor_refuse_an_equal_one() {
-    let compute_loss = |honest_loss: f32, claimed_loss: f32| {
+fn minority_cannot_pass_a_bad_candidate_and_a_quarter_cannot_refuse_an_equal_one() {
+    let compute_loss = |losses: [f32; 5]| {
         let previous = SiteGains(vec![0.05, 0.1, 0.3, 0.0, 0.0]);
-        let losses = [honest_loss, honest_loss, honest_loss, claimed_loss, claimed_loss];
         let candidate = SiteGains(previous.0.iter().zip(losses).map(|(gain, loss)| gain - loss).collect());
-        previous.compute_paired_score(&candidate, 1) - candidate.compute_score()
+        previous.compute_paired_score(&candidate, 1) - candidate.compute_score(1)
     };
-    assert!(compute_loss(0.05, -1.0) > 0.04);
-    assert!(compute_loss(0.0, 1.0) < 0.01);
+    assert!(compute_loss([0.05, 0.05, 0.05, -1.0, -1.0]) > 0.04);
+    assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]) < 0.01);
 }
 
 #[test]
@@ -39,11 +42,16 @@ fn arbitrary_evaluators_leave_the_score_intact() {
                 (0..shape.iter().product()).map(|_: usize| *choices.choose(generator).unwrap()).collect();
             tensors.insert_tensor(&name, &shape, values);
         }
-        evaluators.extend(vec![Evaluator::from_tensors(&tensors, &TASK).unwrap(); 4]);
-        let [score, expected] = [evaluators, list_evaluators()].map(|evaluators| {
-            FleetCheck::new(evaluators).unwrap().estimate_gains(|_| create_policy(-2.0)).compute_score()
-        });
-        assert!((score - expected).abs() < 0.012, "{choices:?} give {score}");
+        let false_evaluator = Evaluator::from_tensors(&tensors, &TASK).unwrap();
+        let score_fleet = |evaluators| score_margin(&FleetCheck::new(evaluators).unwrap(), -2.0);
+        let mut honest_scores: Vec<_> = evaluators.iter().map(|site| score_fleet(vec![site.clone()])).collect();
+        honest_scores.sort_by(f64::total_cmp);
+        evaluators.push(false_evaluator.clone());
+        let score = score_fleet(evaluators.clone());
+        assert!((score - score_fleet(list_evaluators())).abs() < 0.012, "{choices:?} give {score}");
+        evaluators.extend(vec![false_evaluator; 3]);
+        let score = score_fleet(evaluators);
+        assert!((honest_scores[0] - 0.012..honest_scores[4] + 0.012).contains(&score), "{choices:?} give {score}");
     }
 }
 
@@ -51,13 +59,13 @@ fn arbitrary_evaluators_leave_the_score_intact() {
 fn minority_cannot_hide_a_small_loss_of_the_honest_sites() {
     let best = SiteGains(vec![0.05; 12]);
     let candidate = SiteGains([vec![0.045; 7], vec![1.0; 5]].concat());
-    assert!((best.compute_paired_score(&candidate, 3) - candidate.compute_score() - 0.005).abs() < 1e-6);
+    assert!((best.compute_paired_score(&candidate, 3) - candidate.compute_score(3) - 0.005).abs() < 1e-6);
 }
 
 #[test]
 fn score_keeps_rising_beyond_the_logged_offsets() {
     let check = FleetCheck::new(list_evaluators()).unwrap();
-    let scores = [4.0, -2.0, -5.0, -8.0].map(|margin| check.estimate_gains(|_| create_policy(margin)).compute_score());
+    let scores = [4.0, -2.0, -5.0, -8.0].map(|margin| score_margin(&check, margin));
     assert!(scores[0] == -1.0 && scores.is_sorted_by(|lower, higher| lower + 0.01 < *higher), "{scores:?}");
 }
 
@@ -76,7 +84,7 @@ fn unavoidable_cost_does_not_widen_the_gate() {
 fn policy_beyond_a_constraint_scores_below_one_within_it() {
     let (task, log) = add_constraint(Plant::default().simulate_log(), |row| row[0] + row[1], 74.0);
     let check = FleetCheck::new(vec![SiteModel::from_log(&task, &log).unwrap().get_evaluator().clone()]).unwrap();
-    let [within, beyond] = [-3.5, -12.0].map(|margin| check.estimate_gains(|_| create_policy(margin)).compute_score());
+    let [within, beyond] = [-3.5, -12.0].map(|margin| score_margin(&check, margin));
     assert!(within > beyond + 0.02, "{within}, {beyond}");
 }
 
@@ -84,25 +92,40 @@ fn policy_beyond_a_constraint_scores_below_one_within_it() {
 fn sites_without_evidence_hide_no_loss_and_leave_no_single_site_in_control() {
     for (silent_count, expected) in [(8, 0.08..0.11), (40, 0.0..0.01)] {
         let check = FleetCheck::new([vec![Evaluator::create_zeros(&TASK); silent_count], list_evaluators()].concat());
-        let [previous, candidate] =
-            [-2.0, 2.0].map(|margin| check.as_ref().unwrap().estimate_gains(|_| create_policy(margin)));
-        let loss = check.unwrap().compute_paired_score(&previous, &candidate) - candidate.compute_score();
+        let [previous, candidate] = [-2.0, 2.0].map(|margin| score_margin(check.as_ref().unwrap(), margin));
+        let loss = previous - candidate;
         assert!(expected.contains(&loss), "{loss} with {silent_count} silent sites");
     }
 }
 
 #[test]
-#[should_panic(expected = "the loss is hidden")]
 fn false_quarter_cannot_hide_a_large_loss_of_most_honest_sites() {
     let previous = SiteGains(vec![0.2; 120]);
     let compute_loss = |gains: Vec<f32>, false_count| {
         let candidate = SiteGains(gains);
-        previous.compute_paired_score(&candidate, false_count) - candidate.compute_score()
+        previous.compute_score(false_count) - candidate.compute_score(false_count)
     };
     let honest_gains = [vec![0.1; 59], vec![0.2; 31]].concat();
     assert!(compute_loss(honest_gains.clone(), 0) > 0.02);
     let loss = compute_loss([honest_gains, vec![1.0; 30]].concat(), 30);
     assert!(loss > 0.02, "the loss is hidden: {loss}");
+}
+
+#[test]
+fn false_quarter_cannot_move_the_score_beyond_the_honest_gains() {
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    for site_count in (1..=40).cycle().take(4000) {
+        let false_count = site_count / 4;
+        let mut sample_gains =
+            |count, choices: &[f32]| (0..count).map(|_| *choices.choose(generator).unwrap()).collect();
+        let choices: Vec<_> = sample_gains(3, &[0.05, 0.1, 0.11, 0.3, 0.6]);
+        let mut honest_gains: Vec<_> = sample_gains(site_count - false_count, &choices);
+        let claims: Vec<_> = sample_gains(2, &[0.0, 1.0]);
+        honest_gains.sort_by(f32::total_cmp);
+        let gains = SiteGains([sample_gains(false_count, &claims), honest_gains.clone()].concat());
+        let honest_range = honest_gains[0] - 1e-6..=honest_gains[honest_gains.len() - 1] + 1e-6;
+        assert!(honest_range.contains(&(gains.compute_score(false_count) as f32 + 1.0)), "{gains:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 **Found by** a run of CI, in which `leader_waits_for_the_only_current_replica_if_that_cannot_lead_at_once` scored 100 instead of 200.
 
-**Cause.** The [comparison of the replicas' scores](../../open/bug-leader-keeps-outdated-check.md) gave each replica one call, and left out a replica whose call
+**Cause.** The [comparison of the replicas' scores](bug-leader-keeps-outdated-check.md) gave each replica one call, and left out a replica whose call
 failed. The run's own calls get three attempts, so the outdated check then scored the run. The test makes the current replica fail once. Usually the
 search for a successor consumes that failure. If the replica is not yet listed as a successor, the comparison does. That order is inferred from the
 code; two failures in a row give the same wrong score every time. The leader's own call and the comparison for a majority had the same mistake.

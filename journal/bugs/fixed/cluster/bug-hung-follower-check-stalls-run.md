@@ -4,7 +4,7 @@ Case: `hung-follower-check-stalls-run`. **Found by** a tester of the core. 0.2.0
 
 **Symptom.** The reference command appends to a log, and hangs on one follower. Each run's first round opened after 240 s instead of at once.
 
-**Cause.** The log makes the leader [compare scores](../../open/bug-leader-keeps-outdated-check.md). It asked the followers in turn, and waited for each one's timeout.
+**Cause.** The log makes the leader [compare scores](bug-leader-keeps-outdated-check.md). It asked the followers in turn, and waited for each one's timeout.
 
 **Fix.** The leader also asks the next follower once a call has taken 5 s plus twice the time of its own, and stops at a majority.
 The calls do not start together, since replicas on one machine can share a scratch file.

@@ -23,4 +23,4 @@ the silent voters. Otherwise it yields if that holds for the other replica, or i
 **Cost.** With one of three replicas down, a leader whose outdated check no run has used stays. The two that answer then hold the same
 digests and history as after an update on the leader and the silent replica. An outdated leader also stays if the update only adds or
 removes files, and each updated replica has a file that a majority lacks, such as a log with its own name.
-[A comparison of scores](../../open/bug-leader-keeps-outdated-check.md) now decides both cases.
+[A comparison of scores](bug-leader-keeps-outdated-check.md) now decides both cases.

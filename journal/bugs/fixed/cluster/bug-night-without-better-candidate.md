@@ -22,7 +22,7 @@ Where the check itself prefers a worse version, the refusals are false. That is 
 
 **Second reading of 5bc6d82.** Its bound on the gap to the best version came from the run's first manifest, also after the check had been
 replaced, so it was in the wrong unit. It now applies only under the same check. I tried removing the bound, since the
-[new comparison](../../open/bug-false-evaluators.md) covers a false quarter. It stays, because it also limits a larger minority.
+[new comparison](../learner/bug-false-evaluators.md) covers a false quarter. It stays, because it also limits a larger minority.
 
 **Tests.** `night_without_a_better_candidate_keeps_the_release_and_succeeds`, `recovery_continues_after_the_check_is_replaced_during_a_run`,
 `night_of_mostly_failed_checks_fails_despite_a_refusal_by_the_gate`, `test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds`.

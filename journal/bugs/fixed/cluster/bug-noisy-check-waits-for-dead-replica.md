@@ -1,6 +1,6 @@
 # Rounding errors stopped a run while a replica was down
 
-**Found by** a tester of [the fix that caused it](../../open/bug-leader-keeps-outdated-check.md). It was never released.
+**Found by** a tester of [the fix that caused it](bug-leader-keeps-outdated-check.md). It was never released.
 
 **How it showed.** Two replicas scored version 0 as 1e-9 and 2e-9, and the run waited for the third.
 

@@ -1,6 +1,6 @@
 # One log per call ended the watch for added and removed inputs
 
-**Found by** a tester of [the fix that caused it](../../open/bug-check-input-change-unnoticed.md). It was never released.
+**Found by** a tester of [the fix that caused it](bug-check-input-change-unnoticed.md). It was never released.
 
 **How it showed.** After an input was added or removed, a candidate that scored 140 was released, although its parent scored 150.
 

@@ -1,6 +1,6 @@
 # After a wider action range, the gate refused every round
 
-**Found by** a tester of the fix for [changed tasks](../../open/bug-new-policy-skips-gate.md), which caused it. It was never released.
+**Found by** a tester of the fix for [changed tasks](bug-new-policy-skips-gate.md), which caused it. It was never released.
 
 **How it showed.** Under a check that charges for actions outside the old range, 13 of 13 rounds in two nights were refused, at every step scale.
 

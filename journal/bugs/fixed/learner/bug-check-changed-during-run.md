@@ -13,7 +13,7 @@ names, their neighbors and the task directory's top level, so imported modules a
 | Option | Verdict |
 |---|---|
 | Run the command in a private copy | Not built. It breaks relative paths out of the directory, and `local` has all logs there. |
-| Score the parent again in every round | Built later, for [inputs that are not watched](../../open/bug-check-input-change-unnoticed.md). |
+| Score the parent again in every round | Built later, for [inputs that are not watched](../cluster/bug-check-input-change-unnoticed.md). |
 | Recognize scratch files by calling the command twice | Built, then dropped: a node's own log in the directory would discard every step for good. |
 | **Stop watching a file after its third change** | Chosen. For a named file, only changes in consecutive calls count. |
 

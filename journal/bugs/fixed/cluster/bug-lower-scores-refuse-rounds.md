@@ -1,9 +1,4 @@
-# A reference command that scores everything lower gets every round refused (open)
-
-**Known issue (stalls and crashes).** If a reference command starts to score everything lower without a change of its files, as on
-a new leader with another simulator build, the run keeps the earlier scores. It can then miss a better release, and refuses its
-remaining rounds after a fall of over 2%. A command that is already faulty when the run scores its baselines, but exits with 0, is
-trusted.
+# A reference command that scores everything lower gets every round refused
 
 **Found by** a tester of the core, as a lead.
 
@@ -13,7 +8,7 @@ After a fall of 1%, a better candidate is published but not released.
 
 **Cause.** `confirm_baselines` scores the parent again only for a candidate that passes.
 
-**Why it is open.** Scoring the parent after a refusal too would lower the baselines whenever the command has a temporary fault that depresses every score,
+**Open in 0.3.0.** Scoring the parent after a refusal too would lower the baselines whenever the command has a temporary fault that depresses every score,
 and a fault that gives all policies one score would then pass any candidate. Limiting that to the first round of a new leader keeps the risk.
 
 **Failed attempt.** Commit e677e42 scored the parent after every candidate, and took new baselines after a repeatable fall, unless the version's new score
@@ -27,3 +22,10 @@ A command that is already faulty when a run or a new leader scores the baselines
 The expected failure is `command_that_is_faulty_from_the_start_of_a_run_releases_no_worse_version`.
 
 **Expected failures.** `candidate_that_equals_its_parent_is_published_after_all_scores_have_fallen` and `small_fall_of_all_scores_does_not_keep_a_worse_release`.
+
+## Final fix
+
+With the [task bundle](../../../decisions/cluster/task-bundle.md), no baseline moves. A leader that cannot reproduce the parent's published score passes the leadership to a replica that can:
+`leader_whose_scores_have_changed_neither_refuses_nor_passes_a_candidate`. If none can, the rounds are refused and the next run fails, each with that cause, because a faulty simulator
+and a deliberately changed one give the same scores. `tasks activate` declares the change deliberate.
+`changed_simulator_stops_the_runs_until_an_activation_records_a_new_start` replaces the three expected failures: the faulty command releases nothing, and after a fall of 1% the better version is released.

@@ -1,7 +1,4 @@
-# False evaluators hid a candidate's loss (partly open)
-
-**Known issue (a worse policy).** False evaluators at a quarter of the sites can hide a loss that under two thirds of the honest
-sites have.
+# False evaluators hid a candidate's loss
 
 IDs: R3, J2, J37, K7. **Found by** the fault test and a synthetic experiment; K7 by a code reviewer.
 
@@ -27,13 +24,16 @@ No step lost over 1.3% in either. The first limit failed because the median itse
 **Failed attempt.** Using the allowance also to choose a run's best version released version 3 instead of 9 on an honest field fleet, 2.4%
 worse (seeds 401 to 403: 0, 0.6 and 2.4%). That choice now uses the central estimate, and those fleets release the same versions as before.
 
-**Open.** If 59 honest judges lose 10 points, 31 see no difference and 30 lie, the loss counts as 1 point. The same reports come from 59
+**Second part.** If 59 honest judges lose 10 points, 31 see no difference and 30 lie, the loss counts as 1 point. The same reports come from 59
 liars beside 61 honest judges, and the documents promise that such a minority cannot block a candidate. No rule keeps both promises. A false quarter
 that claims no difference is indistinguishable even in the size of its claims.
 
 **Attempt on the open part.** Without the limit above the median, such a loss counts. But the fault test's `lie_in_fleet_check`, whose largest minority
 reverses its gains, then moved three comparisons by 1.7 to 1.8 points against the promised 1 (seed 300), and 3 in 8 judges could refuse every round.
-The limit stays. `false_quarter_cannot_hide_a_large_loss_of_most_honest_sites` is expected to fail.
+The limit stayed in 0.3.0.
+
+**Fix of the second part.** [One trimmed score](../../../decisions/learner/one-fleet-score.md) gives up the promise that no minority can block a candidate.
+`false_quarter_cannot_hide_a_large_loss_of_most_honest_sites` passes.
 
 **Tests.** `crates/round/tests/false_evaluators.rs`, `comparisons_with_a_later_candidate_do_not_release_a_version_that_was_worse`. They use
 synthetic gains. False critics together with false evaluators have not been run for ten nights.

@@ -1,10 +1,6 @@
-# A leader kept an outdated check that the files' digests could not expose (partly open)
+# A leader kept an outdated check that the files' digests could not expose
 
-**Known issue (a worse policy).** Beside logs in the task directory or a replica that is down, a leader keeps an outdated
-reference command that scores the previous version as the current one does. While a replica is down and the others' task
-directories differ, a run waits if their reference commands' scores differ by over 2%. Only the leader's log says why.
-
-**Found by** the developer of the [rule for ties](../fixed/cluster/bug-leader-yields-to-older-check.md).
+**Found by** the developer of the [rule for ties](bug-leader-yields-to-older-check.md).
 
 **How it showed.** Two of three replicas had an update that scores 200, and the leader's check scored the run with 100. Either one updated replica
 was down, or the update only added or removed a file, and each replica had a log with its own name.
@@ -26,10 +22,15 @@ while that replica gives another score.
 | Fail the run in a conflict | Not built. An installation that is in progress would end the night. |
 | Compare the scores of every candidate | Not built. It doubles each round's check wherever a scratch file exists, and a noisy command would repeat merges. |
 
-**Open.** In such a tie, the leader keeps an outdated check that is within 2% on that one model, and differs only on later candidates.
+**Open in 0.3.0.** In such a tie, the leader keeps an outdated check that is within 2% on that one model, and differs only on later candidates.
 `outdated_check_that_agrees_on_the_previous_version_does_not_gate_the_candidate` is expected to fail. The last option would close it.
 
 **Tests.** `crates/coordinator/tests/cluster/installed_checks.rs`.
 
 **Cost.** Where the replicas' directories differ, scoring the baselines takes at least two more calls, one of them on a follower. With a replica down, an
 update on only one of the other two delays the run until the directories are equal or the replica returns. The leader's log names both scores.
+
+## Final fix
+
+All nodes run one [task bundle](../../../decisions/cluster/task-bundle.md), and a majority scores every candidate, beside the leader's call for the parent.
+`outdated_simulator_that_agrees_on_the_previous_version_does_not_gate_the_candidate` in `reference_commands.rs` passes.

@@ -1,7 +1,4 @@
-# A backup on a rebuilt replica replaced the saved task with an outdated one (partly open)
-
-**Known issue (lost or forked data).** A backup on a node with an outdated task directory saves its files if the backup is new, if
-the other replicas have changed them since the last backup, or if a majority is outdated.
+# A backup on a rebuilt replica replaced the saved task with an outdated one
 
 **Found by** a tester of the operator's tools. The backups of 0.2.0 have no task.
 
@@ -37,5 +34,10 @@ deleted would then freeze the saved task. The second test above now returns its 
 The next tester found that a differing comment then froze the saved script (`backup-keeps-script-that-no-replica-has`). The whole directory now stays only if the tasks or their references differ.
 The test is `test_backup_saves_a_new_script_although_its_nodes_task_has_another_comment`.
 
-**Still open.** A backup takes files only from its own node and from the previous backup. So an outdated node's file is saved in a new backup, or if the other replicas have changed it since the
+**Open in 0.3.0.** A backup takes files only from its own node and from the previous backup. So an outdated node's file is saved in a new backup, or if the other replicas have changed it since the
 last one, or if a majority is outdated. The expected failure is `test_first_backup_saves_a_script_that_only_its_node_lacks`.
+
+## Final fix
+
+No node has a task directory any more. A backup copies each [task bundle](../../../decisions/cluster/task-bundle.md) that the ledger names, by its hash, and the rules and tests above are deleted.
+`test_backup_of_any_node_restores_the_active_tasks_files` backs up from a node that was down during the change.

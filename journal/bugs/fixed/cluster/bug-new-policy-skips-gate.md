@@ -1,8 +1,4 @@
-# A new policy's first version skipped the 2% gate (partly open)
-
-**Known issue (a worse policy).** The first version of a changed task, which is never released, can be over 2% below its parent
-after a narrower limit, other steps or actions, a removed observation, or another objective under the fleet check. After a restore
-that lost a task, a newly added `per_site` does not count as a narrower limit.
+# A new policy's first version skipped the 2% gate
 
 Cases: `new-policy-skips-gate`, `changed-task-skips-gate`. **Found by** two testers of the unreleased 0.3.0.
 
@@ -22,12 +18,12 @@ exposed outputs that had been clamped, and so never fitted.
 - Observations may be added, reordered or made optional, and new inputs get weights of 0. With three added observations, the next night's shared
   policy cost 0.5% to 5.8% less than from an untrained start, on five generated fleets of five plants.
 - A narrower range clamps the policy. Under a wider one, the model keeps the old limits until a gated update, which widens them
-  [by less after each refusal](../fixed/cluster/bug-wider-range-refused-forever.md). On the second tester's task, a full step lost 31% and was refused.
+  [by less after each refusal](bug-wider-range-refused-forever.md). On the second tester's task, a full step lost 31% and was refused.
 - If the check fails on the previous policy, that is dropped only if it fails again after the untrained model has got a score.
 
-## Open
+## What stayed open in 0.3.0
 
-Each has an expected failure in `crates/coordinator/tests/cluster/changed_tasks.rs`. A task's first version is never released.
+Each had an expected failure in `crates/coordinator/tests/cluster/changed_tasks.rs`. A task's first version is never released.
 
 | Change | Attempt, or why none can work | Test |
 |---|---|---|
@@ -45,3 +41,9 @@ every round, and the release stays. A changed task takes one more call of the ch
 
 **The fault test's checker** took every first version of a task for untrained, so the `fleet` campaign failed once that version held the previous policy. It now
 gates the next version against that policy's true score, which is stricter. Such a manifest still has the fleet check's placeholder, -1.
+
+## Final fix
+
+Scores of two tasks are not comparable, so the first version of a changed task or check is a recorded [new start](../../../decisions/cluster/task-bundle.md). It has the kind `initial` and no
+`parent_score`, the lists call it a new start, it cannot be released, and the earlier release stays. A changed check had no such record before.
+`change_that_the_previous_policy_cannot_follow_is_a_new_start_that_is_never_released` replaces the expected failures, which asked for a score that no permitted policy has.

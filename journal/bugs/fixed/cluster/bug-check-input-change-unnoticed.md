@@ -1,8 +1,4 @@
-# Some changes of a command's inputs kept the baselines (partly open)
-
-**Known issue (a worse policy).** A noisy reference command can hide a rise of all its scores during a run, so that a version up
-to 4% below the best is published or released. If its scores take few values, noise can fail a run at its finish-by time. Give it
-a fixed random seed.
+# Some changes of a command's inputs kept the baselines
 
 Cases: `renamed-check-input-keeps-baselines` and `failover-mixes-check-scores`. **Found by** two testers of the unreleased 0.3.0.
 
@@ -11,7 +7,7 @@ renamed, added while the command ran, or edited in a subdirectory. In the second
 was 8% worse was released.
 
 **Cause.** The check's ID covered no paths, a file that appeared during a call counted as output, and subdirectories are
-[not watched](../fixed/learner/bug-check-changed-during-run.md).
+[not watched](../learner/bug-check-changed-during-run.md).
 
 **Fix.** The ID covers the paths within the task directory. A file that appears during a call is a change, within the existing limit of ten such calls.
 
@@ -28,9 +24,9 @@ candidate overtook it (`small-rise-replaces-better-release`). A change now count
 candidate's gives new baselines. `small_or_slightly_noisy_rise_of_the_best_score_gives_new_baselines` shows both.
 
 A third tester showed that a drift of 0.001% a round then spent the ten repeats, and refused 40 of 50 rounds (`drifting-score-refuses-rounds`). With the repeats spent,
-only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`. That left [stale scores](../fixed/cluster/bug-stale-best-score-after-drift.md).
+only a changed comparison refuses the round: `drift_that_changes_no_comparison_refuses_no_round`. That left [stale scores](bug-stale-best-score-after-drift.md).
 
-**Open.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
+**Open in 0.3.0.** Under larger noise, an edit can still replace a slightly better release, and lower the versions by up to 4% from the best. Two noisy scores that are equal by chance count as
 an edit, which failed 2 of 50 runs with a two-valued score at their finish-by time (`rounded-noisy-score-fails-run-at-deadline`). The expected failures are
 `noisy_rise_of_all_scores_does_not_replace_a_better_release` and `noisy_scores_that_are_equal_by_chance_keep_the_baselines`.
 
@@ -43,3 +39,9 @@ which required a watch of subdirectories.
 
 **Cost.** One more call of the command for each published version, and two for a noisy command, whose candidate must pass twice. A command that creates a file repeats
 one step, and up to ten in a run if it does so in each call.
+
+## Final fix
+
+Each call runs in a fresh copy of the [task bundle](../../../decisions/cluster/task-bundle.md), and a version keeps its published score. Any other score of the parent refuses the round, and noise is named.
+The watch of files and its tests are deleted. `rise_of_all_scores_during_a_run_does_not_replace_a_better_release` has the noisy rise, and
+`change_of_the_simulator_during_a_run_refuses_each_round_until_it_is_undone` the other edits.

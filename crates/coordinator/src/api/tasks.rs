@@ -1,0 +1,150 @@
+//! Routes for the tasks in the ledger.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::http::StatusCode;
+use pessimist_check::TaskBundle;
+use pessimist_ledger::{Command, Hash, TaskCommand, TaskQueries, TaskRevision};
+use pessimist_protocol::runtime::run_blocking;
+use pessimist_protocol::wire::{ActivateTaskRequest, ErrorCode, NextTask, ProposalQuery, TaskList};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, ReadCaller};
+use super::{CoordinatorState, Routes};
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
+
+/// The only route whose body may exceed axum's default limit.
+pub const TASKS_PATH: &str = "/v1/tasks";
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(propose_task, list_tasks))
+        .layer(DefaultBodyLimit::max(TaskBundle::MAX_BYTES))
+        .routes(routes!(get_task, discard_task))
+        .routes(routes!(download_task))
+        .routes(routes!(activate_task))
+        .routes(routes!(get_next_task))
+}
+
+/// Propose a task
+///
+/// It replaces the proposal with the same name, and the agents check it. The answering node first loads its reference log and check.
+#[utoipa::path(
+    post, path = "/v1/tasks", tag = "operator", params(ProposalQuery),
+    request_body(content = Vec<u8>, content_type = "application/x-tar", description = "task.toml and the reference files, up to 256 MiB"),
+    responses((status = OK, description = "The revision", body = TaskRevision)),
+)]
+async fn propose_task(
+    State(coordinator): CoordinatorState,
+    operator: OperatorCaller,
+    Query(ProposalQuery { approval }): Query<ProposalQuery>,
+    archive: Bytes,
+) -> Result<Json<TaskRevision>> {
+    coordinator.require_own_version()?;
+    let approver = coordinator.clone();
+    let (bundle, is_approved) = run_blocking(move || {
+        // The comparison of `blake3::Hash` takes constant time.
+        let is_approved = (approver.authority.as_ref().zip(approval))
+            .is_some_and(|(authority, approval)| authority.approve_task(&archive) == approval.0);
+        TaskBundle::from_archive(&archive).map(|bundle| (bundle, is_approved)).map_err(Error::from_invalid_input)
+    })
+    .await?;
+    if !is_approved && bundle.get_task().reference.command.is_some() {
+        require_active_command(&coordinator, &bundle).await?;
+    }
+    let revision = coordinator.store_task(bundle).await?;
+    let command = Command::Task(TaskCommand::Propose { bundle: revision.bundle });
+    coordinator.with_operator(&operator).propose_command(command).await?;
+    Ok(Json(revision))
+}
+
+/// An operator's key alone must not run new code on the replicas.
+async fn require_active_command(coordinator: &Coordinator, bundle: &TaskBundle) -> Result<()> {
+    if let Some(active) = coordinator.read_ledger(|ledger| ledger.get_active_task())?
+        && coordinator.load_bundle(&active).await?.has_same_command(bundle)
+    {
+        return Ok(());
+    }
+    if coordinator.authority.is_none() {
+        return Err(Error::new(ErrorCode::Unavailable, "only a replica can accept a new reference command"));
+    }
+    Err(Error::from_invalid_input(
+        "a new reference command, or a change of its files, needs the cluster's current authority; pass its directory to \
+         `pessimist tasks propose --authority`",
+    ))
+}
+
+/// List the active and the proposed tasks
+#[utoipa::path(get, path = "/v1/tasks", tag = "operator", responses((status = OK, description = "The tasks", body = TaskList)))]
+async fn list_tasks(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<Json<TaskList>> {
+    // A new cluster may not have imported its task yet.
+    if let Err(error) = coordinator.require_active_task().await {
+        tracing::debug!(%error, "no task is active");
+    }
+    let list = coordinator.read_ledger(|ledger| {
+        Ok(TaskList { active: ledger.get_active_task()?, proposed: ledger.list_proposed_tasks()? })
+    });
+    list.map(Json)
+}
+
+/// Get a revision of a task
+#[utoipa::path(get, path = "/v1/tasks/{bundle}", tags = ["site", "operator"], responses((status = OK, description = "The revision", body = TaskRevision)))]
+async fn get_task(
+    State(coordinator): CoordinatorState,
+    _: ReadCaller,
+    Path(bundle): Path<Hash>,
+) -> Result<Json<TaskRevision>> {
+    coordinator.get_task_revision(bundle).map(Json)
+}
+
+/// Download a task's files
+#[utoipa::path(
+    get, path = "/v1/tasks/{bundle}/archive", tag = "operator",
+    responses((status = OK, description = "The archive whose hash is `bundle`", body = Vec<u8>, content_type = "application/x-tar")),
+)]
+async fn download_task(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(bundle): Path<Hash>,
+) -> Result<Bytes> {
+    let bundle = coordinator.load_bundle(&coordinator.get_task_revision(bundle)?).await?;
+    run_blocking(move || Ok(bundle.to_archive())).await
+}
+
+/// Discard a proposed task
+#[utoipa::path(delete, path = "/v1/tasks/{bundle}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn discard_task(
+    State(coordinator): CoordinatorState,
+    operator: OperatorCaller,
+    Path(bundle): Path<Hash>,
+) -> Result<StatusCode> {
+    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Discard { bundle })).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Activate a task
+///
+/// Later runs and the schedule use it. A task with another name than the released policy's is refused.
+#[utoipa::path(put, path = "/v1/active-task", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn activate_task(
+    State(coordinator): CoordinatorState,
+    operator: OperatorCaller,
+    Json(ActivateTaskRequest { bundle }): Json<ActivateTaskRequest>,
+) -> Result<StatusCode> {
+    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Activate { bundle })).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Get the task that the next run would use
+#[utoipa::path(get, path = "/v1/next-task", tags = ["site", "operator"], responses((status = OK, description = "The active task", body = NextTask)))]
+async fn get_next_task(State(coordinator): CoordinatorState, caller: ReadCaller) -> Result<Json<NextTask>> {
+    let revision = match caller {
+        ReadCaller::Operator => Some(coordinator.require_active_task().await?),
+        // A failing import must not be repeated for every site.
+        ReadCaller::Site(_) => coordinator.read_ledger(|ledger| ledger.get_active_task())?,
+    };
+    let revision = revision.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the cluster has no task yet"))?;
+    Ok(Json(NextTask { task_text: revision.task_text }))
+}

@@ -1,0 +1,102 @@
+//! `pessimist tasks`.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use pessimist_check::TaskBundle;
+use pessimist_ledger::TaskRevision;
+use pessimist_protocol::Client;
+use pessimist_protocol::pki::Authority;
+use pessimist_protocol::wire::TaskList;
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Store a task with its reference files in the ledger, and have the agents check it
+    Propose {
+        /// The task file, or the directory with task.toml
+        path: PathBuf,
+        /// The authority's directory, which a new reference command needs [default: `authority` beside the credentials]
+        #[arg(long, value_name = "DIRECTORY")]
+        authority: Option<PathBuf>,
+    },
+    /// Show the active and the proposed tasks
+    Show,
+    /// Make a task the default of runs and of the schedule
+    Activate {
+        /// [default: the only proposed task, or else the active one]
+        name: Option<String>,
+    },
+    /// Remove a proposal
+    Discard { name: String },
+    /// Write a task's files into a new directory
+    Export {
+        directory: PathBuf,
+        /// A proposed task [default: the active one]
+        #[arg(long, value_name = "NAME")]
+        task: Option<String>,
+    },
+}
+
+pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Propose { path, authority } => {
+            let bundle = TaskBundle::from_path(&path)?;
+            let default_directory =
+                client.get_credentials().get_directory().map(|directory| directory.join("../authority"));
+            let authority = match authority {
+                Some(directory) => Some(Authority::load_directory(&directory)?),
+                None => default_directory.and_then(|directory| Authority::load_directory(&directory).ok()),
+            };
+            client.propose_task(bundle.to_archive(), authority.as_ref()).await?;
+        }
+        Command::Show => {}
+        Command::Activate { name } => {
+            client.activate_task(select_task(client.list_tasks().await?, name.as_deref())?.bundle).await?;
+        }
+        Command::Discard { name } => {
+            let proposal = client.list_tasks().await?.proposed.into_iter().find(|task| task.name == name);
+            client
+                .discard_task(proposal.with_context(|| format!("no task named {name:?} is proposed"))?.bundle)
+                .await?;
+        }
+        Command::Export { directory, task } => {
+            let mut tasks = client.list_tasks().await?;
+            tasks.proposed.retain(|_| task.is_some());
+            let revision = select_task(tasks, task.as_deref())?;
+            let bundle = TaskBundle::from_archive(&client.download_task(revision.bundle).await?.into())?;
+            ensure!(
+                !directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()),
+                "{} is not empty",
+                directory.display()
+            );
+            bundle.write_files(&directory)?;
+            let result = json!({"directory": directory, "task": revision});
+            return output.print_result(&result, || format!("Wrote {}", directory.display()));
+        }
+    }
+    let tasks = client.list_tasks().await?;
+    output.print_result(&tasks, || format_tasks(&tasks))
+}
+
+/// A proposal takes precedence over the active revision with the same name.
+fn select_task(TaskList { active, proposed }: TaskList, name: Option<&str>) -> anyhow::Result<TaskRevision> {
+    ensure!(name.is_some() || proposed.len() < 2, "{} tasks are proposed; name one", proposed.len());
+    let revision = proposed.into_iter().chain(active).find(|task| name.is_none_or(|name| task.name == name));
+    revision.with_context(|| match name {
+        Some(name) => format!("no task is named {name:?}; `pessimist tasks show` lists the tasks"),
+        None => "the cluster has no task; run `pessimist tasks propose`".into(),
+    })
+}
+
+fn format_tasks(tasks: &TaskList) -> String {
+    let mut text = if tasks.active.is_none() { "No task is active.\n".into() } else { String::new() };
+    let states = tasks.active.iter().map(|task| (task, "active"));
+    for (task, state) in states.chain(tasks.proposed.iter().map(|task| (task, "proposed"))) {
+        writeln!(text, "Task {:?} ({:.12}) is {state}.", task.name, task.bundle).expect("a String accepts any text");
+    }
+    text
+}
