@@ -153,7 +153,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
 - [piped-history-spends-budgets](bugs/open/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
-- [policy-file-rows-count-as-own](bugs/open/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32, open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-hides-loss](bugs/open/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss (open)
 - [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
@@ -600,6 +599,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
+- [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks

@@ -22,6 +22,7 @@ mod savings;
 mod sensors;
 mod setpoints;
 mod settings;
+mod standalone;
 mod state;
 mod supervisor;
 mod trial;

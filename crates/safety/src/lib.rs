@@ -13,7 +13,7 @@ mod policy;
 mod statistics;
 
 pub use fleet::{EffectDirections, Evaluator, FleetCheck, SiteGains};
-pub use model::{SiteModel, Variation, measure_variation};
+pub use model::{ActionSource, SiteModel, Variation, measure_variation};
 pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 
 #[derive(Debug, thiserror::Error)]

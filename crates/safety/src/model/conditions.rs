@@ -76,8 +76,9 @@ pub fn summarize_conditions(
 ) -> Vec<Condition> {
     let log = &sample.log;
     let mut rows = sample.spread_rows(MAX_ROW_COUNT);
-    // A policy's rows do not show that it kept an unmeasured constraint, and would widen the region every night.
-    let is_evidence = |row: usize| sample.is_own_row[row] || !sample.has_unmeasured_constraint();
+    // A policy's rows count only if a supervisor saw all constraints, since they would widen the region every night.
+    let is_evidence =
+        |row: usize| sample.is_own_row[row] || !(sample.has_unmeasured_constraint() || sample.is_standalone_row[row]);
     rows.retain(|&row| is_evidence(row));
     rows.sort_unstable();
     let memberships = clusters.compute_memberships(&select_rows(&sample.states, &rows));

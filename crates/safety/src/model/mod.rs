@@ -48,6 +48,17 @@ const INTEGRATOR_ERROR: f32 = 0.6;
 /// The relative error of a gain from the fleet's effect, which holds only roughly at one site and far from its log.
 const FLEET_GAIN_ERROR: f32 = 0.45;
 
+/// What chose a logged action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActionSource {
+    /// Certainly the plant's own controller.
+    OwnController,
+    /// Possibly a policy under the supervisor.
+    Supervisor,
+    /// A policy file that ran by itself.
+    PolicyFile,
+}
+
 /// The baseline, the effects of the actions and the supported states and offsets of one plant.
 pub struct SiteModel {
     /// Added to the metadata of each derived policy. It is never uploaded.
@@ -74,22 +85,28 @@ pub struct SiteModel {
 impl SiteModel {
     /// Fits the model on one thread. It keeps only a bounded part of `log`.
     pub fn from_log(task: &Task, log: &Log) -> Result<Self, Error> {
-        Self::from_trial_log(task, log, &|_, _| true)
+        Self::from_trial_log(task, log, &|_, _| ActionSource::OwnController)
     }
 
-    /// [`Self::from_log`] for a log in which a policy acted in unmarked rows. `is_own_controller(series,
-    /// unix_microseconds)` tells the rows in which the plant's own controller certainly acted.
+    /// [`Self::from_log`] for a log in which a policy acted in unmarked rows. `find_source(series,
+    /// unix_microseconds)` tells what acted in a row.
     pub fn from_trial_log(
         task: &Task,
         log: &Log,
-        is_own_controller: &dyn Fn(&str, i64) -> bool,
+        find_source: &dyn Fn(&str, i64) -> ActionSource,
     ) -> Result<Self, Error> {
         let mut sample = Sample::from_log(task, log)?;
         let mark_row = |row: usize| {
             let series = &log.series_names[sample.log.find_segment(row).series_index];
-            !sample.log.has_policy_action(row) && is_own_controller(series, sample.get_microseconds(row))
+            if sample.log.has_policy_action(row) {
+                ActionSource::Supervisor
+            } else {
+                find_source(series, sample.get_microseconds(row))
+            }
         };
-        sample.is_own_row = (0..sample.log.count_rows()).map(mark_row).collect();
+        let sources: Vec<_> = (0..sample.log.count_rows()).map(mark_row).collect();
+        sample.is_own_row = sources.iter().map(|&source| source == ActionSource::OwnController).collect();
+        sample.is_standalone_row = sources.iter().map(|&source| source == ActionSource::PolicyFile).collect();
         let baseline = Baseline::from_sample(&sample)?;
         let (offsets, clusters) = (&baseline.offsets, clusters::fit_clusters(&sample));
         let (functions, logged_outcomes) = (&features::evaluate_basis(&sample), &effects::collect_outcomes(&sample));

@@ -21,6 +21,8 @@ pub struct Sample {
     pub log: Log,
     /// For each row, whether the plant's own controller is known to have acted.
     pub is_own_row: Vec<bool>,
+    /// For each row, whether a policy file acted by itself.
+    pub is_standalone_row: Vec<bool>,
     pub means: Vec<f32>,
     /// Standard deviations. That of a constant observation is 0.
     pub scales: Vec<f32>,
@@ -54,6 +56,7 @@ impl Sample {
         let (is_own_row, integrators) = (vec![true; log.count_rows()], Vec::new());
         let mut sample = Self {
             task: task.clone(),
+            is_standalone_row: vec![false; log.count_rows()],
             log,
             is_own_row,
             means,

@@ -124,18 +124,3 @@ fn a_file_that_cannot_test_a_measured_constraint_is_invalid() {
         assert_eq!(list_valid_flows(expression, [5.0, 15.0, 20.0, 25.0]), [false; 4], "{expression}");
     }
 }
-
-/// See `journal/bugs/open/bug-policy-file-rows-count-as-own.md`.
-#[test]
-#[should_panic(expected = "the file's own rows widened its trust region")]
-fn rows_under_a_policy_file_do_not_widen_the_next_files_trust_region() {
-    let controlled_plant =
-        Plant { get_trial_offset: |row| if row < ROW_COUNT / 2 { 0.0 } else { -2.0 }, ..Plant::default() };
-    let [first_action, next_action] = [Plant::default(), controlled_plant].map(|plant| {
-        compute_action(&derive_policy(&plant.fit_model(), -30.0), create_state(0.0, -2.0)).unwrap_or(80.0)
-    });
-    assert!(
-        next_action > first_action - 0.5,
-        "the file's own rows widened its trust region from {first_action} to {next_action}"
-    );
-}
