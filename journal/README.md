@@ -106,7 +106,6 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
-- [absent-sensor-shifts-policies](bugs/open/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused (partly open)
 - [backup-test-captures-sites](bugs/open/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
 - [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
 - [bad-quality-on-overrange](bugs/open/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad` (partly open)
@@ -134,7 +133,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-mount-overwrites-pending-row](bugs/open/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation (partly open)
 - [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
-- [memorized-row](bugs/open/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26, open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [merged-header-reads-minimum](bugs/open/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
 - [merged-site-adopts-reversed-meter](bugs/open/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter (partly open)
@@ -581,6 +579,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: learner
 
+- [absent-sensor-shifts-policies](bugs/fixed/learner/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused
 - [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
 - [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
@@ -593,6 +592,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
 - [fleet-score-drop](bugs/fixed/learner/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower
 - [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
+- [memorized-row](bugs/fixed/learner/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26)
 - [merged-count-underflows](bugs/fixed/learner/bug-merged-count-underflows.md): A flagged site's count of merged uploads underflowed
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off

@@ -51,8 +51,12 @@ def test_compare_agrees_with_local(binary, tmp_path, form):
     actual, expected = ([(row["outcome"], row["candidate_score"]) for row in ledger["rounds"]] for ledger in ledgers)
     assert actual == expected
     assert len({score for _, score in expected}) > 1
-    assert run_json(binary, "evaluate", directory, local_directory / "policy.onnx")["score"] == result["score"]
+    assert (
+        run_json(binary, "evaluate", directory, local_directory / "policy.onnx")["score"]
+        == result["context_free_score"]
+    )
     for path in [compare_directory, local_directory]:
+        assert run_json(binary, "evaluate", directory, path, "--shared")["score"] == result["score"]
         plants = run_json(binary, "evaluate", directory, path)["plants"]
         assert [plant["true_gain"] for plant in plants] == [site["true_gain"] for site in result["sites"]]
     for site, expected_site in zip(result["sites"], night.read_json("summary.json")["sites"], strict=True):

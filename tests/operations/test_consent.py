@@ -145,7 +145,6 @@ def predict_logged_action(tensors, state):
     return action_mean + action_scale * output[0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a network memorizes a row of a small log")
 def test_uploaded_network_does_not_reveal_the_setpoint_of_a_single_row(cluster):
     """The logged actions are random, so a model that knows no single row cannot predict one."""
     actions = dict(zip(SITES, [410.0, 455.0, 590.0], strict=True))

@@ -87,8 +87,12 @@ pub(crate) struct NightOutcome {
     pub sites: Vec<SiteOutcome>,
 }
 
+#[derive(Clone, PartialEq)]
 pub(crate) struct ScoredPolicy {
+    /// The shared policy without a context.
     pub policy: Policy,
+    /// The shared policy with each site's context.
+    pub site_policies: BTreeMap<String, Policy>,
     pub reference_score: f64,
 }
 
@@ -212,7 +216,7 @@ impl<'a> Cluster<'a> {
         Ok(decision.into_command(&blobs, self.now_ms))
     }
 
-    fn summarize_run(&self, run: u64, sites: Vec<SimulatedSite>) -> Result<NightOutcome> {
+    fn summarize_run(&self, run: u64, mut sites: Vec<SimulatedSite>) -> Result<NightOutcome> {
         let run = self.store.get_run(run)?.context("the run is not in the ledger")?;
         if let Some(failure) = run.describe_failure() {
             bail!(failure);
@@ -227,15 +231,15 @@ impl<'a> Cluster<'a> {
         let rounds = self.store.list_rounds(run.first_round, run.round_count as usize)?;
         let latest_versions: Vec<u64> =
             rounds.iter().map(|round| round.version.unwrap_or(round.base_version)).collect();
-        let load_last_policy = |versions: &[u64]| self.load_policy(versions[versions.len() - 1]);
+        let mut load_last_policy = |versions: &[u64]| self.load_policy(versions[versions.len() - 1], &mut sites);
         Ok(NightOutcome {
             released_version,
-            shared: self.load_policy(version)?,
             model_bytes: self.get_model_bytes(version)?.clone(),
             curve: (latest_versions.chunks_exact(self.options.curve_interval.into()))
-                .map(load_last_policy)
+                .map(&mut load_last_policy)
                 .collect::<Result<_>>()?,
             last: load_last_policy(&latest_versions)?,
+            shared: load_last_policy(&[version])?,
             refused_count: run.refused_count,
             sites: sites.into_par_iter().with_max_len(1).map(summarize_site).collect::<Result<_>>()?,
         })
@@ -264,8 +268,14 @@ impl<'a> Cluster<'a> {
         Ok(GlobalModel::from_bytes(self.get_model_bytes(version)?)?)
     }
 
-    fn load_policy(&self, version: u64) -> Result<ScoredPolicy> {
-        let reference_score = self.get_manifest(version)?.score;
-        Ok(ScoredPolicy { policy: self.load_model(version)?.get_policy(), reference_score })
+    fn load_policy(&self, version: u64, sites: &mut [SimulatedSite]) -> Result<ScoredPolicy> {
+        let model = self.load_model(version)?;
+        let apply_context =
+            |site: &mut SimulatedSite| Ok((site.id.to_string(), site.learner.get_shared_policy(&model)?));
+        Ok(ScoredPolicy {
+            policy: model.get_policy(),
+            site_policies: sites.par_iter_mut().map(apply_context).collect::<Result<_>>()?,
+            reference_score: self.get_manifest(version)?.score,
+        })
     }
 }

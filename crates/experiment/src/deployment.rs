@@ -1,11 +1,13 @@
 //! What the plants really run after a night: each site's verdict and estimate, beside the truth where it is known.
 
-use std::fmt;
+use std::path::Path;
+use std::{fmt, fs};
 
-use anyhow::Result;
-use pessimist_nn::Matrix;
-use pessimist_plant::{Evaluation, Evaluator, PlantResult, Rates};
+use anyhow::{Context, Result};
+use pessimist_nn::{Matrix, Policy};
+use pessimist_plant::{Evaluation, Evaluator, PlantResult, Rates, SiteTruth};
 use pessimist_safety::{GainEstimate, SitePolicy};
+use pessimist_site::SHARED_POLICY_FILE;
 use serde::Serialize;
 
 use crate::site::SiteOutcome;
@@ -145,4 +147,15 @@ pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePol
         Some(policy) if policy.verdict.is_adopted() => policy.compute_actions(observations),
         _ => (Matrix::default(), vec![false; observations.get_row_count()]),
     })
+}
+
+/// Runs the shared policy with each site's context, from the files in the `output_directory` of `local` or `compare`.
+pub fn evaluate_shared_policies(evaluator: &Evaluator, output_directory: &Path) -> Result<Evaluation> {
+    let read_policy = |site: &SiteTruth| {
+        let path = output_directory.join("sites").join(&site.id).join(SHARED_POLICY_FILE);
+        let policy = fs::read(&path).map_err(anyhow::Error::from).and_then(|bytes| Ok(Policy::from_onnx(&bytes)?));
+        policy.with_context(|| format!("cannot read the policy {}", path.display()))
+    };
+    let policies: Vec<Policy> = evaluator.get_sites().iter().map(read_policy).collect::<Result<_>>()?;
+    evaluator.evaluate_policies(&policies.iter().collect::<Vec<_>>())
 }

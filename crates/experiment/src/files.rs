@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_ledger::export_ledger;
+use pessimist_site::SHARED_POLICY_FILE;
 
 use crate::cluster::{Cluster, NightOutcome};
 
 #[derive(clap::Args)]
 pub(crate) struct OutputFiles {
-    /// Write the shared policy to this ONNX file
+    /// Write the shared policy, without a context, to this ONNX file
     #[arg(long, value_name = "FILE")]
     policy_output: Option<PathBuf>,
     /// Write the version that holds the shared policy to this safetensors file
@@ -19,7 +20,7 @@ pub(crate) struct OutputFiles {
     /// Write each site's adaptation of the shared policy, without any safeguard, to <site_id>.onnx in this directory
     #[arg(long, value_name = "DIRECTORY")]
     proposal_output: Option<PathBuf>,
-    /// Write policy.onnx, sites/<site_id>/policy.onnx and ledger.json into this empty or absent directory
+    /// Write policy.onnx, ledger.json, and policy.onnx and shared.onnx in sites/<site_id>, into this empty or absent directory
     #[arg(long = "output", value_name = "OUT")]
     output_directory: Option<PathBuf>,
 }
@@ -53,6 +54,9 @@ impl OutputFiles {
             if let Some(policy) = &site.policy {
                 write_file(&directory.join("sites").join(&site.id).join("policy.onnx"), &policy.to_onnx())?;
             }
+        }
+        for (site_id, policy) in &outcome.shared.site_policies {
+            write_file(&directory.join("sites").join(site_id).join(SHARED_POLICY_FILE), &policy.to_onnx())?;
         }
         let mut ledger = Vec::new();
         export_ledger(&cluster.store, &mut ledger)?;

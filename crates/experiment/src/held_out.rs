@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluator, SiteTruth};
+use pessimist_plant::{Evaluation, Evaluator, SiteTruth};
 use serde::{Deserialize, Serialize};
 
 /// The optional file in a task directory that describes a [`HeldOutCommand`].
@@ -44,6 +44,19 @@ pub(crate) struct UnmetDemand {
 }
 
 impl HeldOutScores {
+    fn from_evaluation(evaluation: Evaluation) -> Self {
+        Self {
+            score: evaluation.score,
+            own_operators: Some(evaluation.own_operators),
+            plants_no_worse_share: Some(evaluation.plants_no_worse_share),
+            unmet_demand: Some(UnmetDemand {
+                policy: evaluation.unmet_demand,
+                best_operator: evaluation.best_logging_policy_unmet_demand,
+            }),
+            episode_scores: evaluation.episode_scores,
+        }
+    }
+
     fn from_episodes(episode_scores: Vec<f64>) -> Self {
         let score = episode_scores.iter().sum::<f64>() / episode_scores.len() as f64;
         Self { score, own_operators: None, plants_no_worse_share: None, unmet_demand: None, episode_scores }
@@ -68,24 +81,22 @@ impl HeldOut {
 
     pub fn score_policy(&self, policy: &Policy) -> Result<Option<HeldOutScores>> {
         Ok(match self {
-            Self::Fleet(evaluator) => {
-                let evaluation = evaluator.evaluate_policy(policy)?;
-                Some(HeldOutScores {
-                    score: evaluation.score,
-                    own_operators: Some(evaluation.own_operators),
-                    plants_no_worse_share: Some(evaluation.plants_no_worse_share),
-                    unmet_demand: Some(UnmetDemand {
-                        policy: evaluation.unmet_demand,
-                        best_operator: evaluation.best_logging_policy_unmet_demand,
-                    }),
-                    episode_scores: evaluation.episode_scores,
-                })
-            }
+            Self::Fleet(evaluator) => Some(HeldOutScores::from_evaluation(evaluator.evaluate_policy(policy)?)),
             Self::Command(command, directory) => {
                 Some(HeldOutScores::from_episodes(command.score_episodes(policy, directory)?))
             }
             Self::Absent => None,
         })
+    }
+
+    /// Runs `find_policy(site ID)` at each plant. Returns `None` if one has no policy, or the fleet is not generated.
+    pub fn score_site_policies<'a>(
+        &self,
+        find_policy: impl Fn(&str) -> Option<&'a Policy>,
+    ) -> Result<Option<HeldOutScores>> {
+        let Some(evaluator) = self.get_evaluator() else { return Ok(None) };
+        let policies: Option<Vec<_>> = evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect();
+        policies.map(|policies| Ok(HeldOutScores::from_evaluation(evaluator.evaluate_policies(&policies)?))).transpose()
     }
 
     pub fn get_best_operator(&self) -> Option<HeldOutScores> {

@@ -15,6 +15,6 @@ mod site;
 mod tampering;
 mod trial;
 
-pub use deployment::evaluate_site_policies;
+pub use deployment::{evaluate_shared_policies, evaluate_site_policies};
 pub use options::Experiment;
 pub use trial::{DirectoryTrial, TrialOptions, TrialReport};

@@ -3,7 +3,6 @@
 use std::fmt;
 
 use anyhow::Result;
-use pessimist_nn::Policy;
 use pessimist_plant::PairedDifference;
 use serde::Serialize;
 
@@ -11,7 +10,6 @@ use crate::benchmark::Benchmark;
 use crate::cluster::{NightOutcome, ScoredPolicy};
 use crate::deployment::{Deployment, SiteResult};
 use crate::held_out::{HeldOutScores, UnmetDemand};
-use crate::site::SiteOutcome;
 use crate::trial::TrialReport;
 
 /// Scores are those of the shared policy on held-out conditions, or on the reference check if there are none.
@@ -22,8 +20,10 @@ pub(crate) struct NightResult {
     last_score: f64,
     /// The score when each plant runs its own adaptation of the shared policy, without safeguards.
     site_scaled_score: Option<f64>,
-    /// The score when each plant runs the global policy for its size and sensors.
+    /// Equals `score` if that is with each site's context, which needs a generated fleet whose sites all trained.
     site_view_score: Option<f64>,
+    /// The score of `policy.onnx`.
+    context_free_score: f64,
     own_operators: Option<f64>,
     best_operator: Option<f64>,
     best_single_site: Option<f64>,
@@ -59,25 +59,36 @@ impl NightResult {
         wall_seconds: f64,
     ) -> Result<Self> {
         let held_out = &benchmark.held_out;
-        let shared_policy = &outcome.shared.policy;
-        let scores = held_out.score_policy(shared_policy)?;
-        let score = scores.as_ref().map_or(outcome.shared.reference_score, |scores| scores.score);
-        let compute_score = |ScoredPolicy { policy, reference_score }: &ScoredPolicy| {
-            if policy == shared_policy {
+        let shared = &outcome.shared;
+        let score_with_contexts =
+            |shared: &ScoredPolicy| held_out.score_site_policies(|id| shared.site_policies.get(id));
+        let context_scores = score_with_contexts(shared)?;
+        let site_view_score = context_scores.as_ref().map(|scores| scores.score);
+        let needs_no_context = shared.site_policies.values().all(|policy| *policy == shared.policy);
+        let context_free_scores = match context_scores.clone().filter(|_| needs_no_context) {
+            Some(scores) => Some(scores),
+            None => held_out.score_policy(&shared.policy)?,
+        };
+        let context_free_score = context_free_scores.as_ref().map_or(shared.reference_score, |scores| scores.score);
+        let (scores, score) = (context_scores.or(context_free_scores), site_view_score.unwrap_or(context_free_score));
+        let compute_score = |other: &ScoredPolicy| {
+            if other == shared {
                 return Ok(score);
             }
-            anyhow::Ok(held_out.score_policy(policy)?.map_or(*reference_score, |scores| scores.score))
+            let scores = if site_view_score.is_some() {
+                score_with_contexts(other)
+            } else {
+                held_out.score_policy(&other.policy)
+            };
+            anyhow::Ok(scores?.map_or(other.reference_score, |scores| scores.score))
         };
-        let score_site_policies = |get_policy: fn(&SiteOutcome) -> &Policy| {
-            let evaluator = held_out.get_evaluator()?;
-            let find_policy = |id: &str| outcome.sites.iter().find(|site| site.id == id).map(get_policy);
-            let policies: Vec<_> =
-                evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect::<Option<_>>()?;
-            if policies.iter().all(|&policy| policy == shared_policy) {
-                return Some(Ok(score));
-            }
-            Some(evaluator.evaluate_policies(&policies).map(|evaluation| evaluation.score))
-        };
+        let find_adapted_policy =
+            |id: &str| outcome.sites.iter().find(|site| site.id == id).map(|site| &site.scaled_policy);
+        let site_scaled_score =
+            match shared.site_policies.iter().all(|(id, policy)| find_adapted_policy(id) == Some(policy)) {
+                true => site_view_score,
+                false => held_out.score_site_policies(find_adapted_policy)?.map(|scores| scores.score),
+            };
         let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
         let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites, trial)?;
@@ -86,8 +97,9 @@ impl NightResult {
         Ok(Self {
             score,
             last_score: compute_score(&outcome.last)?,
-            site_scaled_score: score_site_policies(|site| &site.scaled_policy).transpose()?,
-            site_view_score: score_site_policies(|site| &site.view).transpose()?,
+            site_scaled_score,
+            site_view_score,
+            context_free_score,
             own_operators: scores.as_ref().and_then(|scores| scores.own_operators),
             best_operator: best_operator.as_ref().map(|scores| scores.score),
             best_single_site: best_single_site.map(|scores| scores.score),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner, SiteProfile};
+use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, SiteId, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
 use pessimist_plant::Fault;
@@ -21,8 +21,7 @@ pub(crate) struct SimulatedSite {
     pub fault: Option<Fault>,
     /// If false, the site reports only as far as the quorum needs it.
     pub is_always_reporting: bool,
-    learner: SiteLearner,
-    profile: SiteProfile,
+    pub learner: SiteLearner,
     model: SiteModel,
     /// Uploads in transit, each with the round in which it arrives.
     outbox: Vec<(u64, (UploadHeader, Bytes))>,
@@ -35,8 +34,6 @@ pub(crate) struct SiteOutcome {
     pub policy: Option<SitePolicy>,
     /// The site's adaptation of the shared policy, without any safeguard.
     pub scaled_policy: Policy,
-    /// The global policy for the site's size and sensors.
-    pub view: Policy,
     pub statistics: SiteStatistics,
 }
 
@@ -61,7 +58,6 @@ impl SimulatedSite {
             is_always_reporting: true,
             learner: SiteLearner::new(task, log, settings, id).with_context(|| format!("site {id}"))?,
             model,
-            profile: SiteProfile::from_log(log),
             outbox: Vec::new(),
         })
     }
@@ -80,13 +76,7 @@ impl SimulatedSite {
             self.model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
             policy.verdict.apply_diagnosis(statistics.last_diagnosis.as_deref());
         }
-        Ok(SiteOutcome {
-            id: self.id.to_string(),
-            policy,
-            scaled_policy,
-            view: model.get_site_policy(&self.profile),
-            statistics,
-        })
+        Ok(SiteOutcome { id: self.id.to_string(), policy, scaled_policy, statistics })
     }
 
     fn train_round(&mut self, site_index: u64, training: &TrainingRound) -> Result<()> {

@@ -156,6 +156,9 @@ pub const STATE_WEIGHT_EXPONENT: f32 = 2.5;
 pub const SUPPORT_WEIGHT_EXPONENT: f32 = 4.0;
 /// The state distance at which the fleet's support is halved.
 pub const MAX_STATE_DISTANCE: f32 = 5.0;
+/// At this state distance, the range around the logged actions to which an unsupported action returns is halved. Feedback
+/// that extrapolates there can drive a plant ever further from the logs.
+pub const RETURN_STATE_DISTANCE: f32 = 2.0;
 /// How much the other actions' distances from the logged ones reduce the weight for one action.
 pub const CROSS_ACTION_WEIGHT: f32 = 0.3;
 /// The total weight from which an action is fully supported. A site at its own mean action has weight 1.
@@ -168,8 +171,6 @@ pub const DISTANT_RELEVANCE: f32 = 0.3;
 pub const DESIGN_DISTANCE_FACTOR: f32 = 8.0;
 /// Among n sites, a squared rank correlation of this divided by n counts as chance.
 pub const CHANCE_CORRELATION_FACTOR: f32 = 5.0;
-/// A constant describes the designs if that correlation exceeds chance by this.
-pub const MIN_DESIGN_CORRELATION: f32 = 0.25;
 /// The error of one site's gradient, as a fraction of its dispersion on the rollouts.
 pub const SITE_ERROR_FRACTION: f32 = 0.4;
 /// A site disputes a step beyond all logs if its gradient opposes it by this multiple of its dispersion.
@@ -202,10 +203,8 @@ pub const SUPPORT_RADIUS: f32 = 2.5;
 pub const SUPPORT_TOLERANCE: f32 = 2.0;
 /// A step toward the logged actions is taken with at least this weight, whatever the support.
 pub const MIN_RETURN_WEIGHT: f32 = 0.5;
-/// Where no constant describes the designs, the shared file's errors toward the operators' margin have this weight in its loss.
-pub const SAFE_ERROR_WEIGHT: f32 = 0.1;
-/// It then starts from the policy in every round, and gets this multiple of `Settings::policy_step_count`.
-pub const BIASED_IMITATION_STEP_FACTOR: usize = 4;
+/// A relative network's input for a full storage. A uniformly distributed level then has variance 1.
+pub const MAX_STORAGE_INPUT: f32 = 1.732;
 
 // A site's own policy.
 

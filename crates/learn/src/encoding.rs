@@ -13,11 +13,13 @@ pub struct Format {
     version: u8,
 }
 
-pub const MERGE_STATE: Format = Format { name: "merge state", version: 3 };
-/// Lacks `MergeState::run`.
+pub const MERGE_STATE: Format = Format { name: "merge state", version: 4 };
+/// Lacks `MergeState::constraints` and `MergeState::is_relative`.
+pub const MERGE_STATE_VERSION_3: Format = Format { version: 3, ..MERGE_STATE };
+/// Lacks `MergeState::run` too.
 pub const MERGE_STATE_VERSION_2: Format = Format { version: 2, ..MERGE_STATE };
-pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 4 };
-pub const LEARNER_STATE: Format = Format { name: "learner state", version: 4 };
+pub const CRITIC_EVALUATION: Format = Format { name: "critic evaluation", version: 5 };
+pub const LEARNER_STATE: Format = Format { name: "learner state", version: 5 };
 
 impl Format {
     pub fn encode_value(&self, value: &impl Serialize) -> Vec<u8> {

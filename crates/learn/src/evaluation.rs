@@ -4,16 +4,21 @@ use half::bf16;
 use pessimist_nn::{Matrix, Mlp, TensorMap, are_all_finite};
 use serde::{Deserialize, Serialize};
 
-use crate::constants::*;
+use crate::context::Origin;
 use crate::encoding::CRITIC_EVALUATION;
-use crate::normalization::replace_inputs;
+use crate::normalization::{Normalization, replace_inputs};
+use crate::placement::Placement;
 use crate::pruning::predict_with_pruning;
 use crate::random::create_generator;
 use crate::states::count_diagnosis_rows;
-use crate::statistics::{MAX_MAGNITUDE, are_bounded};
-use crate::training::compute_actions;
+use crate::statistics::are_bounded;
+use crate::training::clamp_columns;
 use crate::upload::{Architectures, Summary, Upload, read_standard_deviation};
-use crate::{Error, EvaluationStates};
+use crate::{Error, EvaluationStates, SiteContext};
+
+/// In a larger fleet, a random sample of about this many sites keeps its whole context and scores the
+/// candidate. See `journal/decisions/learner/sampled-merge.md`.
+pub const CONTEXT_SAMPLE_SIZE: usize = 500;
 
 /// One site's estimate for one action at one state, in the parent's coordinates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -104,9 +109,18 @@ pub struct CriticEvaluation {
     /// That policy, with the inputs and outputs of the parent's network. In a large fleet, only a sample of the sites
     /// keeps a behavior cloning policy.
     pub(crate) policy: Option<Mlp>,
+    /// In a large fleet, only the sample of [`CONTEXT_SAMPLE_SIZE`] sites keeps it.
+    pub(crate) origin: Option<Origin>,
+    /// Maps the site's states to a relative network's inputs, with a scale of 0 for a hidden observation.
+    pub(crate) relative_inputs: Option<Normalization>,
 }
 
 impl CriticEvaluation {
+    /// Returns the site's context. Its origin needs [`EvaluationStates::is_site_sampled`] for [`CONTEXT_SAMPLE_SIZE`].
+    pub fn get_context(&self) -> SiteContext {
+        SiteContext { profile: self.summary.statistics.profile.clone(), origin: self.origin.clone() }
+    }
+
     /// Returns the index of each estimate in the row-major `[states, actions]`.
     pub(crate) fn iterate_indices(&self, action_count: usize) -> impl Iterator<Item = usize> + Clone {
         self.state_indices.iter().flat_map(move |state| state * action_count..(state + 1) * action_count)
@@ -149,7 +163,6 @@ pub(crate) fn evaluate_networks<Critic>(
     let generator = &mut create_generator(states.settings.seed, &format!("evaluation/{site_id}"), states.round);
     let state_indices = states.select_states(generator);
     let action_count = states.parent.count_actions();
-    let fleet = states.parent.get_site_normalizations(&statistics.profile);
     let site = statistics.moments.replace_zero_scales();
     if ![&statistics.moments.observation, &statistics.moments.action]
         .iter()
@@ -160,62 +173,30 @@ pub(crate) fn evaluate_networks<Critic>(
     if !are_bounded(&statistics.coverage.to_values()) {
         return Err(Error::NonFinite("the square of the upload's coverage".into()));
     }
-    let to_site = fleet.observation.get_conversion(&site.observation);
-    let action_to_site = fleet.action.get_conversion(&site.action);
-
-    // Where either the state or the site lacks an observation, it gets the site's mean. So does a site constant,
-    // which the merge compares by itself.
-    let is_ignored = |column: usize| {
-        statistics.profile.is_absent(column)
-            || statistics.get_constant(column).is_some() && states.parent.header.site_constants.contains(&column)
-    };
-    let select_observations = |observations: &Matrix, indices: &[usize]| {
-        Matrix::from_fn(indices.len(), to_site.mean.len(), |row, column| {
-            let value = observations[(indices[row], column)];
-            if value.is_nan() || is_ignored(column) { to_site.mean[column] } else { value }
-        })
-    };
-    let compute_estimates = |predict_critic: &dyn Fn(&Matrix) -> Matrix, critic_scales: &[f32], indices: &[usize]| {
-        let observations = select_observations(&states.observations, indices);
-        // The networks have learned nothing about an observation that is constant at the site.
-        let get_input = |row, column| match statistics.moments.observation.scale[column] > 0.0 {
-            true => to_site.normalize_value(column, observations[(row, column)]).clamp(-MAX_INPUT, MAX_INPUT),
-            false => 0.0,
+    let compute_estimates =
+        |predict_critic: &dyn Fn(&Matrix) -> Matrix, critic_scales: &[f32], placement: &Placement| {
+            let Placement { inputs, actions, action_scales, .. } = placement;
+            let outputs = predict_critic(inputs);
+            let mut estimates = Vec::with_capacity(actions.as_slice().len());
+            for (row, behavior) in upload.behavior.predict_rows(inputs).iterate_rows().enumerate() {
+                estimates.extend(action_scales.iter().enumerate().map(|(action, scale)| {
+                    let estimate = Estimate::from_outputs(outputs.get_row(row), critic_scales, behavior, action);
+                    Estimate {
+                        gradient: estimate.gradient / scale,
+                        negated_hessian: estimate.negated_hessian / (scale * scale),
+                        dispersion: estimate.dispersion / scale,
+                        offset: (estimate.offset - actions[(row, action)]) * scale,
+                        standard_deviation: estimate.standard_deviation * scale,
+                    }
+                }));
+            }
+            Estimates::new(&estimates)
         };
-        let inputs = Matrix::from_fn(indices.len(), to_site.mean.len(), get_input);
-        let outputs = predict_critic(&inputs);
-        let mut estimates = Vec::with_capacity(indices.len() * action_count);
-        for (row, behavior) in upload.behavior.predict_rows(&inputs).iterate_rows().enumerate() {
-            estimates.extend(action_to_site.scale.iter().enumerate().map(|(action, scale)| {
-                let estimate = Estimate::from_outputs(outputs.get_row(row), critic_scales, behavior, action);
-                Estimate {
-                    gradient: estimate.gradient / scale,
-                    negated_hessian: estimate.negated_hessian / (scale * scale),
-                    dispersion: estimate.dispersion / scale,
-                    offset: action_to_site.denormalize_value(action, estimate.offset)
-                        - states.actions[(indices[row], action)],
-                    standard_deviation: estimate.standard_deviation * scale,
-                }
-            }));
-        }
-        Estimates::new(&estimates)
-    };
-
     let diagnosis_indices: Vec<usize> = (0..count_diagnosis_rows(states.count_states())).collect();
-    let indices = [&diagnosis_indices[..], &state_indices].concat();
-    let mut distances = (logged_states.clone().normalize_states(&site.observation.get_conversion(&fleet.observation)))
-        .measure_distances(&select_observations(&states.distance_observations, &indices));
-    for (distance, index) in distances.iter_mut().zip(indices) {
-        let state = states.observations.get_row(index);
-        let mismatches =
-            state.iter().enumerate().filter(|(column, value)| value.is_nan() != statistics.profile.is_absent(*column));
-        let variable_count = state.len().saturating_sub(states.parent.header.site_constants.len()).max(1);
-        *distance = (*distance * state.len() as f32 / variable_count as f32).min(MAX_MAGNITUDE);
-        *distance += ABSENCE_DISTANCE * mismatches.count() as f32;
-    }
-    let (diagnosis_distances, state_distances) = distances.split_at(diagnosis_indices.len());
+    let diagnosis_placement = Placement::new(upload, logged_states, states, &diagnosis_indices)?;
+    let placement = Placement::new(upload, visited_states, states, &state_indices)?;
 
-    let policy = upload.policy.as_ref().map(|policy| {
+    let policy = upload.policy.as_ref().filter(|_| !states.parent.is_relative()).map(|policy| {
         // The site has trained with 0 for an absent observation, which can be far from the fleet's mean.
         let get_constant = |column| statistics.profile.is_absent(column).then_some(0.0);
         let policy = replace_inputs(policy, states.parent.count_observations(), get_constant);
@@ -224,35 +205,39 @@ pub(crate) fn evaluate_networks<Critic>(
     if policy.as_ref().is_some_and(|policy| !are_all_finite(policy.get_parameters())) {
         return Err(Error::NonFinite("the upload's policy in the fleet's units".into()));
     }
-    let cloned_actions = policy.as_ref().filter(|_| !states.parent.is_trained()).map(|policy| {
+    let mut cloned_actions = policy.as_ref().filter(|_| !states.parent.is_trained()).map(|policy| {
         let get_input = |row: usize, column| states.inputs[(state_indices[row], column)];
         let inputs = Matrix::from_fn(state_indices.len(), states.inputs.get_column_count(), get_input);
-        compute_actions(policy, &inputs, &states.parent.get_action_ranges()).as_slice().to_vec()
+        policy.predict_rows(&inputs)
     });
-    if cloned_actions.as_ref().is_some_and(|actions| !are_all_finite(actions)) {
+    if cloned_actions.as_ref().is_some_and(|actions| !are_bounded(actions.as_slice())) {
         return Err(Error::NonFinite("the output of the upload's policy".into()));
     }
+    cloned_actions.iter_mut().for_each(|actions| clamp_columns(actions, &states.parent.get_action_ranges()));
     let (scales, behavior_scales) = upload.critic_scales.split_at(action_count);
     let sampling_rate = states.get_sampling_rate();
     let evaluation = CriticEvaluation {
-        estimates: compute_estimates(predict_critic, scales, &state_indices),
-        state_distances: state_distances.to_vec(),
+        estimates: compute_estimates(predict_critic, scales, &placement),
+        state_distances: placement.distances,
         state_indices,
         behavior_estimates: compute_estimates(
             &|inputs| upload.behavior_critic.predict_rows(inputs),
             behavior_scales,
-            &diagnosis_indices,
+            &diagnosis_placement,
         ),
-        diagnosis_distances: diagnosis_distances.to_vec(),
+        diagnosis_distances: diagnosis_placement.distances,
         // Each sample follows the weights with which `pool_distributions` draws from that mixture.
         summary: Summary {
             statistics: statistics.clone(),
             logged_states: logged_states.resample_components(sampling_rate, |weight| weight, generator),
             visited_states: visited_states.resample_components(sampling_rate, f32::sqrt, generator),
+            constraints: upload.summary.constraints.clone(),
             ..upload.summary
         },
         has_standardized_states: logged_states.is_standardized(),
-        cloned_actions,
+        cloned_actions: cloned_actions.map(|actions| actions.as_slice().to_vec()),
+        origin: upload.origin.clone().filter(|_| states.is_site_sampled(site_id, CONTEXT_SAMPLE_SIZE)),
+        relative_inputs: upload.origin.as_ref().map(|origin| origin.inputs.clone()),
         policy: policy.filter(|_| {
             states.settings.method.has_local_policies()
                 || states.is_site_sampled(site_id, states.settings.critics_per_state)

@@ -44,7 +44,9 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod composition;
 mod constants;
+mod context;
 mod diagnostics;
 mod encoding;
 mod error;
@@ -54,6 +56,7 @@ mod merge_state;
 mod mixture;
 mod model;
 mod normalization;
+mod placement;
 mod profile;
 mod pruning;
 mod random;
@@ -68,9 +71,10 @@ mod training;
 mod upload;
 
 pub use constants::MIN_VOTER_COUNT;
+pub use context::SiteContext;
 pub use diagnostics::{Diagnosis, MergeMetrics, SiteDiagnostics, SiteMetrics};
 pub use error::Error;
-pub use evaluation::{CriticEvaluation, evaluate_upload};
+pub use evaluation::{CONTEXT_SAMPLE_SIZE, CriticEvaluation, evaluate_upload};
 pub use merge::baselines::read_local_policy;
 pub use merge::{Candidate, Contribution, MergeInput, ScoreFunction, merge_contributions};
 pub use merge_state::MergeState;
@@ -86,4 +90,4 @@ pub use upload::{UploadLayout, get_upload_layout, validate_upload};
 
 /// Changes whenever the layout or the meaning of an upload, a critic evaluation or a setting changes. Sites and
 /// replicas with different values must not train together. Models of earlier versions stay readable.
-pub const LEARNER_VERSION: u32 = 4;
+pub const LEARNER_VERSION: u32 = 5;

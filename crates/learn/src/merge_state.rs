@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
-use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2};
+use crate::context::SiteConstraints;
+use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2, MERGE_STATE_VERSION_3};
 use crate::mixture::Mixture;
-use crate::upload::LogStatistics;
+use crate::upload::{LogStatistics, Summary};
 use crate::{Error, GlobalModel};
 
 /// What the coordinator stores beside a version. Sites never download it. Version 0 has the default.
@@ -18,6 +19,10 @@ pub struct MergeState {
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
     records: BTreeMap<String, SiteRecord>,
     pub(crate) run: RunFindings,
+    /// For the sites of `records`, if the task has constraints.
+    constraints: BTreeMap<String, SiteConstraints>,
+    /// Whether `distribution` holds the inputs of a relative network.
+    pub(crate) is_relative: bool,
 }
 
 /// What the current run's earlier rounds have found. Like the records, it ends with the run.
@@ -55,10 +60,14 @@ impl MergeState {
         MERGE_STATE.encode_value(self)
     }
 
-    /// Reads [`Self::to_bytes`], and the format of release 0.2.0.
+    /// Reads [`Self::to_bytes`], and the formats of releases 0.2.0 and 0.3.0.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
-        match MERGE_STATE_VERSION_2.decode_value(bytes) {
-            Ok((distribution, records)) => Ok(Self { distribution, records, run: RunFindings::default() }),
+        let read_version_2 = |(distribution, records)| (distribution, records, RunFindings::default());
+        match MERGE_STATE_VERSION_3
+            .decode_value(bytes)
+            .or_else(|_| MERGE_STATE_VERSION_2.decode_value(bytes).map(read_version_2))
+        {
+            Ok((distribution, records, run)) => Ok(Self { distribution, records, run, ..Self::default() }),
             Err(_) => MERGE_STATE.decode_value(bytes),
         }
     }
@@ -71,7 +80,8 @@ impl MergeState {
     pub(crate) fn matches_model(&self, model: &GlobalModel) -> bool {
         let expected = (model.count_observations(), model.count_actions());
         let mut moments = self.records.values().map(|record| &record.statistics.moments);
-        self.distribution.components.iter().all(|component| component.mean.len() == expected.0)
+        self.is_relative == model.is_relative()
+            && self.distribution.components.iter().all(|component| component.mean.len() == expected.0)
             && moments.all(|moments| (moments.observation.mean.len(), moments.action.mean.len()) == expected)
     }
 
@@ -80,13 +90,15 @@ impl MergeState {
         &mut self,
         round: u64,
         index_in_run: usize,
-        sites: impl Iterator<Item = (&'a str, &'a LogStatistics)>,
+        sites: impl Iterator<Item = (&'a str, &'a Summary)>,
     ) {
         self.records.retain(|_, record| record.is_from_run(round, index_in_run));
         if self.records.is_empty() {
             self.run = RunFindings::default();
         }
-        for (site, statistics) in sites {
+        self.constraints.retain(|site, _| self.records.contains_key(site));
+        for (site, Summary { statistics, constraints, .. }) in sites {
+            self.constraints.extend(constraints.clone().map(|constraints| (site.into(), constraints)));
             self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
         }
     }
@@ -115,6 +127,11 @@ impl MergeState {
     pub(crate) fn list_dropped_statistics(&self, next_state: &Self) -> Vec<&LogStatistics> {
         let records = self.records.iter().filter(|(site, _)| !next_state.records.contains_key(*site));
         records.filter(|(_, record)| record.support.is_some()).map(|(_, record)| &record.statistics).collect()
+    }
+
+    pub(crate) fn list_usable_constraints(&self) -> Vec<&SiteConstraints> {
+        let sites = self.records.iter().filter(|(_, record)| record.support.is_some());
+        sites.filter_map(|(site, _)| self.constraints.get(site)).collect()
     }
 
     pub(crate) fn list_statistics(&self) -> Vec<&LogStatistics> {

@@ -99,6 +99,12 @@ impl Normalization {
         normalized
     }
 
+    pub fn denormalize_matrix(&self, normalized: &Matrix) -> Matrix {
+        Matrix::from_fn(normalized.get_row_count(), self.mean.len(), |row, column| {
+            self.denormalize_value(column, normalized[(row, column)])
+        })
+    }
+
     /// Returns the normalization that normalizes values in `self`'s coordinates to `target`'s coordinates.
     pub fn get_conversion(&self, target: &Self) -> Self {
         let columns = 0..self.mean.len();
@@ -180,6 +186,11 @@ pub struct Normalizations {
 }
 
 impl Normalizations {
+    pub fn create_identity(observation_count: usize, action_count: usize) -> Self {
+        let [observation, action] = [observation_count, action_count].map(Normalization::create_identity);
+        Self { observation, action }
+    }
+
     pub fn from_limits(task: &Task) -> Self {
         Self {
             observation: Normalization::from_limits(&task.observations),

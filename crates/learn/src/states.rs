@@ -8,11 +8,14 @@ use crate::constants::*;
 use crate::mixture::Mixture;
 use crate::model::validate_log;
 use crate::random::{Generator, create_generator};
+use crate::statistics::compute_root_mean_square;
 use crate::training::{clamp_columns, compute_actions};
 use crate::{Error, GlobalModel, MergeState, Settings};
 
 /// Bounds the size of the behavior estimates.
 const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
+/// A smaller effect of an input, in standard deviations of the logged action, is an error of the policy's fit.
+const MIN_INPUT_EFFECT: f32 = 0.1;
 /// Bounds a normalized state. One site can set a column's coverage and scale, and larger states overflow the policy's fit.
 pub(crate) const MAX_STATE: f32 = 1e6;
 
@@ -47,6 +50,7 @@ impl EvaluationStates {
         round: u64,
     ) -> Result<Self, Error> {
         settings.validate_fields()?;
+        let parent = &if settings.method.has_local_policies() { parent.to_absolute() } else { parent.clone() };
         let (observation_count, state_count) = (parent.count_observations(), settings.probe_count);
         let merge_state = if merge_state.matches_model(parent) { merge_state.clone() } else { MergeState::default() };
         let generator = &mut create_generator(settings.seed, "states", round);
@@ -106,6 +110,22 @@ impl EvaluationStates {
         indices
     }
 
+    /// Returns whether replacing the observation `column` by its mean changes an action by [`MIN_INPUT_EFFECT`], over the
+    /// states that have that observation. Without such states it does.
+    pub(crate) fn does_policy_depend_on(&self, column: usize) -> bool {
+        let (header, mut inputs) = (&self.parent.header, self.inputs.clone());
+        inputs.iterate_rows_mut().for_each(|row| row[column] = 0.0);
+        let actions = compute_actions(&self.parent.network, &inputs, &self.parent.get_action_ranges());
+        let rows: Vec<usize> =
+            (0..self.count_states()).filter(|&row| !self.observations[(row, column)].is_nan()).collect();
+        let is_changed = |(action, variation): (usize, &f32)| {
+            let changes = rows.iter().map(|&row| actions[(row, action)] - self.actions[(row, action)]);
+            compute_root_mean_square(changes) * header.normalizations.action.scale[action]
+                > MIN_INPUT_EFFECT * variation
+        };
+        rows.is_empty() || header.action_variations.iter().flatten().enumerate().any(is_changed)
+    }
+
     pub(crate) fn count_states(&self) -> usize {
         self.observations.get_row_count()
     }
@@ -137,7 +157,14 @@ fn sample_states(
         let deviations = component.sample_deviation(&disturbances, generator);
         state.iter_mut().zip(deviations).for_each(|(value, deviation)| *value += factor * deviation);
     }
-    let ranges = model.get_observation_ranges().unwrap_or_default();
+    let get_relative_range = |role: &Role| {
+        let bound = if *role == Role::Controlled { MAX_STORAGE_INPUT } else { MAX_INPUT };
+        [-bound, bound]
+    };
+    let ranges = match model.is_relative() {
+        true => roles.iter().map(get_relative_range).collect(),
+        false => model.get_observation_ranges().unwrap_or_default(),
+    };
     let ranges: Vec<_> = ranges.iter().map(|range| range.map(|bound| bound.clamp(-MAX_STATE, MAX_STATE))).collect();
     [unperturbed, states].map(|states| {
         let values = [logged_states.as_slice(), states.as_slice()].concat();

@@ -91,6 +91,12 @@ pub fn compute_median_and_deviation(values: &[f32]) -> (f32, f32) {
     (median, compute_median(values.iter().map(|value| (value - median).abs())))
 }
 
+/// Rounds a positive `scale` to two significant bits.
+pub fn round_scale(scale: f32) -> f32 {
+    let grid = (scale.log2().floor() - 1.0).exp2();
+    (scale / grid).round() * grid
+}
+
 pub fn compute_norm(values: &[f32]) -> f32 {
     values.iter().map(|value| value * value).sum::<f32>().sqrt()
 }

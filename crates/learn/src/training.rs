@@ -196,20 +196,6 @@ pub fn fit_policy(
     targets: &Matrix,
     action_ranges: &[[f32; 2]],
     scales: &[f32],
-    budget: (usize, f32),
-    generator: &mut Generator,
-) {
-    let error_weights: Vec<[f32; 2]> = scales.iter().map(|scale| [scale.powi(-2); 2]).collect();
-    fit_policy_asymmetrically(policy, inputs, targets, action_ranges, &error_weights, budget, generator);
-}
-
-/// [`fit_policy`] with each action's `error_weights` for an output below and above its target.
-pub fn fit_policy_asymmetrically(
-    policy: &mut Mlp,
-    inputs: &Matrix,
-    targets: &Matrix,
-    action_ranges: &[[f32; 2]],
-    error_weights: &[[f32; 2]],
     (step_count, step_size): (usize, f32),
     generator: &mut Generator,
 ) {
@@ -218,7 +204,7 @@ pub fn fit_policy_asymmetrically(
     let write_gradient = |state, output: &[f32], gradient: &mut [f32]| {
         for (action, &range) in action_ranges.iter().enumerate() {
             let error = compute_action_error(output[action], targets[(state, action)], range);
-            gradient[action] = error_weights[action][usize::from(error > 0.0)] * error;
+            gradient[action] = scales[action].powi(-2) * error;
         }
     };
     TrainingOptions::new(step_count, learning_rate).train_network(policy, inputs, targets, generator, write_gradient);

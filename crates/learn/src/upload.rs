@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_constraint::SiteEffects;
 use pessimist_nn::{Architecture, Mlp, Tensor, TensorMap};
 use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
+use crate::context::{Origin, SiteConstraints, Slack};
 use crate::mixture::Mixture;
 use crate::normalization::{Normalization, Normalizations};
 use crate::training::create_architecture;
@@ -14,6 +16,9 @@ use crate::{Error, Settings, SiteMetrics, SiteProfile};
 
 /// The only tensor that an upload may lack.
 const POLICY_NAME: &str = "policy";
+/// An upload has these two, and the others of [`UploadLayout::add_origin_shapes`], if the task has constraints.
+const ORIGIN_NAME: &str = "origin";
+const EFFECTS_NAME: &str = "constraint_effects";
 /// Room for the safetensors header and its metadata.
 const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
 /// A rejection's text passes through the Raft log, so it quotes only this much of a name that a site chose.
@@ -81,6 +86,8 @@ pub(crate) struct Summary {
     /// The mean return of the rollouts, in the site's reward scale. Only [`crate::Method::Fedora`] reads it.
     pub policy_value: f32,
     pub metrics: SiteMetrics,
+    /// `None` if the task has no constraints.
+    pub constraints: Option<SiteConstraints>,
 }
 
 /// Everything that a site sends in one round. The critic may be large, so the coordinator leaves it in its tensor.
@@ -94,6 +101,8 @@ pub(crate) struct Upload<Critic = Mlp> {
     pub behavior: Mlp,
     /// The behavior cloning policy until the global policy is trained, or a baseline's local policy.
     pub policy: Option<Mlp>,
+    /// `None` if the task has no constraints.
+    pub origin: Option<Origin>,
     pub summary: Summary,
 }
 
@@ -131,8 +140,8 @@ fn list_statistics_lengths(observation_count: usize, action_count: usize) -> [us
 }
 
 impl Upload {
-    pub fn to_tensors(&self) -> TensorMap<'static> {
-        let Summary { statistics, logged_states, visited_states, policy_value, metrics } = &self.summary;
+    pub fn to_tensors(&self, task: &Task) -> TensorMap<'static> {
+        let Summary { statistics, logged_states, visited_states, policy_value, metrics, constraints } = &self.summary;
         let Normalizations { observation, action } = &statistics.moments;
         let mut tensors = TensorMap::default();
         let networks =
@@ -163,6 +172,13 @@ impl Upload {
         tensors.insert_vector("observation_moments", [&observation.mean[..], &observation.scale].concat());
         tensors.insert_vector("action_moments", [&action.mean[..], &action.scale].concat());
         tensors.insert_vector("coverage", statistics.coverage.to_values());
+        if let Some((Origin { network, inputs, .. }, constraints)) = self.origin.as_ref().zip(constraints.as_ref()) {
+            tensors.insert_vector(ORIGIN_NAME, network.get_parameters().to_vec());
+            tensors.insert_vector("origin_inputs", [&inputs.mean[..], &inputs.scale].concat());
+            let slacks = constraints.slacks.iter().flat_map(|slack| Slack::to_values(slack, observation_count));
+            tensors.insert_vector("slacks", slacks.collect::<Vec<_>>());
+            tensors.insert_vector(EFFECTS_NAME, constraints.effects.to_values(task));
+        }
         tensors
     }
 }
@@ -175,7 +191,15 @@ impl<'a> Upload<&'a Tensor<'a>> {
         action_count: usize,
         settings: &Settings,
     ) -> Result<Self, Error> {
-        let layout = UploadLayout::new(observation_count, action_count, settings);
+        let layout = UploadLayout::new(observation_count, action_count, settings)
+            .add_origin_shapes(observation_count, action_count);
+        let has_origin = tensors.get_tensors().contains_key(ORIGIN_NAME);
+        let read_constraints = || -> Result<_, Error> {
+            let effects = SiteEffects::from_values(tensors.get_tensor(EFFECTS_NAME)?.get_values());
+            let slacks =
+                tensors.get_values("slacks", &layout.shapes["slacks"])?.chunks(Slack::count_values(observation_count));
+            Ok(SiteConstraints { effects, slacks: slacks.map(Slack::from_values).collect() })
+        };
         let architectures = Architectures::new(observation_count, action_count, settings);
         let read_values = |name: &str| tensors.get_values(name, &layout.shapes[name]);
         let read_network = |name, architecture| Mlp::from_parameters(architecture, read_values(name)?.to_vec());
@@ -208,6 +232,14 @@ impl<'a> Upload<&'a Tensor<'a>> {
                 held_out_reward_error: scalars[2],
                 critic_loss: scalars[3],
             },
+            constraints: has_origin.then(read_constraints).transpose()?,
+        };
+        let read_origin = || -> Result<_, Error> {
+            Ok(Origin {
+                coordinates: summary.statistics.moments.replace_zero_scales(),
+                network: read_network(ORIGIN_NAME, Origin::create_architecture(observation_count, action_count))?,
+                inputs: read_moments("origin_inputs")?,
+            })
         };
         let has_policy = tensors.get_tensors().contains_key(POLICY_NAME);
         Ok(Self {
@@ -216,6 +248,7 @@ impl<'a> Upload<&'a Tensor<'a>> {
             critic_scales: read_values("critic_scale")?.to_vec(),
             behavior: read_network("behavior", architectures.behavior)?,
             policy: has_policy.then(|| read_network(POLICY_NAME, architectures.policy)).transpose()?,
+            origin: has_origin.then(read_origin).transpose()?,
             summary,
         })
     }
@@ -248,6 +281,17 @@ impl UploadLayout {
         Self { shapes: vectors.into_iter().chain(mixtures).collect() }
     }
 
+    fn add_origin_shapes(mut self, observation_count: usize, action_count: usize) -> Self {
+        let parameter_count = Origin::create_architecture(observation_count, action_count).count_parameters();
+        let vectors = [
+            (ORIGIN_NAME, parameter_count),
+            ("origin_inputs", 2 * observation_count),
+            ("slacks", action_count * Slack::count_values(observation_count)),
+        ];
+        self.shapes.extend(vectors.map(|(name, length)| (name.into(), vec![length])));
+        self
+    }
+
     /// Returns the size above which an upload can be refused unread.
     pub fn get_max_byte_count(&self) -> usize {
         let value_count: usize = self.shapes.values().map(|shape| shape.iter().product::<usize>()).sum();
@@ -257,7 +301,13 @@ impl UploadLayout {
 
 /// Returns the tensors that [`crate::SiteLearner::train_round`] writes.
 pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
-    UploadLayout::new(task.observations.len(), task.actions.len(), settings)
+    let (observation_count, action_count) = (task.observations.len(), task.actions.len());
+    let mut layout = UploadLayout::new(observation_count, action_count, settings);
+    if !task.constraints.is_empty() {
+        layout = layout.add_origin_shapes(observation_count, action_count);
+        layout.shapes.insert(EFFECTS_NAME.into(), vec![SiteEffects::count_values(task)]);
+    }
+    layout
 }
 
 /// Checks that `bytes` hold the tensors of `layout` and no others, with finite values. Returns the file's metadata.

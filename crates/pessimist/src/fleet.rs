@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_experiment::{Experiment, evaluate_site_policies};
+use pessimist_experiment::{Experiment, evaluate_shared_policies, evaluate_site_policies};
 use pessimist_nn::Policy;
 use pessimist_plant::buildings::BuildingFleet;
 use pessimist_plant::field::FieldFleet;
@@ -28,6 +28,9 @@ pub enum Command {
         directory: PathBuf,
         /// A shared policy's ONNX file, or the output directory of `local` or `compare` for its site policies
         policy: PathBuf,
+        /// Score the shared policy with each site's context, which that directory has in sites/<site_id>/shared.onnx
+        #[arg(long = "shared")]
+        is_shared: bool,
         #[command(flatten)]
         output: Output,
     },
@@ -38,7 +41,9 @@ pub enum Command {
 pub fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Generate { directory, settings } => generate_fleet(&directory, settings),
-        Command::Evaluate { directory, policy, output } => evaluate_policy(&directory, &policy, output),
+        Command::Evaluate { directory, policy, is_shared, output } => {
+            evaluate_policy(&directory, &policy, is_shared, output)
+        }
         Command::Compare(experiment) => experiment.run_nights(&mut std::io::stdout()),
     }
 }
@@ -60,8 +65,10 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
     print_text(&format!("Wrote {} sites with {row_count} rows to {}", fleet.sites.len(), directory.display()))
 }
 
-fn evaluate_policy(directory: &Path, policy_path: &Path, output: Output) -> Result<()> {
-    let evaluation = if policy_path.is_dir() {
+fn evaluate_policy(directory: &Path, policy_path: &Path, is_shared: bool, output: Output) -> Result<()> {
+    let evaluation = if is_shared {
+        evaluate_shared_policies(&Evaluator::load_directory(directory)?, policy_path)?
+    } else if policy_path.is_dir() {
         let evaluator = Evaluator::load_directory(directory)?;
         let policies: Vec<Option<SitePolicy>> = (evaluator.get_sites().iter())
             .map(|site| policy_path.join("sites").join(&site.id).join("policy.onnx"))

@@ -1,7 +1,9 @@
 //! Reduces one upload to what the merge and the fleet check need.
 
 use anyhow::Context;
-use pessimist_learn::{CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload};
+use pessimist_learn::{
+    CONTEXT_SAMPLE_SIZE, CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload,
+};
 use pessimist_ledger::{Rejection, RejectionReason, SiteId};
 use pessimist_nn::TensorMap;
 use pessimist_safety::Evaluator;
@@ -9,9 +11,6 @@ use pessimist_task::Task;
 
 use crate::catch_panic;
 
-/// In a larger fleet, a random sample of about this many sites scores the candidate.
-/// See `journal/decisions/learner/sampled-merge.md`.
-const CHECK_SAMPLE_SIZE: usize = 500;
 const MEAN_EFFECTS_NAME: &str = "mean_effects";
 
 /// It is never stored, and travels only between nodes of one `ClusterVersion`.
@@ -24,6 +23,11 @@ pub struct ScoredUpload {
 }
 
 impl ScoredUpload {
+    fn new(evaluation: CriticEvaluation, evaluator: Option<Evaluator>, mean_effects: Vec<f32>) -> Self {
+        let evaluator = evaluator.map(|evaluator| evaluator.with_context(evaluation.get_context()));
+        Self { evaluation, evaluator, mean_effects }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
         self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensors(&mut tensors));
@@ -38,11 +42,12 @@ impl ScoredUpload {
             .and_then(|(length, rest)| rest.split_at_checked(u64::from_le_bytes(*length) as usize));
         let (tensors, evaluation) = parts.context("the scores are truncated")?;
         let tensors = TensorMap::from_bytes(tensors)?;
-        Ok(Self {
-            evaluation: CriticEvaluation::from_bytes(evaluation)?,
-            evaluator: Evaluator::from_tensors(&tensors, task).ok(),
-            mean_effects: tensors.get_values(MEAN_EFFECTS_NAME, &[task.actions.len()])?.to_vec(),
-        })
+        let mean_effects = tensors.get_values(MEAN_EFFECTS_NAME, &[task.actions.len()])?.to_vec();
+        Ok(Self::new(
+            CriticEvaluation::from_bytes(evaluation)?,
+            Evaluator::from_tensors(&tensors, task).ok(),
+            mean_effects,
+        ))
     }
 }
 
@@ -70,11 +75,9 @@ pub fn score_upload(
     let result = catch_panic(|| {
         let tensors = TensorMap::from_bytes(bytes)?;
         let evaluator = Evaluator::from_tensors(&tensors, task).ok();
-        Ok(ScoredUpload {
-            evaluation: evaluate_upload(&tensors, site.as_str(), states)?,
-            mean_effects: evaluator.as_ref().map_or(vec![0.0; task.actions.len()], Evaluator::list_mean_effects),
-            evaluator: evaluator.filter(|_| states.is_site_sampled(site.as_str(), CHECK_SAMPLE_SIZE)),
-        })
+        let mean_effects = evaluator.as_ref().map_or(vec![0.0; task.actions.len()], Evaluator::list_mean_effects);
+        let evaluator = evaluator.filter(|_| states.is_site_sampled(site.as_str(), CONTEXT_SAMPLE_SIZE));
+        Ok(ScoredUpload::new(evaluate_upload(&tensors, site.as_str(), states)?, evaluator, mean_effects))
     });
     result
         .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))

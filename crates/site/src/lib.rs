@@ -40,7 +40,7 @@ pub use known_tasks::record_task;
 pub use lease::LeaseCheck;
 pub use limits_watcher::LimitsWatcher;
 pub use policy_command::run_policy_command;
-pub use policy_directory::{POLICY_FILE, PolicyDirectory};
+pub use policy_directory::{POLICY_FILE, PolicyDirectory, SHARED_POLICY_FILE};
 pub use policy_store::{PolicyCommand, PolicyStatus, PolicyStore};
 pub use sharing::{
     create_training_config, list_shared_columns, list_task_columns, record_cost_columns, upgrade_shared_columns,

@@ -15,6 +15,8 @@ use crate::records::{PolicyRecord, read_record, write_record};
 use crate::storage::{remove_durably, write_if_changed};
 
 pub const POLICY_FILE: &str = "policy.onnx";
+/// The shared policy of the latest derived release with the site's context. It has no safeguards, so no plant runs it.
+pub const SHARED_POLICY_FILE: &str = "shared.onnx";
 pub(crate) const TASK_FILE: &str = "task.toml";
 pub(crate) const RECORD_FILE: &str = "release.json";
 const PENDING_RECORD_FILE: &str = "pending-release.json";
@@ -74,12 +76,9 @@ impl PolicyDirectory {
     /// At no instant does the directory hold a policy beside another task. Without `files`, the policy is removed
     /// before anything is written, so that a full disk cannot keep it.
     pub(crate) fn write_policy(&self, record: &PolicyRecord, files: Option<&PolicyFiles>) -> Result<()> {
-        if !self.0.is_dir() {
-            let result = std::fs::create_dir(&self.0).and_then(|()| inherit_owner(&self.0));
-            result.with_context(|| format!("cannot create {}", self.0.display()))?;
-        }
+        self.create_directory()?;
         let Some(PolicyFiles { onnx, task_text }) = files else {
-            self.remove_file(POLICY_FILE)?;
+            [POLICY_FILE, SHARED_POLICY_FILE].into_iter().try_for_each(|name| self.remove_file(name))?;
             return self.commit_record(record);
         };
         if let Some(interrupted) = self.read_pending_record()? {
@@ -104,6 +103,20 @@ impl PolicyDirectory {
         self.commit_record(record)
     }
 
+    pub(crate) fn write_shared_policy(&self, onnx: &[u8]) -> Result<()> {
+        self.create_directory()?;
+        let path = self.0.join(SHARED_POLICY_FILE);
+        write_if_changed(&path, onnx, PRIVATE_MODE).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn create_directory(&self) -> Result<()> {
+        if self.0.is_dir() {
+            return Ok(());
+        }
+        let result = std::fs::create_dir(&self.0).and_then(|()| inherit_owner(&self.0));
+        result.with_context(|| format!("cannot create {}", self.0.display()))
+    }
+
     fn commit_record(&self, record: &PolicyRecord) -> Result<()> {
         write_record(&self.0.join(RECORD_FILE), record, PRIVATE_MODE)?;
         // Root may run `policy approve`, and the service account must read the result.
@@ -117,7 +130,9 @@ impl PolicyDirectory {
 
     /// Removes the policy and its record. The states of the trial and the supervisor stay.
     pub fn remove_policy(&self) -> Result<()> {
-        [POLICY_FILE, PENDING_RECORD_FILE, RECORD_FILE].into_iter().try_for_each(|name| self.remove_file(name))
+        [POLICY_FILE, SHARED_POLICY_FILE, PENDING_RECORD_FILE, RECORD_FILE]
+            .into_iter()
+            .try_for_each(|name| self.remove_file(name))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

@@ -12,10 +12,10 @@ use crate::background::Problem;
 use crate::clearance::{Clearance, METER_VERIFIED_KEY};
 use crate::known_tasks::{find_later_revision, record_task};
 use crate::log_source::LogSource;
-use crate::policy_directory::PolicyFiles;
+use crate::policy_directory::{PolicyDirectory, PolicyFiles};
 use crate::policy_store::PolicyStore;
 use crate::records::PolicyRecord;
-use crate::trainer::{train_policy_from_log, train_site_policy};
+use crate::trainer::{TrainedPolicies, train_policy_from_log, train_site_policy};
 
 /// A release with what the site has of it.
 #[derive(Clone, PartialEq)]
@@ -107,7 +107,14 @@ impl ReleaseContents {
         let train_policy =
             if self.release.restored_release.is_some() { train_policy_from_log } else { train_site_policy };
         let site_model = analysis.get_site_model()?;
-        let policy = site_model.derive_site_policy(&train_policy(source, task, model)?);
+        let TrainedPolicies { shared, adapted } = train_policy(source, task, model)?;
+        // No plant runs this file, so its absence must not keep the site policy from being installed.
+        if let Err(error) =
+            PolicyDirectory(source.config.get_released_directory()).write_shared_policy(&shared.to_onnx())
+        {
+            tracing::warn!("{error:#}");
+        }
+        let policy = site_model.derive_site_policy(&adapted);
         let mut policy = policy.map_err(Problem::from_training_error)?;
         clearance.judge_verdict(&mut policy.verdict, &analysis.evaluator.list_mean_effects());
         if source.config.meter_verified {

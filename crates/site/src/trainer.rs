@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use bytes::Bytes;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_learn::{GlobalModel, LEARNER_VERSION, Policy, RoundPosition, Settings, SiteLearner, adapt_policy};
+use pessimist_learn::{GlobalModel, LEARNER_VERSION, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_protocol::wire::{LEARNER_VERSION_KEY, encode_upload_header};
 use pessimist_task::Task;
@@ -174,21 +174,44 @@ impl Trainer {
     }
 }
 
-/// Returns the plant's own adaptation of the policy in `model`, from the log as it is now.
-pub(crate) fn train_site_policy(source: &LogSource, task: &Task, model: &GlobalModel) -> Result<Policy, Problem> {
+/// The policy of a version at one plant, before any safeguard.
+pub(crate) struct TrainedPolicies {
+    /// The shared weights with the plant's context.
+    pub(crate) shared: Policy,
+    pub(crate) adapted: Policy,
+}
+
+impl TrainedPolicies {
+    fn new(learner: &mut SiteLearner, model: &GlobalModel) -> Result<Self, Problem> {
+        let shared = learner.get_shared_policy(model).map_err(Problem::from_training_error)?;
+        Ok(Self { shared, adapted: learner.adapt_policy(model).map_err(Problem::from_training_error)? })
+    }
+}
+
+/// Returns the plant's policies for `model`, from the log as it is now.
+pub(crate) fn train_site_policy(
+    source: &LogSource,
+    task: &Task,
+    model: &GlobalModel,
+) -> Result<TrainedPolicies, Problem> {
     let learner = lock_mutex(&source.analyze_log(task)?.learner).take();
     if let Some(mut learner) = learner.as_deref().map(lock_mutex).filter(|learner| learner.has_settings_of(model)) {
-        return learner.adapt_policy(model).map_err(Problem::from_training_error);
+        return TrainedPolicies::new(&mut learner, model);
     }
     train_policy_from_log(source, task, model)
 }
 
 /// Like [`train_site_policy`], but it does not wait for a round that is using the learner.
-pub(crate) fn train_policy_from_log(source: &LogSource, task: &Task, model: &GlobalModel) -> Result<Policy, Problem> {
+pub(crate) fn train_policy_from_log(
+    source: &LogSource,
+    task: &Task,
+    model: &GlobalModel,
+) -> Result<TrainedPolicies, Problem> {
     let log = source.import_files(task)?;
     let slot = Storage::new(&source.config.data_directory).read_slot(Slot::Learner);
     let (_, saved_state) = slot.ok().flatten().unwrap_or_default();
-    adapt_policy(task, &log, source.site.as_str(), model, &saved_state).map_err(Problem::from_training_error)
+    let learner = SiteLearner::from_model(task, &log, source.site.as_str(), model, &saved_state);
+    TrainedPolicies::new(&mut learner.map_err(Problem::from_training_error)?, model)
 }
 
 /// A learner that panicked has dropped its run, and stays usable.

@@ -38,4 +38,4 @@ a faulty quarter the same preference.
 
 **Tests.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation` and `three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_their_variation`.
 
-**Expected failure.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation`.
+So does `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation`.

@@ -108,4 +108,4 @@ weight too, and most others oppose it.
 **Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`, `a_dispute_outlasts_a_refusal_and_ends_with_its_run`,
 `one_opposed_site_disputes_an_action_that_only_a_quarter_has_logged` and
 `rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator`, whose fleet scored -2479 before.
-**Expected failure.** `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`.
+So does `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`.

@@ -26,6 +26,8 @@ pub struct AggregateEstimate {
     pub standard_error: f32,
     /// How well the logs cover the state and the policy's action, from 0 to 1.
     pub support: f32,
+    /// How well the logs cover the state, from 0 to 1.
+    pub state_support: f32,
     /// The standard deviation of the sites' action gradients.
     pub spread: f32,
     pub negated_hessian: f32,

@@ -17,6 +17,7 @@ use crate::statistics::{compute_mean, compute_root_mean_square};
 use crate::upload::{LogStatistics, Upload};
 use crate::{
     Contribution, Error, EvaluationStates, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Settings,
+    SiteContext,
 };
 
 impl Method {
@@ -37,7 +38,7 @@ pub fn read_local_policy(tensors: &TensorMap, model: &GlobalModel, settings: &Se
 /// Returns the model of a fleet that consists of one site, with `policy` in that site's coordinates.
 pub fn create_single_site_model(model: &GlobalModel, statistics: &LogStatistics, policy: &Mlp) -> GlobalModel {
     let mut model = model.clone();
-    fleet::update_statistics(&mut model, &[statistics], Default::default(), fleet::InputReset::All);
+    fleet::update_statistics(&mut model, &[statistics], Default::default(), |_, _| false);
     model.network = model.convert_site_network(policy, &statistics.profile, &statistics.moments.replace_zero_scales());
     model.header.phase = Phase::Improvement;
     model
@@ -75,7 +76,7 @@ pub fn improve_local_policy(
     let mut model = convert_policy_widths(&states).unwrap_or_else(|| model.clone());
     improve_policy(&mut model.network, &ensemble, &estimates, &[], compute_step_size(&ensemble, 1.0), generator);
     let LogStatistics { profile, moments, .. } = &upload.summary.statistics;
-    Ok(model.get_site_network(profile, &moments.replace_zero_scales()))
+    Ok(model.get_site_network(&SiteContext::from_profile(profile.clone()), &moments.replace_zero_scales()))
 }
 
 /// Returns the next policy under any method but [`Method::Ensemble`].

@@ -30,12 +30,7 @@ impl DesignMetric {
             let correlations = (0..model.count_actions()).map(|action| measure_correlation(column, action));
             (column, DESIGN_DISTANCE_FACTOR * correlations.fold(0.0, f32::max))
         };
-        Self(model.header.site_constants.par_iter().map(measure_weight).collect())
-    }
-
-    /// Returns whether the actions clearly follow a constant.
-    pub fn has_design_constant(&self) -> bool {
-        self.0.iter().any(|&(_, weight)| weight > DESIGN_DISTANCE_FACTOR * MIN_DESIGN_CORRELATION)
+        Self(model.get_site_constants().par_iter().map(measure_weight).collect())
     }
 
     /// Returns the policy's inputs with 0 for each constant that has no weight, which could only identify a plant. The

@@ -9,14 +9,16 @@ use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_mean, compute_median};
 
+/// In the median site's standard deviations. Where the others dispute it, a quarter's operators count this far beyond theirs.
+const MAX_MINORITY_DISTANCE: f32 = 1.5;
+
 /// The policy's action at one state, relative to the sites that vary that action.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Extrapolation {
     /// The lowest and the highest of their mean logged actions, minus the policy's action.
     pub offset_range: [f32; 2],
-    /// Whether the ensemble moves the action further outside that range, and clearly returns it without its most
-    /// relevant quarter.
-    is_disputed: bool,
+    /// If the ensemble clearly returns the action without its most relevant quarter, the range to which it returns.
+    disputed_range: Option<[f32; 2]>,
     /// Whether the ensemble moves the action further although it is far outside that range, hardly any site beyond a
     /// quarter has logged it, and one opposes it.
     is_unconfirmed: bool,
@@ -26,12 +28,10 @@ impl Extrapolation {
     /// `gradient` is the aggregate of `votes`. `roster_size` also counts the sites that have no vote.
     pub fn new(votes: &[Vote<Estimate>], gradient: f32, roster_size: usize) -> Self {
         let mut voters: Vec<_> = votes.iter().filter(|vote| vote.identifiability > 0.5).collect();
-        let offsets = voters.iter().map(|vote| vote.value.offset);
-        let offset_range =
-            [offsets.clone().reduce(f32::min).unwrap_or(f32::MIN), offsets.reduce(f32::max).unwrap_or(f32::MAX)];
-        let extrapolation = Self { offset_range, ..Self::default() };
-        let return_offset = extrapolation.get_return_offset();
         let minority_count = count_minority(voters.len(), votes.len(), roster_size);
+        let [offset_range, majority_range] = [0, minority_count].map(|count| find_operator_range(&voters, count));
+        let extrapolation = Self { offset_range, ..Self::default() };
+        let return_offset = 0.0_f32.clamp(majority_range[0], majority_range[1]);
         if return_offset * gradient >= 0.0 || minority_count == 0 {
             return extrapolation;
         }
@@ -47,19 +47,36 @@ impl Extrapolation {
         let sum_weights = |votes: &[&Vote<Estimate>]| votes.iter().map(get_weight).sum::<f32>();
         Self {
             offset_range,
-            is_disputed: compute_capped_median(&others.iter().map(create_vote).collect::<Vec<_>>()) > 0.0,
+            disputed_range: (compute_capped_median(&others.iter().map(create_vote).collect::<Vec<_>>()) > 0.0)
+                .then_some(majority_range),
             // The median site's deviation is the unit, since the minority may explore the most widely.
-            is_unconfirmed: return_offset.abs()
+            is_unconfirmed: extrapolation.get_return_offset().abs()
                 > compute_median(voters.iter().map(|vote| vote.value.standard_deviation))
                 && sum_weights(minority) > MAX_MINORITY_WEIGHT * sum_weights(&voters)
                 && voters.iter().any(|vote| get_return_gradient(vote) > vote.value.dispersion),
         }
     }
 
+    /// Returns the changes that a disputed action may make.
+    pub fn get_permitted_range(self) -> [f32; 2] {
+        self.disputed_range.unwrap_or(self.offset_range)
+    }
+
     /// Returns the shortest change of the action into the range.
     fn get_return_offset(self) -> f32 {
         0.0_f32.clamp(self.offset_range[0], self.offset_range[1])
     }
+}
+
+/// Returns the range of the mean logged actions of `voters`, as offsets. `minority_count` of them may run beyond the optimum,
+/// so they extend the others' range by at most [`MAX_MINORITY_DISTANCE`].
+fn find_operator_range(voters: &[&Vote<Estimate>], minority_count: usize) -> [f32; 2] {
+    let mut offsets: Vec<f32> = voters.iter().map(|vote| vote.value.offset).collect();
+    offsets.sort_unstable_by(f32::total_cmp);
+    let (Some(&min), Some(&max)) = (offsets.first(), offsets.last()) else { return [f32::MIN, f32::MAX] };
+    let distance = MAX_MINORITY_DISTANCE * compute_median(voters.iter().map(|vote| vote.value.standard_deviation));
+    let [low, high] = [minority_count, offsets.len() - 1 - minority_count].map(|index| offsets[index]);
+    [min.max(low.min(high) - distance), max.min(high.max(low) + distance)]
 }
 
 /// Returns the `earlier` actions, those that are disputed at over [`MAX_DISPUTE_RATE`] of the states, and those that are
@@ -79,7 +96,7 @@ pub fn find_disputed_actions(estimates: &[AggregateEstimate], action_count: usiz
                 || measure_rate(&|estimate| is_unconfirmed(estimate) && estimate.is_led_by_wide_sites)
                     > MAX_DISPUTE_RATE
         };
-        measure_rate(&|estimate| estimate.extrapolation.is_disputed) > MAX_DISPUTE_RATE
+        measure_rate(&|estimate| estimate.extrapolation.disputed_range.is_some()) > MAX_DISPUTE_RATE
             || [1.0, -1.0].into_iter().any(is_side_unconfirmed)
     };
     (0..action_count).filter(|action| earlier.contains(action) || is_disputed(*action)).collect()
@@ -101,7 +118,7 @@ mod tests {
 
     #[test]
     fn a_dispute_needs_clear_gradients_at_two_sites_that_vary_the_action() {
-        let is_disputed = |votes: &[Vote<Estimate>]| Extrapolation::new(votes, -9.0, 8).is_disputed;
+        let is_disputed = |votes: &[Vote<Estimate>]| Extrapolation::new(votes, -9.0, 8).disputed_range.is_some();
         let mut votes = create_votes(&[-9.0, -9.0, 9.0, 9.0, -9.0, -9.0, -9.0, -9.0]);
         assert!(is_disputed(&votes));
         assert!(!is_disputed(&create_votes(&[-9.0, -9.0, 1e9, -9.0, -9.0, -9.0, -9.0, -9.0])));
@@ -122,9 +139,16 @@ mod tests {
     #[test]
     fn an_action_within_the_logs_or_on_its_return_is_not_disputed() {
         let mut votes = create_votes(&[-9.0, 9.0, 9.0, 9.0]);
-        assert!(Extrapolation::new(&votes, -9.0, 4).is_disputed && !Extrapolation::new(&votes, 9.0, 4).is_disputed);
+        assert!(
+            Extrapolation::new(&votes, -9.0, 4).disputed_range.is_some()
+                && Extrapolation::new(&votes, 9.0, 4).disputed_range.is_none()
+        );
+        // Only the first site runs beyond the action, and the nearest other one runs 2 above it.
         votes[0].value.offset = -1.0;
-        assert!(!Extrapolation::new(&votes, -9.0, 4).is_disputed);
+        for (standard_deviation, expected) in [(2.0, None), (1.0, Some([0.5, 4.0]))] {
+            votes.iter_mut().for_each(|vote| vote.value.standard_deviation = standard_deviation);
+            assert_eq!(Extrapolation::new(&votes, -9.0, 4).disputed_range, expected);
+        }
     }
 
     #[test]

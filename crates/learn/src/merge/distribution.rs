@@ -8,10 +8,11 @@ use super::MergeInput;
 use super::ensemble::Participation;
 use crate::constants::*;
 use crate::mixture::{Component, Mixture};
+use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::states::count_diagnosis_rows;
 use crate::upload::LogStatistics;
-use crate::{Contribution, Diagnosis, GlobalModel};
+use crate::{Contribution, Diagnosis, EvaluationStates, GlobalModel};
 
 /// Bounds the size of the merge state.
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
@@ -28,8 +29,12 @@ pub fn pool_distributions(
     generator: &mut Generator,
 ) -> Mixture {
     let convert_mixtures = |Contribution { scores, .. }: &Contribution| {
-        [&scores.summary.logged_states, &scores.summary.visited_states]
-            .map(|mixture| convert_components(mixture, &scores.summary.statistics, model))
+        [&scores.summary.logged_states, &scores.summary.visited_states].map(|mixture| {
+            match scores.relative_inputs.as_ref().filter(|_| model.is_relative()) {
+                Some(inputs) => convert_to_relative_components(mixture, inputs),
+                None => convert_components(mixture, &scores.summary.statistics, model),
+            }
+        })
     };
     let mixtures: Vec<_> = input.contributions.par_iter().map(convert_mixtures).collect();
     let (mut diagnosis_pool, mut training_pool) = (Vec::new(), Vec::new());
@@ -48,9 +53,7 @@ pub fn pool_distributions(
             }
         }
     }
-    let conversion =
-        input.states.parent.header.normalizations.observation.get_conversion(&model.header.normalizations.observation);
-    let previous = input.states.merge_state.distribution.clone().normalize_states(&conversion);
+    let previous = convert_previous_distribution(input.states, model);
     let count = (MAX_POOL_VALUE_COUNT / Mixture::get_shape(model.count_observations())[1]).clamp(8, 512);
     let training_count = count - count_diagnosis_rows(count);
     let kept = previous.components.iter().skip(count_diagnosis_rows(count));
@@ -64,6 +67,28 @@ pub fn pool_distributions(
         Some((logged, drawn)) => Mixture { components: logged.into_iter().chain(drawn).chain(kept.cloned()).collect() },
         None => previous,
     }
+}
+
+/// Returns the parent's distribution in the coordinates of `model`.
+fn convert_previous_distribution(states: &EvaluationStates, model: &GlobalModel) -> Mixture {
+    let distribution = states.merge_state.distribution.clone();
+    let [source, target] = [&states.parent, model].map(|model| &model.header.normalizations.observation);
+    match (states.parent.is_relative(), model.is_relative()) {
+        (false, false) => distribution.normalize_states(&source.get_conversion(target)),
+        (true, true) => distribution,
+        _ => Mixture::default(),
+    }
+}
+
+/// Returns the components of a site's `mixture` as inputs of a relative network.
+fn convert_to_relative_components(mixture: &Mixture, inputs: &Normalization) -> Vec<Component> {
+    let mut components = mixture.clone().normalize_states(&inputs.replace_zero_scales()).components;
+    let hidden_columns = (0..inputs.scale.len()).filter(|&column| inputs.scale[column] < f32::MIN_POSITIVE);
+    components.retain_mut(|component| {
+        hidden_columns.clone().for_each(|column| component.set_constant(column, 0.0));
+        component.is_within(3.0 * MAX_INPUT)
+    });
+    components
 }
 
 /// Returns the components of a site's `mixture` in the coordinates of `model`.

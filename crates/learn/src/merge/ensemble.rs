@@ -22,8 +22,6 @@ pub struct Ensemble<'a> {
     pub members: Vec<Member<'a>>,
     /// Whether the sites differ in size or in an observation that is constant at each of them.
     pub has_unlike_plants: bool,
-    /// Whether such a constant describes the plants' designs.
-    pub has_design_constant: bool,
     /// For each state, the index and the row of every member that was evaluated there.
     rows_by_state: Vec<Vec<[u32; 2]>>,
     /// Each state's distance from the nearest sites' logged states.
@@ -103,8 +101,8 @@ impl<'a> Ensemble<'a> {
     pub fn new(input: MergeInput<'a>, trusts: &[f32]) -> Self {
         let action_count = input.states.parent.count_actions();
         let trusted = input.contributions.iter().copied().enumerate().filter(|(index, _)| trusts[*index] > 0.0);
-        let statistics: Vec<_> = trusted.clone().map(|(_, site)| &site.scores.summary.statistics).collect();
-        let sites = trusted.zip(measure_identifiabilities(&statistics));
+        let evaluations: Vec<_> = trusted.clone().map(|(_, site)| site.scores).collect();
+        let sites = trusted.zip(measure_identifiabilities(&evaluations));
         let sites: Vec<_> =
             sites.map(|((index, site), identifiabilities)| (index, (site, identifiabilities))).collect();
         let mut rows_by_state = vec![Vec::new(); input.states.count_states()];
@@ -130,8 +128,11 @@ impl<'a> Ensemble<'a> {
         let design_metric = DesignMetric::new(&voters, &input.states.parent);
         let members = sites.into_par_iter().map(|(contribution_index, (contribution, identifiabilities))| {
             let scores = contribution.scores;
-            let identifiabilities: Vec<f32> =
-                identifiabilities.iter().map(|value| value * trusts[contribution_index].max(1e-3)).collect();
+            let scale_vote = |(action, identifiability): (usize, &f32)| {
+                let is_comparable = input.states.parent.has_fleet_origin(&scores.summary, action);
+                identifiability * (f32::from(is_comparable) * trusts[contribution_index]).max(1e-3)
+            };
+            let identifiabilities: Vec<f32> = identifiabilities.iter().enumerate().map(scale_vote).collect();
             let design_distances =
                 design_metric.compare_states(&scores.summary.statistics, input.states, &scores.state_indices);
             let distances = scores.state_distances.iter().zip(design_distances).zip(&scores.state_indices);
@@ -150,15 +151,7 @@ impl<'a> Ensemble<'a> {
             Member { contribution_index, contribution, identifiabilities, state_weights, weights }
         });
         let policy_inputs = design_metric.hide_irrelevant_constants(input.states);
-        Self {
-            input,
-            policy_inputs,
-            members: members.collect(),
-            has_unlike_plants,
-            has_design_constant: design_metric.has_design_constant(),
-            rows_by_state,
-            state_distances,
-        }
+        Self { input, policy_inputs, members: members.collect(), has_unlike_plants, rows_by_state, state_distances }
     }
 
     /// Returns the members that were evaluated at `state`.
@@ -199,7 +192,7 @@ impl<'a> Ensemble<'a> {
         let aggregate_state = |state| {
             let members = self.list_members(state);
             minorities.iter().enumerate().map(move |(action, is_wide)| {
-                self.aggregate_estimate(&members, action, is_wide, self.state_distances[state], required_support)
+                self.aggregate_estimate(&members, action, is_wide, state, required_support)
             })
         };
         (0..self.input.states.count_states()).into_par_iter().flat_map_iter(aggregate_state).collect()
@@ -210,9 +203,10 @@ impl<'a> Ensemble<'a> {
         members: &[MemberRow],
         action: usize,
         is_member_wide: &[bool],
-        state_distance: f32,
+        state: usize,
         required_support: f32,
     ) -> AggregateEstimate {
+        let state_distance = self.state_distances[state];
         let create_vote = |site: &MemberRow| {
             let identifiability = site.member.identifiabilities[action];
             Vote {
@@ -223,28 +217,49 @@ impl<'a> Ensemble<'a> {
         };
         let votes: Vec<_> = members.iter().map(create_vote).collect();
         let average = aggregate_votes(votes.clone(), self.has_unlike_plants);
-        let (support_weight, support_offset) = self.measure_support(members, action);
+        let distance = state_distance / MAX_STATE_DISTANCE;
+        let state_support = (1.0 + (state_distance / RETURN_STATE_DISTANCE).powi(4)).recip();
+        let (support_weight, support_offset) = self.measure_support(members, action, SUPPORT_RADIUS * state_support);
         let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
         // In a large fleet, a state has a sample of the members.
         let sampled_roster_size = members.len() * self.get_roster_size() / self.members.len();
         let voter_count = votes.iter().filter(|vote| vote.identifiability > 0.5).count();
         let minority_count = count_minority(voter_count, votes.len(), sampled_roster_size);
-        let distance = state_distance / MAX_STATE_DISTANCE;
-        AggregateEstimate {
+        let estimate = AggregateEstimate {
             // All sites extrapolate alike, so no median removes the error at a distant state.
             standard_error: average.standard_error.hypot(distance.min(2.0) * average.gradient),
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
+            state_support,
             extrapolation: Extrapolation::new(&votes, average.gradient, sampled_roster_size),
             shared_range: find_shared_range(&votes, &is_wide, minority_count),
             is_led_by_wide_sites: is_step_led_by_wide_sites(&votes, &is_wide, minority_count, average.gradient),
             ..average
+        };
+        if !self.input.states.parent.is_relative() {
+            return estimate;
+        }
+        // The sites' limits vouch for their origins, so those replace the logged actions as the anchor of the lower bound.
+        let origin_offset = -self.input.states.actions[(state, action)];
+        let origin_distance = origin_offset / estimate.standard_deviation.max(MIN_ACTION_SCALE);
+        AggregateEstimate {
+            behavior_offset: origin_distance.clamp(-SUPPORT_RADIUS, SUPPORT_RADIUS),
+            support: if origin_distance.abs() < SUPPORT_RADIUS {
+                (1.0 + distance.powi(4)).recip()
+            } else {
+                estimate.support
+            },
+            support_offset: origin_offset,
+            shared_range: [f32::MIN, f32::MAX],
+            extrapolation: Extrapolation::default(),
+            ..estimate
         }
     }
 
-    /// Returns the total weight of the sites that have logged the policy's action, and the offset to the nearest ones.
+    /// Returns the total weight of the sites that have logged the policy's action, and the offset to within
+    /// `return_radius` standard deviations of the nearest ones.
     /// Among alike plants, an action that one site has logged is supported in the states that another operator leads to.
-    fn measure_support(&self, members: &[MemberRow], action: usize) -> (f32, f32) {
+    fn measure_support(&self, members: &[MemberRow], action: usize, return_radius: f32) -> (f32, f32) {
         let mut total_weight = 0.0;
         let offset = compute_weighted_mean(members.iter().map(|site| {
             let estimate = site.get_estimate(action);
@@ -258,6 +273,7 @@ impl<'a> Ensemble<'a> {
             // The heavy-tailed kernel still tells the nearest sites when the action is far from all of them.
             let radius = SUPPORT_RADIUS * estimate.standard_deviation;
             let kernel = (1.0 + (estimate.offset / radius).powi(2).min(1e6)).powi(-4);
+            let radius = return_radius * estimate.standard_deviation;
             (estimate.offset - estimate.offset.clamp(-radius, radius), weight * kernel)
         }));
         (total_weight, offset)

@@ -7,7 +7,7 @@ use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
 use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
-use crate::statistics::{MAX_MAGNITUDE, compute_median, compute_median_and_deviation, compute_quantile};
+use crate::statistics::{MAX_MAGNITUDE, compute_median, compute_median_and_deviation, compute_quantile, round_scale};
 use crate::upload::LogStatistics;
 
 /// Returns the sizes of `sites`, or those of a trained `model` if `absent_sites` account for the difference. Their
@@ -128,22 +128,14 @@ fn get_inverse_size(site: &LogStatistics, size_scaling: &SizeScaling, index: usi
     if site.profile.is_absent(index) { f32::NAN } else { size_scaling.get_factor(&site.profile, index).recip() }
 }
 
-/// Which optional inputs are reset once their pooled readings have moved far beyond the trained range.
-#[derive(Clone, Copy)]
-pub enum InputReset {
-    All,
-    /// Only those at which no site's readings remain in that range.
-    Unused,
-    None,
-}
-
 /// Replaces the statistics in `model` by those of `sites`. Each site's policy stays the same function, except that it
-/// ignores the inputs that `input_reset` selects, until it is trained further.
+/// ignores each optional input whose readings have moved far beyond its trained range, until it is trained further.
+/// `is_input_kept` exempts a column. Its second argument is whether any site's readings remain in that range.
 pub fn update_statistics(
     model: &mut GlobalModel,
     sites: &[&LogStatistics],
     mut size_scaling: SizeScaling,
-    input_reset: InputReset,
+    is_input_kept: impl Fn(usize, bool) -> bool,
 ) {
     if sites.is_empty() {
         return;
@@ -166,21 +158,20 @@ pub fn update_statistics(
         }
     }
     let optional_columns: Vec<_> = (0..count).filter(|&column| header.observations[column].optional).collect();
-    let may_reset = |&column: &usize| match input_reset {
-        InputReset::All => true,
-        InputReset::Unused => !moments.iter().any(|site| earlier.is_in_trained_range(&site.observation, column)),
-        InputReset::None => false,
+    let may_reset = |&column: &usize| {
+        !is_input_kept(column, moments.iter().any(|site| earlier.is_in_trained_range(&site.observation, column)))
     };
     let reset_columns: Vec<_> = optional_columns.iter().copied().filter(may_reset).collect();
-    for network in [&mut model.network].into_iter().chain(&mut model.size_independent_network) {
-        earlier.reset_extrapolated_inputs(network, &normalizations.observation, &reset_columns);
+    // A relative network has coordinates of its own, which never change.
+    if header.action_units.is_empty() {
+        earlier.reset_extrapolated_inputs(&mut model.network, &normalizations.observation, &reset_columns);
+        earlier.compensate_absent_inputs(&mut model.network, &normalizations.observation, &optional_columns);
+        model.network = header.normalizations.convert_policy(&model.network, &normalizations);
     }
-    earlier.compensate_absent_inputs(&mut model.network, &normalizations.observation, &optional_columns);
-    model.network = header.normalizations.convert_policy(&model.network, &normalizations);
-    model.size_independent_network = model
-        .size_independent_network
-        .as_ref()
-        .map(|network| header.normalizations.convert_policy(network, &normalizations));
+    if let Some(network) = &mut model.context_free_network {
+        earlier.reset_extrapolated_inputs(network, &normalizations.observation, &reset_columns);
+        *network = header.normalizations.convert_policy(network, &normalizations);
+    }
     header.normalizations = normalizations;
     header.partial_r_squared = Some(pool_partial_r_squared(sites));
     header.coverage = Some(Coverage::from_values(&bounds));
@@ -202,8 +193,7 @@ fn round_statistics(
     let mut normalizations = moments.replace_zero_scales();
     for Normalization { mean, scale } in [&mut normalizations.observation, &mut normalizations.action] {
         for (mean, scale) in mean.iter_mut().zip(scale) {
-            let grid = (scale.log2().floor() - 1.0).exp2();
-            *scale = (*scale / grid).round() * grid;
+            *scale = round_scale(*scale);
             *mean = (*mean / *scale).round() * *scale;
         }
     }

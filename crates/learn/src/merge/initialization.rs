@@ -8,12 +8,13 @@ use rayon::prelude::*;
 use super::aggregation::{Vote, compute_capped_median};
 use super::ensemble::{Ensemble, Member, MemberRow};
 use super::{MergeInput, REPEATED_REFUSAL_STEP_SCALE, ScoreFunction};
-use crate::EvaluationStates;
 use crate::constants::*;
+use crate::model::{Header, Phase};
 use crate::normalization::replace_inputs;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_squared_distance, compute_weighted_mean};
-use crate::training::{TrainingOptions, compute_actions, scale_learning_rate};
+use crate::training::{TrainingOptions, compute_actions, create_network, scale_learning_rate};
+use crate::{EvaluationStates, GlobalModel};
 
 /// Returns a policy near the best operators' behavior cloning policies. The median of different strategies may be none
 /// at all, so with a check, the medians of groups of similar operators compete with it. No candidate imitates one site.
@@ -71,6 +72,17 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
         best_index = rank_candidates().unwrap_or(best_index);
     }
     candidates.swap_remove(best_index)
+}
+
+/// Makes `model` relative, with the policy that keeps every site at its origin.
+pub fn start_at_origins(model: &mut GlobalModel, generator: &mut Generator) {
+    let Header { action_variations, normalizations, .. } = &model.header;
+    let pairs = action_variations.iter().flatten().zip(&normalizations.action.scale);
+    // The network's outputs, like an absolute one's, then have about unit scale.
+    model.header.action_units =
+        pairs.map(|(variation, scale)| (SUPPORT_RADIUS * variation).max(MIN_ACTION_SCALE * scale)).collect();
+    model.network = create_network(model.network.get_architecture().clone(), generator);
+    model.header.phase = Phase::Improvement;
 }
 
 /// Returns `site` and the sites whose `actions` are nearest to its own, in ascending order.

@@ -18,6 +18,7 @@ mod widths;
 use pessimist_nn::Policy;
 
 use self::ensemble::Ensemble;
+use crate::context::{FleetConstraints, have_unlike_limits};
 use crate::model::Phase;
 use crate::random::create_generator;
 use crate::states::count_diagnosis_rows;
@@ -116,8 +117,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let mut state = states.merge_state.clone();
 
     // 1. Weight each site by its agreement with the majority, and by its data.
-    let statistics =
-        contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary.statistics));
+    let statistics = contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary));
     state.record_statistics(states.round, input.position.index_in_run, statistics);
     let absent_sites = states.merge_state.list_dropped_statistics(&state);
     let find_sizes = |sites: &[&LogStatistics]| fleet::update_size_scaling(sites, &absent_sites, &states.parent);
@@ -154,9 +154,13 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         && (model.is_trained()
             || must_initialize
             || fleet::find_site_constants(&usable_sites) == model.header.site_constants);
-    let (mut metrics, mut bias) = (MergeMetrics::default(), None);
+    let mut metrics = MergeMetrics::default();
     let mut disputed_actions = state.run.disputed_actions.clone();
-    if is_ready {
+    let usable_constraints = state.list_usable_constraints();
+    let must_become_relative = !usable_constraints.is_empty()
+        && may_become_relative(input)
+        && have_unlike_limits(&usable_constraints, &fleet::pool_action_variations(&usable_sites));
+    if is_ready && !must_become_relative {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {
                 model.network = initialization::initialize_policy(input, &ensemble, generator)
@@ -173,7 +177,6 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
                     step_size,
                     generator,
                 );
-                bias = imitation::SafetyBias::new(&ensemble, &estimates);
             }
             (Phase::Improvement, _) => model.network = baselines::merge_policies(input, &ensemble, generator),
         }
@@ -181,16 +184,27 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
 
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
-    fleet::update_statistics(&mut model, &usable_sites, size_scaling, select_input_reset(input));
+    fleet::update_statistics(&mut model, &usable_sites, size_scaling, |column, has_reader| {
+        is_input_kept(input, column, has_reader)
+    });
+    if !usable_constraints.is_empty() {
+        model.header.constraints =
+            FleetConstraints::merge_sites(&usable_constraints, &fleet::pool_action_variations(&usable_sites));
+    }
+    if must_become_relative {
+        initialization::start_at_origins(&mut model, generator);
+    }
     model.header.settings = states.settings.clone();
     state.run.disputed_actions.clone_from(&disputed_actions);
     state.run.has_new_sizes &= !is_resized;
     let refusal_state = state.clone();
     state.run.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
+    state.is_relative = model.is_relative();
     let participations = ensemble.measure_participations();
     state.distribution =
         distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
-    imitation::fit_size_independent_policy(&mut model, &state, states, bias, generator)?;
+    let members: Vec<_> = ensemble.members.iter().map(|member| member.contribution).collect();
+    imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
     model.round_parameters();
     model.validate_fields()?;
 
@@ -208,18 +222,24 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics, disputed_actions })
 }
 
+/// Returns whether this merge may replace an absolute network by a relative one. That does not shrink with the step,
+/// so a trained policy gets only a run's first two rounds, the second of which has limits from the fleet's effects. An
+/// untrained one continues as it is after repeated refusals.
+fn may_become_relative(input: MergeInput) -> bool {
+    let EvaluationStates { parent, settings, .. } = input.states;
+    !parent.is_relative()
+        && !settings.method.has_local_policies()
+        && (!parent.is_trained() || input.position.index_in_run < 2)
+        && input.step_scale > REPEATED_REFUSAL_STEP_SCALE
+}
+
 /// A reset does not shrink with the step, and the gate may refuse it in every round. So a retry, or a round that has
-/// none, keeps each input that a site still uses. Keeping the others can ruin the shared policy, which only an external
-/// check scores.
-fn select_input_reset(input: MergeInput) -> fleet::InputReset {
-    let is_only_round = input.position.round_count == 1;
-    if input.check.is_some() && input.step_scale <= REPEATED_REFUSAL_STEP_SCALE {
-        fleet::InputReset::None
-    } else if input.step_scale < 1.0 || is_only_round {
-        fleet::InputReset::Unused
-    } else {
-        fleet::InputReset::All
-    }
+/// none, keeps an input on which the policy depends, if a site `has_reader` of its trained range or an external check
+/// may score that range. The reset of any other input changes no action, and keeping it would ruin the shared policy.
+fn is_input_kept(input: MergeInput, column: usize, has_reader: bool) -> bool {
+    let is_last_attempt = input.step_scale < 1.0 || input.position.round_count == 1;
+    let may_be_scored = input.check.is_some() && input.step_scale <= REPEATED_REFUSAL_STEP_SCALE;
+    (may_be_scored || is_last_attempt && has_reader) && input.states.does_policy_depend_on(column)
 }
 
 /// Returns the fraction by which a candidate's inherited action ranges approach the task's.

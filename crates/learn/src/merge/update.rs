@@ -36,7 +36,7 @@ fn compute_action_change(estimate: &AggregateEstimate, scales: ActionScales, ste
     let ascent = step_size * scales.action * compute_lower_bound_gradient(estimate, pessimism)
         / (damping + pessimism * estimate.standard_error + 1e-20);
     // A policy that is supported at most states may generalize to the others. One that is not must return.
-    let tolerance = SUPPORT_TOLERANCE * scales.support.powi(2) * scales.action;
+    let tolerance = SUPPORT_TOLERANCE * estimate.state_support * scales.support.powi(2) * scales.action;
     let regularization =
         step_size.min(1.0) * (estimate.support_offset - estimate.support_offset.clamp(-tolerance, tolerance));
     let min_weight = if ascent * estimate.behavior_offset > 0.0 { MIN_RETURN_WEIGHT } else { 0.0 };
@@ -88,7 +88,7 @@ pub fn improve_policy(
     {
         let change = compute_action_change(estimate, scales[action], step_size, states.settings.pessimism);
         let range = match disputed_actions.contains(&action) {
-            true => estimate.extrapolation.offset_range,
+            true => estimate.extrapolation.get_permitted_range(),
             false => estimate.shared_range,
         };
         *target += limit_change(change, range, ensemble.input.step_scale);
@@ -97,7 +97,10 @@ pub fn improve_policy(
 
     let action_scales: Vec<f32> = scales.iter().map(|scales| scales.action).collect();
     let budget = (states.settings.policy_step_count, step_size);
-    fit_policy(policy, &ensemble.policy_inputs, &targets, &action_ranges, &action_scales, budget, generator);
+    // Nothing clamps a relative network's output at a site, so it must not pass a limit that is its target.
+    let output_ranges =
+        if states.parent.is_relative() { vec![[f32::MIN, f32::MAX]; action_count] } else { action_ranges.clone() };
+    fit_policy(policy, &ensemble.policy_inputs, &targets, &output_ranges, &action_scales, budget, generator);
     let measure_distance = |actions: &Matrix| {
         let pairs = actions.as_slice().iter().zip(targets.as_slice()).zip(scales.iter().cycle());
         compute_root_mean_square(pairs.map(|((action, target), scales)| (action - target) / scales.action))
@@ -127,6 +130,7 @@ mod tests {
             let estimate = AggregateEstimate {
                 gradient: 1e9,
                 support,
+                state_support: 1.0,
                 support_offset: -SUPPORT_TOLERANCE - 2.0,
                 ..Default::default()
             };

@@ -30,5 +30,5 @@ pub(super) fn convert_policy_widths(states: &EvaluationStates) -> Option<GlobalM
     let options = TrainingOptions::new(STEP_COUNT_FACTOR * settings.policy_step_count, learning_rate);
     options.fit_targets(&mut network, &inputs, &parent.network.predict_rows(&inputs), generator);
     // The merge fits the size-independent network again.
-    Some(GlobalModel { network, size_independent_network: None, header: parent.header.clone() })
+    Some(GlobalModel { network, context_free_network: None, header: parent.header.clone() })
 }

@@ -6,22 +6,26 @@ use pessimist_nn::{Architecture, Matrix, Mlp, Policy, TensorMap, round_to_half_p
 use pessimist_task::{Coverage, Log, Role, Task, Variable};
 use serde::{Deserialize, Serialize};
 
+use crate::composition::add_networks;
+use crate::context::FleetConstraints;
 use crate::normalization::{Normalization, Normalizations, move_inputs, replace_inputs};
 use crate::profile::SizeScaling;
 use crate::random::create_generator;
 use crate::roles::complete_roles;
 use crate::training::{create_architecture, create_network};
-use crate::{Error, Settings, SiteProfile};
+use crate::upload::Summary;
+use crate::{Error, Settings, SiteContext, SiteProfile};
 
-const FORMAT_VERSION: &str = "2";
+/// Version 2 has no relative networks.
+const FORMAT_VERSION: &str = "3";
 
 /// The global policy and the fleet's statistics. Its size does not depend on the number of sites.
 #[derive(Clone, Debug, PartialEq)]
 pub struct GlobalModel {
-    /// Maps the rows of [`Self::encode_states`] to normalized actions.
+    /// Maps the rows of [`Self::encode_states`] to normalized actions, or if [`Self::is_relative`], to their offsets.
     pub(crate) network: Mlp,
-    /// An imitation of `network` without the size-dependent observations and the absence flags, if there are any.
-    pub(crate) size_independent_network: Option<Mlp>,
+    /// An imitation of the sites' policies, if those depend on a size, an absent sensor or an origin. It is never relative.
+    pub(crate) context_free_network: Option<Mlp>,
     pub(crate) header: Header,
 }
 
@@ -63,6 +67,11 @@ pub(crate) struct Header {
     /// See [`GlobalModel::get_majority_effect_signs`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub majority_effect_signs: Vec<f32>,
+    #[serde(default)]
+    pub constraints: FleetConstraints,
+    /// The raw offset from a site's origin that an output of 1 stands for. It is empty unless the network is relative.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub action_units: Vec<f32>,
     /// The settings of the last merge, with which sites adapt the policy.
     #[serde(default)]
     pub settings: Settings,
@@ -91,11 +100,13 @@ impl GlobalModel {
             action_variations: None,
             effect_signs: Vec::new(),
             majority_effect_signs: Vec::new(),
+            constraints: Default::default(),
+            action_units: Vec::new(),
             settings: settings.clone(),
         };
         let architecture = create_architecture(header.count_inputs(), &settings.policy_widths, task.actions.len());
         let network = create_network(architecture, &mut create_generator(settings.seed, "policy", 0));
-        Ok(Self { network, size_independent_network: None, header })
+        Ok(Self { network, context_free_network: None, header })
     }
 
     /// Returns the same policy as a model of `task`, within its action ranges. `task` must have the same actions, and
@@ -128,6 +139,11 @@ impl GlobalModel {
         for index in header.size_scaling.observations.iter_mut().chain(&mut header.site_constants) {
             *index = indices[*index];
         }
+        // The effects are indexed by the earlier task's constraints and observations.
+        let have_same_indices = indices.iter().copied().eq(0..indices.len()) && !task.constraints.is_empty();
+        if !have_same_indices {
+            header.constraints = Default::default();
+        }
         // For other observations, the first merge measures it again.
         header.partial_r_squared.take_if(|_| !indices.iter().copied().eq(0..count));
         let optional = header.list_optional_observations();
@@ -136,10 +152,28 @@ impl GlobalModel {
         let inputs: Vec<_> = indices.iter().copied().map(Some).chain(flags).collect();
         let convert_network = |network| move_inputs(network, header.count_inputs(), &inputs);
         let network = convert_network(&self.network);
-        let size_independent_network = self.size_independent_network.as_ref().map(convert_network);
-        let model = Self { network, size_independent_network, header };
+        let context_free_network = self.context_free_network.as_ref().map(convert_network);
+        let model = Self { network, context_free_network, header };
         model.validate_fields()?;
-        Ok(model)
+        Ok(if task.constraints.is_empty() { model.to_absolute() } else { model })
+    }
+
+    /// Returns whether the network gives offsets from each site's origin. See [`SiteContext`].
+    pub fn is_relative(&self) -> bool {
+        !self.header.action_units.is_empty()
+    }
+
+    /// Returns this model, with the context-free policy in place of a relative one.
+    pub(crate) fn to_absolute(&self) -> Self {
+        let mut model = self.clone();
+        if self.is_relative() {
+            (model.network, model.header.action_units) = (self.get_context_free_network().clone(), Vec::new());
+        }
+        model
+    }
+
+    fn get_context_free_network(&self) -> &Mlp {
+        self.context_free_network.as_ref().unwrap_or(&self.network)
     }
 
     /// Returns whether the policy has been fitted to logs. An untrained policy is constant and must not be released.
@@ -149,8 +183,9 @@ impl GlobalModel {
 
     /// Returns whether no fit has changed the output weights of version 0, so that the policy is still constant.
     pub fn is_constant(&self) -> bool {
-        let layer = self.network.get_architecture().iterate_layers().last().expect("a network has a layer");
-        self.network.get_parameters()[layer.get_weight_range()].iter().all(|&weight| weight == 0.0)
+        let network = if self.is_relative() { self.get_context_free_network() } else { &self.network };
+        let layer = network.get_architecture().iterate_layers().last().expect("a network has a layer");
+        network.get_parameters()[layer.get_weight_range()].iter().all(|&weight| weight == 0.0)
     }
 
     /// Returns `task` with this model's observations and actions.
@@ -182,32 +217,46 @@ impl GlobalModel {
         self.header.majority_effect_signs = signs.to_vec();
     }
 
-    /// Returns the shared policy in raw units, for a plant of any size that has every observation. Its metadata holds
-    /// `task_hash` and, after the first merge, `coverage`.
+    /// Returns the shared policy without a context, in raw units. Its metadata holds `task_hash` and, after the first
+    /// merge, `coverage`.
     pub fn get_policy(&self) -> Policy {
-        let network = self.size_independent_network.as_ref().unwrap_or(&self.network);
-        self.create_shared_policy(network).expect("a model is validated when it is created")
+        self.create_shared_policy(self.get_context_free_network()).expect("a model is validated when it is created")
     }
 
-    /// Returns the policy in the raw units of the site that `profile` describes. It ignores absent observations.
-    pub fn get_site_policy(&self, profile: &SiteProfile) -> Policy {
-        let policy = self.create_policy(self.remove_absent_inputs(profile), &self.get_site_normalizations(profile));
-        // Only a false profile can overflow the normalization.
+    /// Returns the shared policy with a site's `context`, in raw units. It ignores absent observations.
+    pub fn get_site_policy(&self, context: &SiteContext) -> Policy {
+        let normalizations = self.get_site_normalizations(&context.profile);
+        let policy = self.create_policy(self.get_site_network(context, &normalizations), &normalizations);
+        // Only a false context can overflow the normalization.
         policy.unwrap_or_else(|_| self.get_policy())
     }
 
     /// Returns the site's policy as a network in the coordinates of `target`.
-    pub(crate) fn get_site_network(&self, profile: &SiteProfile, target: &Normalizations) -> Mlp {
-        self.get_site_normalizations(profile).convert_policy(&self.remove_absent_inputs(profile), target)
+    pub(crate) fn get_site_network(&self, context: &SiteContext, target: &Normalizations) -> Mlp {
+        let (count, profile) = (self.count_observations(), &context.profile);
+        match &context.origin {
+            _ if !self.is_relative() => {
+                self.get_site_normalizations(profile).convert_policy(&self.remove_absent_inputs(profile), target)
+            }
+            None => self.to_absolute().get_site_network(context, target),
+            Some(origin) => {
+                let is_hidden = |input| input >= count || !origin.is_visible(input);
+                let offsets = replace_inputs(&self.network, count, |input| is_hidden(input).then_some(0.0));
+                let identity = Normalizations::create_identity(count, self.count_actions());
+                let offsets =
+                    origin.get_relative_coordinates(&self.header.action_units).convert_policy(&offsets, &identity);
+                origin.coordinates.convert_policy(&add_networks(&origin.network, &offsets), target)
+            }
+        }
     }
 
-    /// Inverts [`Self::get_site_network`].
+    /// Inverts [`Self::get_site_network`] for a model that is not relative.
     pub(crate) fn convert_site_network(&self, network: &Mlp, profile: &SiteProfile, source: &Normalizations) -> Mlp {
         let network = source.convert_policy(network, &self.get_site_normalizations(profile));
         replace_inputs(&network, self.header.count_inputs(), |_| None)
     }
 
-    /// Returns the map from a site's raw values to the model's coordinates.
+    /// Returns the map from a site's raw values to the model's absolute coordinates.
     pub(crate) fn get_site_normalizations(&self, profile: &SiteProfile) -> Normalizations {
         self.header.normalizations.scale_observations(|index| self.header.size_scaling.get_factor(profile, index))
     }
@@ -241,6 +290,7 @@ impl GlobalModel {
         )?
         .with_action_steps(actions.iter().map(|action| action.step.unwrap_or(0.0)).collect())?;
         policy.metadata.insert("task_hash".into(), self.header.task_hash.clone());
+        self.header.constraints.effects.write_metadata(&mut policy.metadata);
         if let Some(mut bounds) = coverage.as_ref().map(Coverage::to_values) {
             for &index in &size_scaling.observations {
                 bounds[index] = observations[index].min;
@@ -264,9 +314,22 @@ impl GlobalModel {
         })
     }
 
-    /// Returns whether the sites differ in size or in a site constant.
+    /// Returns whether the sites differ in size or in a site constant, and no origin makes them comparable.
     pub(crate) fn has_unlike_plants(&self) -> bool {
-        !self.header.size_scaling.observations.is_empty() || !self.header.site_constants.is_empty()
+        let Header { size_scaling, site_constants, .. } = &self.header;
+        !self.is_relative() && size_scaling.observations.len() + site_constants.len() > 0
+    }
+
+    /// Returns false if the network gives offsets of `action` from a limit that the site of `summary` lacks.
+    pub(crate) fn has_fleet_origin(&self, summary: &Summary, action: usize) -> bool {
+        let slack = summary.constraints.as_ref().and_then(|constraints| constraints.slacks[action].as_ref());
+        let margin = self.header.constraints.get_margin(action);
+        !self.is_relative() || slack.map(|slack| slack.sign) == margin.map(|margin| margin.sign)
+    }
+
+    /// Returns the site constants among the network's inputs.
+    pub(crate) fn get_site_constants(&self) -> &[usize] {
+        if self.is_relative() { &[] } else { &self.header.site_constants }
     }
 
     pub(crate) fn count_observations(&self) -> usize {
@@ -282,8 +345,24 @@ impl GlobalModel {
         Some(complete_roles(&self.header.observations, self.header.partial_r_squared.as_ref()?))
     }
 
-    /// Returns each action's normalized minimum and maximum.
+    /// Returns the range of each output of the network. A relative one may use up the fleet's margin, and no more.
     pub(crate) fn get_action_ranges(&self) -> Vec<[f32; 2]> {
+        if !self.is_relative() {
+            return self.get_absolute_action_ranges();
+        }
+        let get_range = |(action, (unit, variable)): (usize, (&f32, &Variable))| {
+            let width = (variable.max - variable.min) / unit;
+            match self.header.constraints.get_margin(action) {
+                Some(margin) if margin.sign > 0.0 => [-(margin.size / unit).abs(), width],
+                Some(margin) => [-width, (margin.size / unit).abs()],
+                None => [-width, width],
+            }
+        };
+        self.header.action_units.iter().zip(&self.header.actions).enumerate().map(get_range).collect()
+    }
+
+    /// Returns each action's normalized minimum and maximum.
+    pub(crate) fn get_absolute_action_ranges(&self) -> Vec<[f32; 2]> {
         self.header.normalizations.action.normalize_limits(&self.header.list_limited_actions())
     }
 
@@ -306,7 +385,7 @@ impl GlobalModel {
 
     /// Rounds the parameters, so that [`Self::to_bytes`] stores them in 16 bits.
     pub(crate) fn round_parameters(&mut self) {
-        for network in [&mut self.network].into_iter().chain(&mut self.size_independent_network) {
+        for network in [&mut self.network].into_iter().chain(&mut self.context_free_network) {
             let rounded = round_to_half_precision(network.get_parameters());
             let pairs = network.get_parameters_mut().iter_mut().zip(rounded);
             pairs.filter(|(_, rounded)| rounded.is_finite()).for_each(|(parameter, rounded)| *parameter = rounded);
@@ -316,7 +395,7 @@ impl GlobalModel {
     /// Writes a safetensors file.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
-        let networks = [&self.network].into_iter().chain(&self.size_independent_network);
+        let networks = [&self.network].into_iter().chain(&self.context_free_network);
         for (name, parameters) in
             ["policy", "size_independent_policy"].into_iter().zip(networks.map(Mlp::get_parameters))
         {
@@ -336,7 +415,7 @@ impl GlobalModel {
         let tensors = TensorMap::from_bytes(bytes)?;
         let description = tensors.get_metadata("description")?;
         let description = match tensors.get_metadata("format_version")? {
-            FORMAT_VERSION => serde_json::from_str(description),
+            "2" | FORMAT_VERSION => serde_json::from_str(description),
             "1" => version_1::parse_description(description),
             version => {
                 return Err(Error::Malformed(format!(
@@ -351,9 +430,10 @@ impl GlobalModel {
             Ok(Mlp::from_parameters(architecture.clone(), parameters)?)
         };
         let has_imitation = !header.size_scaling.observations.is_empty()
+            || !header.action_units.is_empty()
             || tensors.get_tensors().contains_key("size_independent_policy");
-        let size_independent_network = has_imitation.then(|| read_network("size_independent_policy")).transpose()?;
-        let model = Self { network: read_network("policy")?, size_independent_network, header };
+        let context_free_network = has_imitation.then(|| read_network("size_independent_policy")).transpose()?;
+        let model = Self { network: read_network("policy")?, context_free_network, header };
         model.validate_fields()?;
         Ok(model)
     }
@@ -371,6 +451,7 @@ impl GlobalModel {
             ("policy outputs", Some(architecture.output_width), action_count),
             ("observation means", Some(observation.mean.len()), observation_count),
             ("action variations", action_variations.as_ref().map(Vec::len), action_count),
+            ("action units", self.is_relative().then_some(self.header.action_units.len()), action_count),
             ("action means", Some(action.mean.len()), action_count),
             ("partial_r_squared values", partial_r_squared.as_ref().map(Vec::len), observation_count * action_count),
         ] {
@@ -380,6 +461,9 @@ impl GlobalModel {
         }
         if let Some(coverage) = coverage {
             Coverage::from_json(&coverage.to_json(), observation_count).map_err(Error::Malformed)?;
+        }
+        if !self.header.action_units.iter().all(|&unit| unit.is_normal() && unit > 0.0) {
+            return Err(Error::Malformed(format!("the model has invalid action_units {:?}", self.header.action_units)));
         }
         if !observation.is_valid() || !action.is_valid() {
             return Err(Error::Malformed(format!("the model has invalid {normalizations:?}")));
@@ -391,7 +475,7 @@ impl GlobalModel {
         }
         [&self.network]
             .into_iter()
-            .chain(&self.size_independent_network)
+            .chain(&self.context_free_network)
             .try_for_each(|network| self.create_shared_policy(network).map(drop))
     }
 }

@@ -50,6 +50,8 @@ pub fn parse_description(json: &str) -> serde_json::Result<(Architecture, Header
         action_variations: None,
         effect_signs: Vec::new(),
         majority_effect_signs: Vec::new(),
+        constraints: Default::default(),
+        action_units: Vec::new(),
         settings: Settings::default(),
     };
     Ok((architecture, header))

@@ -101,7 +101,7 @@ impl Run {
         let generator = &mut site.create_generator("adaptation", 0);
         let statistics = &self.state.statistics;
         let normalizations = statistics.moments.replace_zero_scales();
-        let global_policy = model.get_site_network(&site.profile, &normalizations);
+        let global_policy = model.get_site_network(&self.get_context(), &normalizations);
         let action_ranges = normalizations.action.normalize_limits(&task.actions);
         let typical_variations = model.header.action_variations.as_ref().unwrap_or(&statistics.action_variations);
         let identifiabilities = statistics.measure_identifiabilities(typical_variations);

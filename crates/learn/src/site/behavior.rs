@@ -2,6 +2,7 @@
 
 use pessimist_nn::{Architecture, Matrix, Mlp};
 
+use super::cross_fitting::BLOCK_ROW_COUNT;
 use super::training_set::RowOrder;
 use super::transitions::{Successor, Transitions};
 use crate::constants::*;
@@ -14,8 +15,7 @@ use crate::training::{
 };
 use crate::upload::read_standard_deviation;
 
-const MAX_CLONING_ROW_COUNT: usize = 55_000;
-const CLONING_BLOCK_ROW_COUNT: usize = 37;
+const MAX_CLONING_ROW_COUNT: usize = 28_000;
 
 /// Fits the mean and the standard deviation of each logged action, which define where the site has support.
 ///
@@ -64,22 +64,22 @@ pub fn measure_action_variations(behaviors: &Matrix, moments: &Normalization) ->
     moments.scale.iter().enumerate().map(measure_variation).collect()
 }
 
-/// Fits a policy to the logged actions. `behaviors` holds the behavior model's output for each transition.
+/// Fits a policy to the logged actions in the ascending `rows`. `behaviors` holds the behavior model's output for each transition.
 ///
 /// An operator's deviations from its rule persist and move the state, so a plain regression copies the last action from
 /// a sensor, or reverses the rule's feedback. Each pass therefore removes from the targets the part of the deviation
 /// that the previous row predicts (Cochrane and Orcutt, 1949).
 pub fn fit_behavior_cloning_policy(
     transitions: &Transitions,
+    rows: &[usize],
     architecture: Architecture,
     behaviors: &Matrix,
     action_ranges: &[[f32; 2]],
     generator: &mut Generator,
 ) -> Mlp {
     // Each pass predicts every row, and adjacent rows are nearly equal, so a large log contributes evenly spaced blocks.
-    let stride = transitions.count_rows().div_ceil(MAX_CLONING_ROW_COUNT);
-    let sample: Vec<usize> =
-        (0..transitions.count_rows()).filter(|row| (row / CLONING_BLOCK_ROW_COUNT).is_multiple_of(stride)).collect();
+    let stride = rows.len().div_ceil(MAX_CLONING_ROW_COUNT);
+    let sample: Vec<usize> = rows.chunks(BLOCK_ROW_COUNT).step_by(stride).flatten().copied().collect();
     let observations = take_rows(&transitions.inputs, &sample, 0..transitions.columns.observation_count);
     let actions = take_rows(&transitions.inputs, &sample, transitions.columns.get_actions());
     let behaviors = &take_rows(behaviors, &sample, 0..behaviors.get_column_count());

@@ -3,12 +3,14 @@
 mod adaptation;
 mod behavior;
 mod critic;
+mod cross_fitting;
 mod drift;
 mod dynamics;
 mod gradients;
 mod log_extent;
 mod meter;
 mod models;
+mod origin;
 mod pretraining;
 mod rollout;
 mod run;
@@ -30,7 +32,7 @@ use self::run::{Run, RunState};
 use crate::encoding::LEARNER_STATE;
 use crate::model::validate_log;
 use crate::random::{Generator, create_generator};
-use crate::{Error, GlobalModel, RoundPosition, Settings, SiteProfile};
+use crate::{Error, GlobalModel, RoundPosition, Settings, SiteContext, SiteProfile};
 
 /// What stays fixed while a site trains in one run.
 struct Site {
@@ -51,8 +53,7 @@ impl Site {
     }
 }
 
-/// Returns [`SiteLearner::adapt_policy`] for a site without a learner, under the settings that trained `model`.
-/// A `saved_state` of the same log and settings saves the preprocessing, and no other changes the result.
+/// Returns [`SiteLearner::adapt_policy`] of [`SiteLearner::from_model`].
 pub fn adapt_policy(
     task: &Task,
     log: &Log,
@@ -60,10 +61,7 @@ pub fn adapt_policy(
     model: &GlobalModel,
     saved_state: &[u8],
 ) -> Result<Policy, Error> {
-    let mut learner = SiteLearner::new(task, log, &model.header.settings, site_id)?;
-    learner.restore_pretraining(saved_state);
-    _ = learner.restore_state(saved_state);
-    learner.adapt_policy(model)
+    SiteLearner::from_model(task, log, site_id, model, saved_state)?.adapt_policy(model)
 }
 
 /// Trains one site's dynamics model and critic during one run.
@@ -114,6 +112,21 @@ impl SiteLearner {
         })
     }
 
+    /// Returns a learner under the settings that trained `model`. A `saved_state` of the same log and settings saves the
+    /// preprocessing, and no other changes the learner's policies.
+    pub fn from_model(
+        task: &Task,
+        log: &Log,
+        site_id: &str,
+        model: &GlobalModel,
+        saved_state: &[u8],
+    ) -> Result<Self, Error> {
+        let mut learner = Self::new(task, log, &model.header.settings, site_id)?;
+        learner.restore_pretraining(saved_state);
+        _ = learner.restore_state(saved_state);
+        Ok(learner)
+    }
+
     /// Does the first round's preprocessing in advance.
     pub fn prepare_run(&mut self, model: &GlobalModel) -> Result<(), Error> {
         self.take_run(model).map(|run| self.run = Some(run))
@@ -131,7 +144,7 @@ impl SiteLearner {
     ) -> Result<TensorMap<'static>, Error> {
         // An error drops the run, so that the next round starts again from the log.
         let mut run = self.take_run(model)?;
-        let tensors = run.train_round(&self.site, model, position, should_stop)?.to_tensors();
+        let tensors = run.train_round(&self.site, model, position, should_stop)?.to_tensors(&self.site.task);
         if let Some(name) = tensors.find_non_finite() {
             return Err(Error::NonFinite(format!("the trained tensor {name:?}")));
         }
@@ -139,14 +152,27 @@ impl SiteLearner {
         Ok(tensors)
     }
 
+    /// Returns the policy of `model` with this site's context, in raw units.
+    pub fn get_shared_policy(&mut self, model: &GlobalModel) -> Result<Policy, Error> {
+        if !model.is_relative() {
+            self.validate_model(model)?;
+            return Ok(model.get_site_policy(&SiteContext::from_profile(self.site.profile.clone())));
+        }
+        let run = self.take_run(model)?;
+        let policy = model.get_site_policy(&run.get_context());
+        self.run = Some(run);
+        Ok(policy)
+    }
+
     /// Returns the site's own policy in raw units: that of `model`, improved with the site's own model and critic. It
     /// ignores absent observations. The result does not depend on earlier rounds, which only save the preprocessing.
     pub fn adapt_policy(&mut self, model: &GlobalModel) -> Result<Policy, Error> {
-        let Site { task, log, profile, .. } = &self.site;
-        // Among equal plants without constraints, one site's model adds only its errors to the fleet's.
-        if task.constraints.is_empty() && log.constraints.is_empty() && !model.has_unlike_plants() {
-            self.validate_model(model)?;
-            return Ok(model.get_site_policy(profile));
+        let Site { task, log, .. } = &self.site;
+        // Among equal plants without constraints, or beside an origin, one site's model adds only its errors to the fleet's.
+        if model.is_relative()
+            || task.constraints.is_empty() && log.constraints.is_empty() && !model.has_unlike_plants()
+        {
+            return self.get_shared_policy(model);
         }
         let run = self.take_run(model)?;
         let network = run.adapt_policy(&self.site, model);
@@ -172,7 +198,9 @@ impl SiteLearner {
     fn take_run(&mut self, model: &GlobalModel) -> Result<Run, Error> {
         self.validate_model(model)?;
         let run = self.run.take().filter(|run| run.matches_model(model));
-        Ok(run.unwrap_or_else(|| Run::new(&self.site, model, &mut self.pretrained)))
+        let mut run = run.unwrap_or_else(|| Run::new(&self.site, model, &mut self.pretrained));
+        run.update_origin(&self.site, model);
+        Ok(run)
     }
 
     /// Returns everything that the site has learned, for [`Self::restore_state`] and [`Self::restore_pretraining`].

@@ -5,6 +5,7 @@ use pessimist_task::{Log, Role};
 
 use super::Site;
 use super::behavior::{fit_behavior_cloning_policy, fit_behavior_model};
+use super::cross_fitting::cross_fit_network;
 use super::drift::remove_reward_drift;
 use super::dynamics::{Dataset, DynamicsModel};
 use super::meter::measure_reward_change;
@@ -21,8 +22,11 @@ use crate::upload::{Architectures, RewardChange};
 /// The models of a site's current sample, in its coordinates.
 pub struct Models {
     pub behavior: Mlp,
+    /// The cross-fitted counterpart of `behavior`, which reveals no single row.
+    pub uploaded_behavior: Mlp,
     /// The output of `behavior` for each transition.
     pub behaviors: Matrix,
+    /// It is cross-fitted too.
     pub cloned_policy: Option<Mlp>,
     pub saturations: Vec<Saturation>,
     pub dynamics: DynamicsModel,
@@ -119,11 +123,19 @@ pub fn fit_models(
         pretrained.map_or_else(|| fitter.fit_behavior(&transitions, None), |networks| networks.behavior.clone());
     let behavior = fitter.fit_behavior(&transitions, Some(start));
     let behaviors = predict_behaviors(&behavior, &transitions);
+    let (inputs, observations) = (&transitions.inputs, 0..log.observation_count);
+    let step_count = TrainingOptions::from_row_count(transitions.count_rows()).step_count;
+    let generator = &mut site.create_generator("cross-fitting", 0);
+    let uploaded_behavior =
+        cross_fit_network(inputs, observations.clone(), step_count, generator, |rows, generator| {
+            Fitter { site, order: &RowOrder::from_rows(rows, generator), generator }.fit_behavior(&transitions, None)
+        });
     let cloned_policy = should_clone_policy.then(|| {
         let architecture = Architectures::new(log.observation_count, log.action_count, settings).policy;
         let action_ranges = normalizations.action.normalize_limits(&task.actions);
-        let generator = &mut site.create_generator("cloning", 0);
-        fit_behavior_cloning_policy(&transitions, architecture, &behaviors, &action_ranges, generator)
+        cross_fit_network(inputs, observations, step_count, generator, |rows, generator| {
+            fit_behavior_cloning_policy(&transitions, rows, architecture.clone(), &behaviors, &action_ranges, generator)
+        })
     });
     let saturations = complete_inputs(&mut transitions, &behaviors, site, normalizations);
 
@@ -151,5 +163,5 @@ pub fn fit_models(
     }
     let options = TrainingOptions { weight_decay, ..fitter.get_dynamics_options(FINE_TUNING_RATE_FACTOR) };
     dynamics.train_network(start, &set, options, fitter.generator);
-    Models { behavior, behaviors, cloned_policy, saturations, dynamics, dataset, reward_change }
+    Models { behavior, uploaded_behavior, behaviors, cloned_policy, saturations, dynamics, dataset, reward_change }
 }

@@ -1,5 +1,6 @@
 //! A site's training in one run.
 
+use pessimist_constraint::SiteEffects;
 use pessimist_nn::Mlp;
 use pessimist_task::{Coverage, Role};
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use super::behavior::measure_action_variations;
 use super::critic::Critic;
 use super::dynamics::{Dataset, DynamicsModel};
 use super::models::{Models, complete_inputs, fit_models, predict_behaviors, pretrain_networks};
+use super::origin::FittedOrigin;
 use super::pretraining::PretrainedNetworks;
 use super::rollout::{Environment, find_penalty_ranges};
 use super::saturation::Saturation;
@@ -21,7 +23,7 @@ use crate::roles::{complete_roles, measure_partial_r_squared};
 use crate::statistics::compute_mean;
 use crate::training::TrainingOptions;
 use crate::upload::{Architectures, LogStatistics, Summary, Upload};
-use crate::{Error, GlobalModel, Method, RoundPosition, SiteMetrics};
+use crate::{Error, GlobalModel, Method, RoundPosition, SiteContext, SiteMetrics};
 
 /// Everything that a site has learned, in its own coordinates.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +32,7 @@ pub struct RunState {
     pub logged_states: Mixture,
     roles: Vec<Role>,
     pub behavior: Mlp,
+    pub uploaded_behavior: Mlp,
     /// The behavior cloning policy, which only the baselines improve. Otherwise only an untrained global model needs it.
     policy: Option<Mlp>,
     dynamics: DynamicsModel,
@@ -41,6 +44,8 @@ pub struct Run {
     pub state: RunState,
     pub dataset: Dataset,
     pub saturations: Vec<Saturation>,
+    /// For the last model that the run has seen, if the task has constraints.
+    origin: Option<FittedOrigin>,
 }
 
 impl Run {
@@ -60,8 +65,16 @@ impl Run {
             *pretrained = site.pretraining_sample.as_ref().map(|(log, _)| pretrain_networks(site, log, &roles));
         }
         let should_clone_policy = !model.is_trained() || settings.method.has_local_policies();
-        let Models { behavior, behaviors, cloned_policy: policy, saturations, dynamics, dataset, reward_change } =
-            fit_models(site, &normalizations, &roles, pretrained.as_ref(), should_clone_policy);
+        let Models {
+            behavior,
+            uploaded_behavior,
+            behaviors,
+            cloned_policy: policy,
+            saturations,
+            dynamics,
+            dataset,
+            reward_change,
+        } = fit_models(site, &normalizations, &roles, pretrained.as_ref(), should_clone_policy);
         let action_variations = measure_action_variations(&behaviors, &moments.action);
         let columns = &dataset.transitions.columns;
         let state = RunState {
@@ -76,12 +89,13 @@ impl Run {
             logged_states: Mixture::fit_states(&dataset.transitions.inputs, log.observation_count, generator),
             roles,
             behavior,
+            uploaded_behavior,
             policy,
             dynamics,
             behavior_critic: Critic::new(columns, architectures.behavior_critic, generator),
             critic: Critic::new(columns, architectures.critic, generator),
         };
-        let mut run = Self { state, dataset, saturations };
+        let mut run = Self { state, dataset, saturations, origin: None };
         let mut critic = run.state.behavior_critic.clone();
         critic.train_on_rollouts(
             &run.create_environment(site),
@@ -100,13 +114,28 @@ impl Run {
         if state.statistics.reward_change.is_significant() {
             transitions.compute_times();
         }
-        Self { dataset: state.dynamics.create_dataset(transitions), saturations, state }
+        Self { dataset: state.dynamics.create_dataset(transitions), saturations, state, origin: None }
     }
 
     /// Returns false if the fleet has agreed on other roles than this run uses, or needs a policy that it has not cloned.
     pub fn matches_model(&self, model: &GlobalModel) -> bool {
         model.get_roles().is_none_or(|roles| roles == self.state.roles)
             && (model.is_trained() || self.state.policy.is_some())
+    }
+
+    /// Fits the origin for `model`, unless the task has no constraints or the last one still applies.
+    pub fn update_origin(&mut self, site: &Site, model: &GlobalModel) {
+        let fleet = &model.header.constraints;
+        if !site.task.constraints.is_empty() && self.origin.as_ref().is_none_or(|fitted| fitted.fleet != *fleet) {
+            let effects = self.origin.take().map(|fitted| fitted.constraints.effects);
+            let effects = effects.unwrap_or_else(|| SiteEffects::from_log(&site.task, &site.log));
+            self.origin = Some(self.fit_origin(site, effects, fleet));
+        }
+    }
+
+    pub fn get_context(&self) -> SiteContext {
+        let origin = self.origin.as_ref().map(|fitted| fitted.origin.clone());
+        SiteContext { profile: self.state.statistics.profile.clone(), origin }
     }
 
     /// One round at a site.
@@ -121,12 +150,14 @@ impl Run {
         let generator = &mut site.create_generator("round", position.index_in_run);
 
         // 1. Express the global policy in this site's coordinates.
-        let state = &self.state;
+        let (state, context) = (&self.state, self.get_context());
+        let absolute_model = settings.method.has_local_policies().then(|| model.to_absolute());
+        let model = absolute_model.as_ref().unwrap_or(model);
         let single_site_model = (state.policy.as_ref().filter(|_| settings.method == Method::SingleSite))
             .map(|policy| baselines::create_single_site_model(model, &state.statistics, policy));
         let model = single_site_model.as_ref().unwrap_or(model);
         let policy = match model.is_trained() {
-            true => model.get_site_network(&site.profile, &state.statistics.moments.replace_zero_scales()),
+            true => model.get_site_network(&context, &state.statistics.moments.replace_zero_scales()),
             false => state.policy.clone().expect("`matches_model` holds"),
         };
 
@@ -147,9 +178,11 @@ impl Run {
             critic: critic.get_network().clone(),
             behavior_critic: state.behavior_critic.get_network().clone(),
             critic_scales: [critic.get_scales(), state.behavior_critic.get_scales()].concat(),
-            behavior: state.behavior.clone(),
+            behavior: state.uploaded_behavior.clone(),
             policy: (!model.is_trained()).then_some(policy),
+            origin: context.origin,
             summary: Summary {
+                constraints: self.origin.as_ref().map(|fitted| fitted.constraints.clone()),
                 statistics: state.statistics.clone(),
                 logged_states: state.logged_states.clone(),
                 visited_states: Mixture::fit_derived_states(

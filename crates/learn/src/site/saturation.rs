@@ -17,7 +17,7 @@ pub struct Saturation {
     gain: f32,
     drift: f32,
     /// The observation's least and greatest possible value.
-    bounds: [f32; 2],
+    pub bounds: [f32; 2],
 }
 
 impl Saturation {

@@ -5,6 +5,7 @@ use pessimist_task::Log;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::cross_fitting::BLOCK_ROW_COUNT;
 use super::dynamics::{Dataset, DynamicsModel};
 use super::pretraining::get_time_steps;
 use crate::constants::*;
@@ -12,8 +13,6 @@ use crate::random::{Generator, create_generator};
 use crate::training::{draw_runs, take_rows};
 
 const MIN_FOLD_COUNT: usize = 10;
-/// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
-const BLOCK_ROW_COUNT: usize = 37;
 const MAX_HELD_OUT_ROW_COUNT: usize = 4096;
 /// The rows that are whitened at once, which stay in the cache.
 const CHUNK_ROW_COUNT: usize = 256;
@@ -49,6 +48,13 @@ impl RowOrder {
         old.shuffle(generator);
         new.shuffle(generator);
         Self { old_count: old.len(), training_count: old.len() + new.len(), rows: [old, new, held_out].concat() }
+    }
+
+    /// Returns `rows` in random order, with none held out.
+    pub fn from_rows(rows: &[usize], generator: &mut Generator) -> Self {
+        let mut rows = rows.to_vec();
+        rows.shuffle(generator);
+        Self { old_count: rows.len(), training_count: rows.len(), rows }
     }
 
     /// Fills `indices` with a minibatch of indices into `rows`. The new rows get an additional share of it, so that

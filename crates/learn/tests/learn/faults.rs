@@ -355,7 +355,6 @@ fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
 
 /// See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 #[test]
-#[should_panic(expected = "the policy loses to the honest operators")]
 fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators() {
     let logs = generate_logs_with_wrong_optimum(-6.0, 12.0);
     let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;

@@ -1,6 +1,6 @@
 //! Whole nights on tasks with known optima.
 
-use pessimist_learn::{Method, Settings, SiteProfile};
+use pessimist_learn::{Method, Settings, SiteContext};
 use pessimist_nn::Matrix;
 use pessimist_task::{Log, LogBuilder, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
@@ -162,7 +162,7 @@ fn learn_speeds(get_level: fn(u8) -> Option<f32>, level_range: f32) -> [f32; 2] 
     let logs: Vec<Log> = (0..6).map(generate_site_log).collect();
     let model = Fleet::new(&task, &logs, create_settings()).run_night(12, |_, _| ()).model;
     [&logs[0], &logs[5]]
-        .map(|log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[0.25, log.observations[1]]))
+        .map(|log| compute_action(&model.get_site_policy(&SiteContext::from_log(log)), &[0.25, log.observations[1]]))
 }
 
 /// See `journal/bugs/fixed/learner/bug-small-constant-stops-training.md`.
@@ -221,7 +221,6 @@ fn three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_thei
 }
 
 #[test]
-#[should_panic(expected = "the dithering sites are outvoted")]
 fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation() {
     assert_dithering_sites_improve_policy(12, 5, 3.0);
 }

@@ -1,11 +1,13 @@
 //! Tests of the public API.
 
+mod contexts;
 mod false_statistics;
 mod faults;
 mod fixture;
 mod formats;
 mod learning;
 mod pretraining;
+mod privacy;
 mod sampling;
 mod unlike_plants;
 mod upgrade;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use pessimist_learn::{Candidate, GlobalModel, Policy, Settings, SiteProfile, TensorMap, adapt_policy};
+use pessimist_learn::{Candidate, GlobalModel, Policy, Settings, SiteContext, SiteProfile, TensorMap, adapt_policy};
 use pessimist_task::{Log, LogBuilder, LoggedConstraint, Role, Task, Variable};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -69,7 +69,8 @@ fn model_keeps_its_policies_in_a_task_with_added_reordered_or_newly_required_obs
         for log in logs.iter().filter(|log| is_wind_optional || !log.is_observation_absent[1]) {
             let profile = SiteProfile::from_log(log);
             let converted_profile = SiteProfile::from_values(&[-1.0, profile.to_values()[1], profile.to_values()[0]]);
-            policies.push((model.get_site_policy(&profile), converted.get_site_policy(&converted_profile)));
+            let [context, converted_context] = [profile, converted_profile].map(SiteContext::from_profile);
+            policies.push((model.get_site_policy(&context), converted.get_site_policy(&converted_context)));
         }
         for (expected, actual) in policies {
             let (expected, actual) =
@@ -113,7 +114,7 @@ fn plants_whose_sizes_differ_100_fold_get_the_same_policy_in_their_own_units() {
     let logs = sizes.map(|size| generate_pump_log(&task, size as u64, size, true));
     let model = train_model(&task, &logs);
     for (size, log) in sizes.iter().zip(&logs) {
-        let policy = model.get_site_policy(&SiteProfile::from_log(log));
+        let policy = model.get_site_policy(&SiteContext::from_log(log));
         for load in [0.25, 0.75] {
             let speed = compute_action(&policy, &[size * load, 0.5]);
             assert!((speed - load).abs() < 0.06, "speed {speed} at load {load} and size {size}");
@@ -153,7 +154,7 @@ fn assert_sizes_are_found<const SITE_COUNT: usize>(sizes: [f32; SITE_COUNT]) {
     let logs = sizes.map(|size| generate_pump_log(&task, size as u64, size, true));
     let model = train_model(&task, &logs);
     for (size, log) in sizes.iter().zip(&logs) {
-        let policy = model.get_site_policy(&SiteProfile::from_log(log));
+        let policy = model.get_site_policy(&SiteContext::from_log(log));
         for load in [0.25, 0.75] {
             let speed = compute_action(&policy, &[size * load, 0.5]);
             assert!((speed - load).abs() < 0.06, "speed {speed} at load {load} and size {size}");
@@ -162,32 +163,11 @@ fn assert_sizes_are_found<const SITE_COUNT: usize>(sizes: [f32; SITE_COUNT]) {
 }
 
 #[test]
-fn a_shared_file_that_cannot_see_the_load_errs_toward_the_margin_of_the_operators() {
-    let task = create_pump_task("");
-    for sign in [1.0_f32, -1.0] {
-        // The operators follow the load at a distance from a failure that no log shows. Less distance saves.
-        let logs = [2.0, 6.0, 20.0, 60.0, 200.0].map(|size: f32| {
-            let (mut builder, mut rng) = (LogBuilder::new(&task), ChaCha8Rng::seed_from_u64(size as u64));
-            builder.start_segment("pump", 0);
-            for _ in 0..2000 {
-                let [load, wind, margin]: [f32; 3] = rng.random();
-                let speed = 0.5 + sign * (0.6 * (load - 0.5) + 0.04 * margin);
-                builder.push_row(&[size * load, wind], &[speed], -size * margin, false);
-            }
-            builder.build_log()
-        });
-        let offset = sign * (compute_action(&train_model(&task, &logs).get_policy(), &[10.0, 0.5]) - 0.5);
-        // The logged offsets range from -0.3 to 0.34.
-        assert!((0.08..0.34).contains(&offset), "offset {offset} for sign {sign}");
-    }
-}
-
-#[test]
 fn a_site_policy_ignores_an_absent_observation_and_suits_sites_without_it() {
     let task = create_pump_task("");
     let logs: Vec<Log> = (0..6).map(|seed| generate_pump_log(&task, seed, 1.0, seed < 3)).collect();
     let model = train_model(&task, &logs);
-    let [present, absent] = [0, 5].map(|site| model.get_site_policy(&SiteProfile::from_log(&logs[site])));
+    let [present, absent] = [0, 5].map(|site| model.get_site_policy(&SiteContext::from_log(&logs[site])));
     assert_eq!(compute_action(&absent, &[0.25, 0.0]), compute_action(&absent, &[0.25, 1.0]));
     let speeds = [&present, &absent].map(|policy| compute_action(policy, &[0.25, 0.5]));
     assert!((speeds[0] - 0.25).abs() < 0.1 && (speeds[1] - 0.75).abs() < 0.1, "speeds {speeds:?}");
@@ -391,7 +371,7 @@ fn a_fleet_gets_a_first_policy_although_sizes_and_flags_depend_on_each_other() {
         assert!(matches!(first_index, Some(1 | 2)), "{first_index:?} with {site_count} sites and {round_count} rounds");
         for _ in 0..2 {
             let model = fleet.run_night(6, |_, _| ()).model;
-            let speed = compute_action(&model.get_site_policy(&SiteProfile::from_log(&logs[2])), &[10.0, 0.5]);
+            let speed = compute_action(&model.get_site_policy(&SiteContext::from_log(&logs[2])), &[10.0, 0.5]);
             assert!(speed > 0.7, "speed {speed} with {site_count} sites and {round_count} rounds");
         }
     }
@@ -443,7 +423,7 @@ fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
     });
     let Candidate { model, evidence, .. } = fleet.run_night(12, |_, _| ());
     assert!((0..).zip(&evidence).all(|(index, site)| site.flagged == (index == 0)), "{evidence:?}");
-    let speed = compute_action(&model.get_site_policy(&SiteProfile::from_log(&logs[6])), &[20.0, 0.5]);
+    let speed = compute_action(&model.get_site_policy(&SiteContext::from_log(&logs[6])), &[20.0, 0.5]);
     assert!((speed - 0.25).abs() < 0.06, "speed {speed} at a quarter of the load");
 }
 
@@ -470,7 +450,7 @@ fn sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too() {
 
 /// Returns whether the first and the last plant of `logs` get different speeds at an equal load.
 fn has_sizes(model: &GlobalModel, logs: &[Log]) -> bool {
-    let compute_speed = |log| compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), &[15.0, 0.5]);
+    let compute_speed = |log| compute_action(&model.get_site_policy(&SiteContext::from_log(log)), &[15.0, 0.5]);
     compute_speed(&logs[0]) != compute_speed(&logs[logs.len() - 1])
 }
 
@@ -517,7 +497,7 @@ fn plants_keep_their_policies_when_the_holders_of_an_optional_sensor_change() {
         let later = fleet.run_night(1, |_, _| ()).model;
         for log in &earlier_logs[..2] {
             let [expected, actual] = [&earlier, &later].map(|model| {
-                compute_action(&model.get_site_policy(&SiteProfile::from_log(log)), log.get_observation(0))
+                compute_action(&model.get_site_policy(&SiteContext::from_log(log)), log.get_observation(0))
             });
             assert!((actual - expected).abs() < 0.05, "{offsets:?}: speed {actual}, expected {expected}");
         }
@@ -538,7 +518,7 @@ fn first_policy_imitates_the_plants_that_lack_an_optional_sensor() {
         };
         let logs: Vec<_> = generate_logs(4, 1.0).into_iter().enumerate().map(add_column).collect();
         let model = Fleet::new(&task, &logs, create_settings()).run_night(2, |_, _| ()).model;
-        let policy = model.get_site_policy(&SiteProfile::from_log(&logs[3]));
+        let policy = model.get_site_policy(&SiteContext::from_log(&logs[3]));
         // The operators keep margins of 4 to 7.
         for demand in [76.0, 80.0, 84.0] {
             let margin = compute_action(&policy, &[demand, demand + 5.0, 0.0]) - demand;
@@ -566,7 +546,7 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
         // The ONNX file reads an absent observation as the offset.
         let mut cases = vec![(model.get_policy(), model.get_policy().get_observation_offset()[1])];
         for log in &logs[..3] {
-            cases.push((model.get_site_policy(&SiteProfile::from_log(log)), log.get_observation(0)[1]));
+            cases.push((model.get_site_policy(&SiteContext::from_log(log)), log.get_observation(0)[1]));
         }
         for (index, (policy, wind)) in cases.iter().enumerate() {
             for load in [0.2, 0.5, 0.8] {
@@ -577,9 +557,8 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
     }
 }
 
-/// See `journal/bugs/open/bug-absent-sensor-shifts-policies.md`.
+/// See `journal/bugs/fixed/learner/bug-absent-sensor-shifts-policies.md`.
 #[test]
-#[should_panic(expected = "the shared policy extrapolates the stuck sensor's input")]
 fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round() {
     let mut task = create_pump_task("");
     task.observations[1].max = 100.0;
@@ -600,13 +579,14 @@ fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_nig
 }
 
 /// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a night at `step_scale` after a
-/// plant with a wind of 50 to 51 has joined. Returns the shared policy's slope in the wind, relative to that before.
+/// plant with a wind of 50 to 51 has joined. Returns the shared policy's slope in the wind, relative to that before,
+/// and whether its network still reads the wind.
 fn measure_remaining_sensor_effect(
     is_holder_present: bool,
     has_check: bool,
     step_scale: f32,
     round_count: usize,
-) -> f32 {
+) -> (f32, bool) {
     let mut task = create_pump_task("");
     task.observations[1].max = 100.0;
     let generate_log = |seed, wind_offset: Option<f32>| {
@@ -633,23 +613,26 @@ fn measure_remaining_sensor_effect(
     logs.extend([generate_log(2, None), generate_log(3, Some(50.0))]);
     fleet.replace_logs(&task, &logs[usize::from(!is_holder_present)..]);
     (fleet.has_check, fleet.step_scale) = (has_check, step_scale);
-    let model = fleet.run_night(round_count, |_, _| ()).model;
-    assert!(model.get_policy().get_observation_offset()[1] > 20.0, "the pooled mean did not move");
-    measure_slope(&model) / earlier_slope
+    let Candidate { model, evidence, .. } = fleet.run_night(round_count, |_, _| ());
+    assert!(model.get_policy().get_observation_offset()[1] > 20.0, "the pooled mean did not move: {evidence:?}");
+    let policy = model.get_policy();
+    let layer = policy.get_network().get_architecture().iterate_layers().next().unwrap();
+    let is_read = policy.get_network().get_parameters()[layer.get_weight_range()].chunks(2).any(|row| row[1] != 0.0);
+    (measure_slope(&model) / earlier_slope, is_read)
 }
 
-/// See `journal/bugs/open/bug-absent-sensor-shifts-policies.md`.
+/// See `journal/bugs/fixed/learner/bug-absent-sensor-shifts-policies.md`.
 #[test]
 fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
     for case @ (is_holder_present, has_check, step_scale, round_count) in [(true, false, 0.5, 2), (true, false, 1.0, 1)]
     {
-        let effect = measure_remaining_sensor_effect(is_holder_present, has_check, step_scale, round_count);
+        let (effect, _) = measure_remaining_sensor_effect(is_holder_present, has_check, step_scale, round_count);
         assert!(effect > 0.5, "{case:?}: {effect} of the sensor's effect remains");
     }
 }
 
 #[test]
 fn retry_only_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads() {
-    assert_eq!(measure_remaining_sensor_effect(false, false, 0.25, 2), 0.0);
-    assert_ne!(measure_remaining_sensor_effect(false, true, 0.25, 2), 0.0);
+    assert_eq!(measure_remaining_sensor_effect(false, false, 0.25, 1), (0.0, false));
+    assert!(measure_remaining_sensor_effect(false, true, 0.25, 1).1);
 }

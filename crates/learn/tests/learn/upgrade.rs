@@ -30,13 +30,15 @@ fn a_version_1_or_damaged_merge_state_is_reset() {
 }
 
 #[test]
-fn a_version_2_merge_state_keeps_its_distribution_and_records() {
+fn a_version_2_or_3_merge_state_keeps_its_distribution_and_records() {
     let state =
         Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(1, |_, _| ()).merge_state;
     let bytes = state.to_bytes();
-    // Version 3 appends an empty list and a flag.
-    let body = bytes[1..].strip_suffix(&[0, 0]).unwrap();
-    assert_eq!(MergeState::decode_or_reset(&[&[2], body].concat()), state);
+    // Versions 3 and 4 each append an empty collection and a flag.
+    for (version, suffix) in [(3, &[0; 2][..]), (2, &[0; 4])] {
+        let body = bytes[1..].strip_suffix(suffix).unwrap();
+        assert_eq!(MergeState::decode_or_reset(&[&[version], body].concat()), state);
+    }
 }
 
 #[test]

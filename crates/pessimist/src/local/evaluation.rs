@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_experiment::evaluate_site_policies;
+use pessimist_experiment::{evaluate_shared_policies, evaluate_site_policies};
 use pessimist_nn::Policy;
 use pessimist_plant::{Evaluation, Evaluator, Fleet, ReferenceSimulator, SiteTruth};
 use pessimist_report::Benchmarks;
@@ -26,7 +26,9 @@ impl NightEvaluation {
     ) -> Result<Self> {
         let TaskDirectory { path, task, .. } = task_directory;
         let evaluator = Evaluator::load_directory(path)?;
-        let shared_policy = evaluator.evaluate_policy(&Policy::from_onnx(shared_onnx)?)?;
+        // A site that has not derived the release has no context.
+        let shared_policy = evaluate_shared_policies(&evaluator, output_directory)
+            .or_else(|_| evaluator.evaluate_policy(&Policy::from_onnx(shared_onnx)?))?;
         let load_policy = |site: &SiteTruth| {
             let path = output_directory.join("sites").join(&site.id).join(POLICY_FILE);
             Ok(if path.exists() { Some(SitePolicy::from_onnx(&std::fs::read(path)?)?) } else { None })

@@ -11,7 +11,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::Parser;
 use pessimist_import::{PlantConfig, import_log};
-use pessimist_learn::{GlobalModel, SiteProfile};
+use pessimist_learn::{GlobalModel, SiteContext};
 use pessimist_nn::Policy;
 use pessimist_plant::Evaluator;
 use pessimist_safety::{EffectDirections, FleetCheck, SiteModel, SitePolicy, VerdictKind};
@@ -47,7 +47,7 @@ struct Site {
 fn load_site(task: &Task, log_path: &Path, model: &GlobalModel, proposal_directory: &Path) -> Result<Site> {
     let plant: PlantConfig = toml::from_str(&fs::read_to_string(log_path.with_extension("toml")).unwrap_or_default())?;
     let (log, _) = import_log(task, &[log_path], &plant)?;
-    let policy = model.get_site_policy(&SiteProfile::from_log(&log));
+    let policy = model.get_site_policy(&SiteContext::from_log(&log));
     let id = log_path.file_stem().context("a log has no name")?.to_string_lossy().into();
     let proposal = Policy::from_onnx(&fs::read(proposal_directory.join(format!("{id}.onnx")))?)?;
     let start = Instant::now();

@@ -1,6 +1,6 @@
 //! The fleet check: a robust aggregate of the sites' estimated gains under a policy.
 
-use pessimist_learn::{GlobalModel, MIN_VOTER_COUNT, SiteProfile};
+use pessimist_learn::{GlobalModel, MIN_VOTER_COUNT};
 use pessimist_nn::Policy;
 use rayon::prelude::*;
 
@@ -111,7 +111,7 @@ impl FleetCheck {
     /// Evaluates the policy that `model` gives each site.
     pub fn estimate_model_gains(&self, model: &GlobalModel) -> SiteGains {
         let estimate_gain = |(_, evaluator): &(usize, Evaluator)| {
-            evaluator.estimate_gain(&model.get_site_policy(&SiteProfile::from_values(evaluator.profile.as_slice())))
+            evaluator.estimate_gain(&model.get_site_policy(&evaluator.get_context()))
         };
         SiteGains(self.judges.par_iter().map(estimate_gain).collect())
     }

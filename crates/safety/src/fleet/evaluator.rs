@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_learn::SiteProfile;
+use pessimist_learn::{SiteContext, SiteProfile};
 use pessimist_nn::{Matrix, Policy, TensorMap};
 use pessimist_task::Task;
 
@@ -23,6 +23,8 @@ const EXTRAPOLATION_FRACTION: f32 = 0.25;
 pub struct Evaluator {
     /// One row of [`SiteProfile::to_values`].
     pub(crate) profile: Matrix,
+    /// The whole context from the learner's tensors of the same upload. It is no tensor of the evaluator.
+    context: Option<SiteContext>,
     /// `[clusters, 1]`: the fraction of the rows.
     pub(crate) weights: Matrix,
     /// `[clusters, observations]`, under the baseline.
@@ -48,6 +50,7 @@ impl Evaluator {
         let table = Matrix::create_zeros(CLUSTER_COUNT, task.actions.len());
         Self {
             profile: Matrix::create_zeros(1, SiteProfile::count_values(task)),
+            context: None,
             weights: Matrix::create_zeros(CLUSTER_COUNT, 1),
             states: Matrix::create_zeros(CLUSTER_COUNT, task.observations.len()),
             responses: Matrix::create_zeros(CLUSTER_COUNT * task.actions.len(), task.observations.len()),
@@ -61,6 +64,16 @@ impl Evaluator {
             logged_offsets: [table.clone(), table.clone()],
             reachable_offsets: [table.clone(), table],
         }
+    }
+
+    pub fn with_context(self, context: SiteContext) -> Self {
+        Self { context: Some(context), ..self }
+    }
+
+    pub(super) fn get_context(&self) -> SiteContext {
+        self.context
+            .clone()
+            .unwrap_or_else(|| SiteContext::from_profile(SiteProfile::from_values(self.profile.as_slice())))
     }
 
     fn list_tensors(&mut self) -> [(&'static str, &mut Matrix); 12] {

@@ -1,7 +1,4 @@
-# While the only plant with an optional sensor was offline, every round was refused (partly open)
-
-**Known issue (a worse policy).** If a plant with a working optional sensor joins one whose sensor is stuck, in a night of one
-round, the shared policy can be far off at the new readings, also after later nights. Run at least two rounds.
+# While the only plant with an optional sensor was offline, every round was refused
 
 Case `absent-sensor-site-refuses-every-round`. **Found by** a tester of the core. 0.2.0 has the cause, but its check passed the result.
 
@@ -63,7 +60,7 @@ in such a round, the error is that of the second failed attempt above, 0.11.
 **Limits.** If no plant reads the trained range any more, a kept input does not keep the policy there: two rounds later, -18% of its effect remained.
 A reference command that still scores only that range can refuse those rounds, and should then be updated.
 
-## A night of one round keeps a stuck sensor's input (open)
+## A night of one round kept a stuck sensor's input
 
 Case `one-round-night-keeps-stuck-sensor-input`. **Found by** the tester of the last fix, as its regression.
 
@@ -71,10 +68,13 @@ Case `one-round-night-keeps-stuck-sensor-input`. **Found by** the tester of the 
 0.12 to 0.29 at the new plant's readings on four of four seeds. The optimum is 0.020, and was reached before that fix, or with two rounds in the first night.
 A further night of 10 rounds repaired only one of the four. Site policies were not scored.
 
-**Cause.** In a run of one round, `select_input_reset` keeps an input whose trained range any site reads, and the stuck site does. Once that round has published the new
+**Cause.** A run of one round kept an input whose trained range any site read, and the stuck site did. Once that round has published the new
 normalization, no later round resets the input.
 
-**Fix.** None was attempted. Always resetting in such a run would bring back the refusal of every round above, which is worse.
-An untried rule is to ignore a site whose readings are constant relative to the task's range.
+**Fix.** An input is kept only if the policy depends on it: replacing it by its mean must change an action by a tenth of its typical variation at the evaluation states.
+The reset of any other input changes no action, so no gate refuses it. A relative network reads each site's own standardized values, and needs no reset at all.
 
-**Expected failure.** `shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round`.
+**Also found.** Two tests passed only because the joining plant was flagged as `inconsistent_upload` in its first round. Its critic was asked 170 standard deviations from its log,
+where a gradient is large. That diagnosis now divides by the distance. The test of the reset then saw a second round train the input again, so it runs one round, and reads the weights.
+
+**Test.** `shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round`.
