@@ -165,7 +165,6 @@ impl Controller {
         let fault = describe_faults(disable_cause, &readings);
         // A restart continues from this copy, so it must include the stored history. The decision reports an error.
         self.advisor.follow_replaced_files().ok();
-        self.record.follow_replaced_file()?;
         let sensor_history = self.reader.get_sensor_history();
         let mut row = self.reader.push_values(step_start, &self.series, &values);
         let poll_time = PollTime { step_start, now, read_duration };
@@ -284,14 +283,9 @@ impl Controller {
         self.record.record_interruption(cause)
     }
 
-    pub fn copy_hidden_rows(&mut self) {
-        self.record.recorder.copy_hidden_rows();
-    }
-
     /// Saves what the next process needs. No poll may follow.
     pub fn save_state(&mut self) -> anyhow::Result<()> {
-        self.advisor.save_state()?;
-        self.record.recorder.append_hidden_pending_row()
+        self.advisor.save_state()
     }
 }
 
@@ -414,135 +408,58 @@ mod tests {
         }
     }
 
-    #[test]
-    fn late_mount_keeps_the_pending_row_and_its_violation() {
-        // The polls before the mount, those after it, and the minutes in the disk's log.
-        for (earlier_polls, later_polls, expected) in [
-            (&[(550, 1.0)][..], &[(600, 1.0), (900, 1.0)][..], &[0, 5, 10][..]),
-            (&[(600, 1.0)], &[(900, 1.0)], &[0, 5, 10]),
-            (&[(420, 1.0)], &[(600, 1.0)], &[0, 5, 5]),
-            (&[(600, 1.0)], &[(700, 1.5), (900, 1.0)], &[0, 5, 10]),
-        ] {
-            let directory = tempfile::tempdir().unwrap();
-            let mount_point = directory.path().join("data");
-            let mut controller = start_before_mount(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)], earlier_polls);
-            for &(seconds, flow) in later_polls {
-                send_poll(&mut controller, [seconds, 0], flow, 1.0);
-            }
-            assert_eq!(list_recorded_minutes(&mount_point), expected, "{earlier_polls:?}");
-            assert!(describe_fallbacks(&controller).contains("pump_capacity is 1.5"), "{earlier_polls:?}");
-            assert!(controller.record.get_violation().is_none(), "{earlier_polls:?}");
-        }
-    }
-
     /// Like a mount, this leaves the files that `mount_point` led to where they are.
     fn mount_disk(mount_point: &Path, disk_name: &str) {
         std::fs::create_dir_all(mount_point.with_file_name(disk_name)).unwrap();
-        std::fs::remove_file(mount_point).ok();
-        std::os::unix::fs::symlink(disk_name, mount_point).unwrap();
+        let link = mount_point.with_extension("new");
+        std::os::unix::fs::symlink(disk_name, &link).unwrap();
+        std::fs::rename(link, mount_point).unwrap();
     }
 
-    /// Sends one poll for each of `steps`, as the service does.
-    fn run_steps(controller: &mut Controller, steps: std::ops::Range<i64>) {
-        for step in steps {
-            controller.copy_hidden_rows();
-            send_poll(controller, [300 * step, 0], 1.0, 1.0);
-        }
-    }
-
-    #[test]
-    fn late_mount_keeps_the_rows_that_were_recorded_before_it() {
-        // Whether the disk has a log, and whether the service restarts before the mount and right after it.
-        for case in 0..8 {
-            let [has_log, restarts_before, restarts_after] = [1, 2, 4].map(|bit| case & bit != 0);
-            let directory = tempfile::tempdir().unwrap();
-            let mount_point = directory.path().join("data");
-            let start_service = || create_controller(TASK_TEXT, &mount_point);
-            if has_log {
-                mount_disk(&mount_point, "disk");
-                run_steps(&mut start_service(), 0..2);
-            }
-            mount_disk(&mount_point, "root");
-            let mut controller = start_service();
-            run_steps(&mut controller, 2..5);
-            if restarts_before {
-                controller = start_service();
-            }
-            run_steps(&mut controller, 5..6);
-            mount_disk(&mount_point, "disk");
-            std::fs::create_dir_all(mount_point.join("control")).unwrap();
-            if restarts_after {
-                controller.copy_hidden_rows();
-                controller.save_state().unwrap();
-                controller = start_service();
-            }
-            run_steps(&mut controller, 6..8);
-            let mut minutes = list_recorded_minutes(&mount_point);
-            minutes.sort_unstable();
-            let expected = &[0, 5, 10, 15, 20, 25, 30][if has_log { 0 } else { 2 }..];
-            assert_eq!(minutes, expected, "the log lacks the rows from before the mount in case {case}");
-        }
-    }
-
-    /// See `journal/bugs/open/bug-late-mount-overwrites-pending-row.md`.
-    #[test]
-    #[should_panic(expected = "the log lacks the rows from before the mount")]
-    fn late_mount_keeps_the_rows_of_a_service_that_ended_before_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let mount_point = directory.path().join("data");
-        for (disk_name, steps) in [("root", 0..3), ("disk", 3..5)] {
-            mount_disk(&mount_point, disk_name);
-            let mut controller = create_controller(TASK_TEXT, &mount_point);
-            run_steps(&mut controller, steps);
-            controller.save_state().unwrap();
-        }
-        assert_eq!(list_recorded_minutes(&mount_point).len(), 4, "the log lacks the rows from before the mount");
-    }
-
-    #[test]
-    fn second_late_mount_repeats_no_row_and_restores_no_deleted_one() {
-        for deletes_log in [false, true] {
-            let directory = tempfile::tempdir().unwrap();
-            let mount_point = directory.path().join("data");
-            for first_step in [0, 6] {
-                mount_disk(&mount_point, "root");
-                let mut controller = create_controller(TASK_TEXT, &mount_point);
-                run_steps(&mut controller, first_step..first_step + 3);
-                mount_disk(&mount_point, "disk");
-                std::fs::create_dir_all(mount_point.join("control")).unwrap();
-                run_steps(&mut controller, first_step + 3..first_step + 6);
-                if deletes_log && first_step == 0 {
-                    std::fs::remove_dir_all(mount_point.join("recorded")).unwrap();
-                    std::fs::create_dir(mount_point.join("recorded")).unwrap();
-                }
-            }
-            let mut minutes = list_recorded_minutes(&mount_point);
-            minutes.sort_unstable();
-            assert_eq!(minutes, Vec::from_iter((if deletes_log { 25 } else { 0 }..55).step_by(5)));
-        }
-    }
-
-    #[test]
-    fn rows_that_were_moved_away_do_not_return() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut controller = create_controller(TASK_TEXT, directory.path());
-        run_steps(&mut controller, 0..3);
-        std::fs::rename(directory.path().join("recorded"), directory.path().join("discarded")).unwrap();
-        std::fs::create_dir(directory.path().join("recorded")).unwrap();
-        run_steps(&mut controller, 3..5);
-        assert_eq!(list_recorded_minutes(directory.path()), [10, 15]);
-    }
-
-    #[tokio::test]
-    async fn late_mount_keeps_the_lock_against_a_second_service() {
-        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let (mount_point, address) = (directory.path().join("data"), listener.local_addr().unwrap());
+    fn create_modbus_site(data_directory: &Path, listener: &TcpListener) -> SiteConfig {
+        let address = listener.local_addr().unwrap();
         let mut config_text = format!("poll_seconds = 0.01\nmodbus = {{ address = '{address}', unit_id = 1 }}\n");
         for (index, tag) in ["flow", "burner", "setpoint", "reward"].iter().enumerate() {
             config_text += &format!("read.{tag} = {{ input = {index}, type = 'i16' }}\n");
         }
         let control = toml::from_str(&config_text).unwrap();
-        let site = SiteConfig { data_directory: mount_point.clone(), control, ..SiteConfig::default() };
+        SiteConfig { data_directory: data_directory.into(), control, ..SiteConfig::default() }
+    }
+
+    #[tokio::test]
+    async fn enrolled_site_writes_nothing_before_a_late_mount_and_continues_the_disks_pending_row() {
+        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mount_point = directory.path().join("data");
+        let site = create_modbus_site(&mount_point, &listener);
+        mount_disk(&mount_point, "disk");
+        pessimist_site::PolicyStore::new(&site).initialize_site().unwrap();
+        drop(send_polls(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)]));
+        // The agent has started in the mount point.
+        mount_disk(&mount_point, "root");
+        std::fs::write(mount_point.join("history.jsonl"), "").unwrap();
+
+        let (task, policy_path) = (Task::parse_toml(TASK_TEXT).unwrap(), &mount_point.join("policy.onnx"));
+        let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
+        let shutdown = CancellationToken::new();
+        // The service runs first, until it waits.
+        let (result, ()) = tokio::join!(biased; crate::run_control(&inputs, &shutdown), async {
+            assert_eq!(std::fs::read_dir(&mount_point).unwrap().count(), 1, "the service wrote to the mount point");
+            mount_disk(&mount_point, "disk");
+            listener.accept().await.unwrap();
+            shutdown.cancel();
+        });
+        result.unwrap();
+        let controller = send_polls(&mount_point, &[(600, 1.0), (900, 1.0)]);
+        assert_eq!(list_recorded_minutes(&mount_point), [0, 5, 10]);
+        assert!(describe_fallbacks(&controller).contains("pump_capacity is 1.5"));
+    }
+
+    #[tokio::test]
+    async fn late_mount_keeps_the_lock_against_a_second_service() {
+        let (directory, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mount_point = directory.path().join("data");
+        mount_disk(&mount_point, "root");
+        let site = create_modbus_site(&mount_point, &listener);
         let (task, policy_path) = (Task::parse_toml(TASK_TEXT).unwrap(), &mount_point.join("policy.onnx"));
         let inputs = ControlInputs { task: &task, site: &site, config_path: Path::new(""), policy_path };
         let (first_shutdown, second_shutdown) = (CancellationToken::new(), CancellationToken::new());
@@ -550,10 +467,7 @@ mod tests {
         let start_second_service = async {
             listener.accept().await.unwrap();
             assert!(crate::run_control(&inputs, &second_shutdown).await.is_err());
-            std::fs::rename(&mount_point, directory.path().join("hidden")).unwrap();
-            for name in ["control", "recorded"] {
-                std::fs::create_dir_all(mount_point.join(name)).unwrap();
-            }
+            mount_disk(&mount_point, "disk");
             // Between these connections, the first service runs a whole iteration on the mounted disk.
             for _ in 0..2 {
                 listener.accept().await.unwrap();
@@ -579,15 +493,7 @@ mod tests {
             send_poll(&mut controller, [seconds, 0], 1.0, 1.0);
         }
         assert_eq!(describe_fallbacks(&controller), expected);
-
-        // The next process starts from the copy, which is under the mount point.
-        drop(controller);
-        let current = std::fs::read(&path).unwrap();
-        std::fs::write(&path, copy).unwrap();
-        let mut controller = send_polls(directory.path(), &[]);
-        std::fs::write(&path, current).unwrap();
-        send_poll(&mut controller, [1500, 0], 1.0, 1.0);
-        assert_eq!(list_recorded_minutes(directory.path()), [0, 5, 10, 15, 20]);
+        assert_eq!(list_recorded_minutes(directory.path()), [0, 5, 10, 15]);
     }
 
     #[test]

@@ -11,7 +11,6 @@ mod inputs;
 mod modbus;
 mod number;
 mod opc_ua;
-mod open_path;
 mod outputs;
 mod recorder;
 mod service;
@@ -19,17 +18,49 @@ mod service_lock;
 mod setpoint_mean;
 mod step_record;
 
+use std::time::Duration;
+
 use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
+use pessimist_site::{PolicyStore, SiteConfig};
+use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;
+
+const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs until `shutdown` is cancelled, or a step cannot be recorded. A lost connection is retried indefinitely.
 pub async fn run_control(inputs: &ControlInputs<'_>, shutdown: &CancellationToken) -> anyhow::Result<()> {
     ensure!(!inputs.site.data_directory.as_os_str().is_empty(), "the site's config needs `data_directory`");
-    let lock = service_lock::ServiceLock::acquire_lock(inputs.get_state_directory())?;
-    match ["opc_ua", "modbus"].map(|key| inputs.site.control.contains_key(key)) {
-        [true, false] => service::run_service::<opc_ua::OpcUaConnection>(inputs, lock, shutdown).await,
-        [false, true] => service::run_service::<modbus::ModbusConnection>(inputs, lock, shutdown).await,
-        _ => bail!("the site's config needs exactly one of [control.opc_ua] and [control.modbus]"),
+    let mut is_enrolled = false;
+    loop {
+        // The credentials may be unmounted together with the data.
+        is_enrolled |= inputs.site.is_enrolled();
+        if is_enrolled && shutdown.run_until_cancelled(wait_for_state(inputs.site)).await.is_none() {
+            return Ok(());
+        }
+        let lock = ServiceLock::acquire_lock(&inputs.get_state_directory())?;
+        let result = match ["opc_ua", "modbus"].map(|key| inputs.site.control.contains_key(key)) {
+            [true, false] => service::run_service::<opc_ua::OpcUaConnection>(inputs, lock, shutdown).await,
+            [false, true] => service::run_service::<modbus::ModbusConnection>(inputs, lock, shutdown).await,
+            _ => bail!("the site's config needs exactly one of [control.opc_ua] and [control.modbus]"),
+        };
+        match result {
+            Err(error) if error.is::<DirectoryReplaced>() => tracing::warn!("{error}, so the service starts again"),
+            result => return result,
+        }
+    }
+}
+
+/// A disk that is mounted later would hide every row that was recorded in its mount point.
+async fn wait_for_state(site: &SiteConfig) {
+    let has_state = || PolicyStore::new(site).has_state();
+    if !has_state() {
+        tracing::warn!(
+            "{} has no state.json, so the service waits for its disk; if that was lost, run `pessimist policy resume`",
+            site.data_directory.display()
+        );
+    }
+    while !has_state() {
+        tokio::time::sleep(STATE_CHECK_INTERVAL).await;
     }
 }

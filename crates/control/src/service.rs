@@ -86,7 +86,7 @@ pub async fn run_service<C: Connection>(
             Exit::Storage(error) => return Err(error),
         };
         let cause = format!("{error:#}");
-        service.follow_mounted_disk()?;
+        service.lock.check_directory()?;
         service.controller.record_interruption(&cause)?;
         service.log_state(Err(cause));
         retry_delay = match error.downcast_ref::<SessionError>() {
@@ -95,7 +95,7 @@ pub async fn run_service<C: Connection>(
         };
         shutdown.run_until_cancelled(sleep(retry_delay)).await;
     }
-    service.follow_mounted_disk()?;
+    service.lock.check_directory()?;
     service.controller.record_interruption("the service was stopped")?;
     service.controller.save_state()
 }
@@ -122,13 +122,6 @@ fn compute_poll_delay(
 }
 
 impl<'a, C: Connection> Service<'a, C> {
-    /// Precedes the writes to the data directory, whose disk may have been mounted since the last ones.
-    fn follow_mounted_disk(&mut self) -> anyhow::Result<()> {
-        self.lock.renew_lock()?;
-        self.controller.copy_hidden_rows();
-        Ok(())
-    }
-
     async fn serve_connection(&mut self, mut connection: C, settings: &mut C::Settings) -> Exit {
         let Err(exit) = self.run_polls(&mut connection, settings).await;
         if matches!(&exit, Exit::Connection(error) if error.is::<Elapsed>()) {
@@ -201,7 +194,7 @@ impl<'a, C: Connection> Service<'a, C> {
     }
 
     fn decide_update(&mut self, poll: Poll, output_fault: Option<String>) -> anyhow::Result<Update> {
-        self.follow_mounted_disk()?;
+        self.lock.check_directory()?;
         self.limits_watcher.reload_limits(|site| {
             ControlConfig::<C>::from_inputs(&ControlInputs { site, ..*self.inputs })?;
             self.controller.replace_limits(site)

@@ -1,34 +1,35 @@
-//! The lock that admits one `control` to a data directory.
+//! The lock that admits one `control` to a data directory, and ties it to the disk that it started on.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
-use crate::open_path::OpenPath;
+/// The service must open its files again, since its state describes those of another directory.
+#[derive(Debug, thiserror::Error)]
+#[error("data_directory was unmounted or replaced")]
+pub struct DirectoryReplaced;
 
 pub struct ServiceLock {
-    directory: PathBuf,
-    lock: OpenPath,
+    path: PathBuf,
+    file: File,
 }
 
 impl ServiceLock {
-    pub fn acquire_lock(directory: PathBuf) -> anyhow::Result<Self> {
-        let lock = fs::create_dir_all(&directory)
-            .and_then(|()| OpenPath::open_with(&directory.join("lock"), |path| File::create(path)))
-            .with_context(|| format!("cannot write to {}", directory.display()))?;
-        lock.file.try_lock().with_context(|| format!("another `pessimist control` uses {}", directory.display()))?;
-        Ok(Self { directory, lock })
+    pub fn acquire_lock(directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join("lock");
+        let file = fs::create_dir_all(directory).and_then(|()| File::create(&path));
+        let file = file.with_context(|| format!("cannot write to {}", directory.display()))?;
+        file.try_lock().with_context(|| format!("another `pessimist control` uses {}", directory.display()))?;
+        Ok(Self { path, file })
     }
 
-    /// Locks the file that the path now leads to, as on a disk that was mounted after the start. It does not recreate a
-    /// directory that was moved or deleted, since another program may be replacing it.
-    pub fn renew_lock(&mut self) -> anyhow::Result<()> {
-        if self.lock.is_hidden() || self.lock.is_replaced() && self.directory.is_dir() {
-            // After a transient error of `stat`, the path still leads to this file.
-            self.lock.file.unlock().ok();
-            *self = Self::acquire_lock(self.directory.clone())?;
-        }
+    /// Must precede the writes to the data directory.
+    pub fn check_directory(&self) -> anyhow::Result<()> {
+        let files = self.file.metadata().ok().zip(self.path.metadata().ok());
+        let is_same = files.is_some_and(|(open, current)| (open.dev(), open.ino()) == (current.dev(), current.ino()));
+        ensure!(is_same, DirectoryReplaced);
         Ok(())
     }
 }

@@ -200,31 +200,7 @@ impl StepRecord {
         cells.insert(REASON_COLUMN.into(), reason.unwrap_or_default());
         self.phase = if cause.is_some() { Phase::Inactive } else { Phase::Decided };
         cells.insert(ACTIVE_COLUMN.into(), u8::from(self.is_in_control()).to_string());
-        let violation = self.recover_stored_row()?;
-        self.recorder.start_row(outcome, PendingRow { timestamp: step_start, cells, violation, sensor_history })
-    }
-
-    /// Appends a row that another process left in the pending row's file, and returns its violation unless the log had
-    /// the row, since the next decision has then seen it. It must precede each save, which overwrites the file.
-    fn recover_stored_row(&mut self) -> anyhow::Result<Option<Violation>> {
-        let Some(mut row) = self.recorder.read_unknown_row() else { return Ok(None) };
-        if let Some(reason) = row.cells.get_mut(REASON_COLUMN).filter(|reason| reason.is_empty())
-            && self.mode != Mode::Shadow
-        {
-            *reason = format_reason(FALLBACK_PREFIX, RESTART_CAUSE);
-        }
-        let is_new = self.recorder.append_unknown_row(&row)?;
-        Ok(row.violation.filter(|_| is_new))
-    }
-
-    /// Keeps the row and the violation from a disk that was mounted after the start.
-    pub fn follow_replaced_file(&mut self) -> anyhow::Result<()> {
-        self.recover_stored_row()?.map_or(Ok(()), |violation| self.record_violation(violation))
-    }
-
-    fn update_pending_row(&mut self, update_row: impl FnOnce(&mut PendingRow)) -> anyhow::Result<()> {
-        self.follow_replaced_file()?;
-        self.recorder.update_pending_row(update_row)
+        self.recorder.start_row(outcome, PendingRow { timestamp: step_start, cells, violation: None, sensor_history })
     }
 
     /// Returns the first violation since the latest decision.
@@ -235,7 +211,7 @@ impl StepRecord {
     pub fn record_violation(&mut self, violation: Violation) -> anyhow::Result<()> {
         match self.get_pending_row() {
             _ if self.get_violation().is_some() => {}
-            Some(_) => self.update_pending_row(|row| row.violation = Some(violation))?,
+            Some(_) => self.recorder.update_pending_row(|row| row.violation = Some(violation))?,
             None => self.initial_violation = Some(violation),
         }
         Ok(())
@@ -256,7 +232,7 @@ impl StepRecord {
         if self.mode == Mode::Control {
             self.setpoint_means.values_mut().for_each(SetpointMean::expect_change);
         }
-        self.update_pending_row(|row| {
+        self.recorder.update_pending_row(|row| {
             let prefix = if phase == Phase::Active { FALLBACK_PREFIX } else { INACTIVE_PREFIX };
             row.cells.insert(REASON_COLUMN.into(), format_reason(prefix, cause));
             if phase == Phase::Decided {

@@ -47,7 +47,7 @@ pub(super) async fn enforce_site_state(
         let awaits_replacement = release.is_some_and(is_rollback) && received_at.elapsed() < REPLACEMENT_TIMEOUT;
         let store = store.clone();
         let result = run_blocking(move || {
-            if is_new_site && store.states.read_state().is_missing {
+            if is_new_site && !store.has_state() {
                 store.create_state_file()?;
             }
             store.enforce_state(awaits_replacement)

@@ -127,6 +127,11 @@ impl PolicyStore {
         self.states.needs_lease()
     }
 
+    /// False if `data_directory` is unmounted or was lost.
+    pub fn has_state(&self) -> bool {
+        !self.states.read_state().is_missing
+    }
+
     /// Gives a newly enrolled site its state file. An existing one stays.
     pub fn initialize_site(&self) -> Result<()> {
         let directory = &self.data_directory;

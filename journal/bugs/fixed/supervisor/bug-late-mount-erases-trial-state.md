@@ -14,7 +14,7 @@ has changed. Blocks, advised periods and fallbacks are united. The rest is that 
 **Tests.** `a_disk_that_is_mounted_late_keeps_its_trial_its_fallback_and_its_lock` and `a_disk_that_is_mounted_late_keeps_its_trust_region`.
 `earlier_copies_of_the_states_take_nothing_from_a_running_trial` guards the merge.
 
-**Cost.** Four file status calls for each row and each save. The rows that `control` recorded before the mount have [their own fix](../../open/bug-late-mount-overwrites-pending-row.md).
+**Cost.** Four file status calls for each row and each save. The rows that `control` recorded before the mount have [their own fix](../site/bug-late-mount-overwrites-pending-row.md).
 
 ## What the tester of this fix found
 

@@ -1,14 +1,16 @@
-# A late data disk lost the pending row and its violation (partly open)
+# A late data disk lost the pending row and its violation
 
-**Known issue (lost or forked data).** If `control` starts and ends before its data disk is mounted, the rows that it recorded
-stay hidden under the mount point.
+**Fixed** for enrolled sites with the [state file](../../../decisions/site/site-lease.md): `control` waits for it, so it writes nothing under a mount point, and
+starts again if its directory is replaced. The code that copied hidden rows is deleted. A site without credentials has no state file, and its first start cannot be
+told from an empty mount point, so its rows from before a mount now always stay there. The test is
+`enrolled_site_writes_nothing_before_a_late_mount_and_continues_the_disks_pending_row`. The rest of this entry describes release 0.3.0.
 
 Case: `late-mount-overwrites-pending-row`. **Found by** a tester of the site's programs. Release 0.2.0 stored no violation in the pending row.
 
 **Symptom.** A constraint was violated between two steps, the machine rebooted, and `control` started before its disk was mounted. The policy acted in all
 12 steps of the fallback, and the violated step never reached `recorded/`.
 
-**Cause.** The recorder read `pending-row.json` once, and overwrote the file that had appeared since. The [earlier fix](../fixed/supervisor/bug-late-mount-erases-trial-state.md)
+**Cause.** The recorder read `pending-row.json` once, and overwrote the file that had appeared since. The [earlier fix](../supervisor/bug-late-mount-erases-trial-state.md)
 covered only the supervisor's and the trial's states.
 
 **Fix.** Before each decision and each save, `control` reads the file. A row other than its own is appended unless the log has its timestamp, and its violation
