@@ -130,7 +130,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
 - [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
-- [late-mount-overwrites-pending-row](bugs/open/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation (partly open)
 - [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
@@ -178,7 +177,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
 - [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
 - [signing-key-not-rotated](bugs/open/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8, partly open)
-- [sites-read-others-evidence](bugs/open/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23, open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
@@ -333,6 +331,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
+- [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
 - [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links
 - [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
@@ -388,6 +387,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
+- [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
 - [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies

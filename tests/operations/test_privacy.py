@@ -264,10 +264,16 @@ def test_versions_hold_only_the_policy_and_no_constant_of_any_site(cluster):
         assert numbers and not np.isclose(np.array(numbers)[:, None], list(constants.values()), atol=0.05).any()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the manifest's hash covers each site's evidence")
 def test_site_cannot_read_the_evidence_of_other_sites(fleet):
     version = fleet.complete_run()["released_version"]
     status, body = fleet.call_node("a", f"/v1/versions/{version}/uploads", "north/credentials")
     assert status == 200
     if any("evidence" in upload for upload in json.loads(body) if upload["site"] != "north"):
         pytest.fail(f"north reads other sites' weights and flags: {body}")
+    assert (
+        blake3(body.encode()).hexdigest()
+        == fleet.run_command("versions", "list")[version]["manifest"]["upload_list_hash"]
+    )
+    assert fleet.call_node("a", f"/v1/versions/{version}/evidence", "north/credentials")[0] == 403
+    uploads = fleet.run_command("versions", "show", version)["uploads"]
+    assert sum(upload["evidence"]["weight"] for upload in uploads) == pytest.approx(1, abs=0.01)

@@ -136,7 +136,14 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     assert versions[:10] == json.loads((fleet.root / "versions.json").read_text())
     assert [version["manifest"]["kind"] for version in versions[10:]] == 3 * ["merged"]
     fleet.run_command("audit")
-    fleet.run_command("audit", "--config", "site.toml", machine="north")
+    report = fleet.run_command("audit", "--config", "site.toml", machine="north")
+    assert any("upload lists up to version 9" in warning for warning in report["warnings"])
+    # The earlier lists hold each site's evidence.
+    paths = [f"/v1/versions/{version}/{name}" for version in (9, 12) for name in ("uploads", "uploads.deflate")]
+    assert [fleet.call_node("a", path, "north/credentials")[0] for path in paths] == [403, 403, 200, 200]
+    assert any(upload["evidence"]["weight"] > 0 for upload in fleet.run_command("versions", "show", 9)["uploads"])
+    assert "level" in tomllib.loads((fleet.root / "north/site.toml").read_text())["shared_columns"]
+    assert not list(fleet.root.glob("*/*/hold*.json")) and (fleet.root / "north/data/state.json").exists()
 
     for version in [9, 5, 2] if (fleet.root / "version-2.onnx").exists() else [9, 5]:
         assert fleet.run_command("releases", "rollback")["release"]["version"] == version

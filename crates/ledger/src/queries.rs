@@ -9,10 +9,10 @@ use crate::release_history::{
 use crate::signing::Keyring;
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, ChangeKind, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
-    RestoredReleases, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, SignedDecisions, Site, SiteId,
-    SiteStatus, StoreError, StoreResult, Subject, Upload, Version, VersionKind, decompress_upload_list, is_fleet_check,
-    is_stale,
+    Blob, BlobKind, Change, ChangeKind, EvidenceQueries, Hash, LedgerState, MergedUpload, Node, Order, ReadStore,
+    Receipt, Release, RestoredReleases, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule,
+    SignedDecisions, Site, SiteId, SiteStatus, StoreError, StoreResult, Subject, Upload, Version, VersionKind,
+    decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -219,11 +219,15 @@ pub trait Queries: ReadStore {
         tables::UPLOAD_LISTS.get_record(self, &version)
     }
 
+    /// Returns the upload list with its evidence.
     fn get_upload_list(&self, version: u64) -> StoreResult<Option<Vec<MergedUpload>>> {
         let Some((version, bytes)) = self.get_version(version)?.zip(self.get_upload_list_bytes(version)?) else {
             return Ok(None);
         };
-        version.parse_upload_list(&bytes).map(Some).map_err(|error| StoreError::Corrupt(error.to_string()))
+        let mut uploads = version.parse_upload_list(&bytes).map_err(|error| StoreError::Corrupt(error.to_string()))?;
+        let evidence = self.get_evidence_list(version.manifest.version)?.unwrap_or_default();
+        uploads.iter_mut().zip(evidence).for_each(|(upload, evidence)| upload.evidence = evidence);
+        Ok(Some(uploads))
     }
 
     /// Returns a live blob: a pending upload, the current merge state or a model.

@@ -55,7 +55,10 @@ pub(crate) async fn fetch_changes(client: &Client, since_ms: u64) -> Result<Vec<
 /// Returns the verified upload list of `version`, or `None` for a version that sites handed back after a restore.
 pub async fn fetch_upload_list(client: &Client, version: &Version) -> Result<Option<Vec<MergedUpload>>> {
     let bytes = convert_not_found(client.get_upload_list_bytes(version.manifest.version).await)?;
-    Ok(bytes.map(|bytes| version.parse_upload_list(&bytes)).transpose()?)
+    let Some(mut uploads) = bytes.map(|bytes| version.parse_upload_list(&bytes)).transpose()? else { return Ok(None) };
+    let evidence = client.get_evidence_list(version.manifest.version).await?;
+    uploads.iter_mut().zip(evidence).for_each(|(upload, evidence)| upload.evidence = evidence);
+    Ok(Some(uploads))
 }
 
 /// Converts the error `NotFound` to `None`.

@@ -283,20 +283,20 @@ impl<'a> Audit<'a> {
         let max_entry_count = versions.iter().map(|version| version.manifest.upload_count as usize).fold(1, usize::max);
         let requests = stream::iter(versions).map(|version| async move {
             let number = version.manifest.version;
-            let reply = match client.get_compressed_upload_list(number).await {
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    client.get_upload_list_bytes(number).await.map(Ok)
-                }
-                reply => reply.map(|bytes| decompress_upload_list(number, &bytes)),
-            };
+            let reply =
+                client.get_compressed_upload_list(number).await.map(|bytes| decompress_upload_list(number, &bytes));
             (reply, version)
         });
         let mut replies =
             requests.buffered((CONCURRENT_ENTRY_COUNT / max_entry_count).clamp(1, CONCURRENT_REQUEST_COUNT));
+        let (mut last_private_version, mut has_read_list) = (None, false);
         while let Some((reply, version)) = replies.next().await {
             let number = version.manifest.version;
             match reply.map(|bytes| version.parse_upload_list(&bytes?)) {
-                Ok(Ok(uploads)) => visit(number, uploads),
+                Ok(Ok(uploads)) => {
+                    has_read_list |= !uploads.is_empty();
+                    visit(number, uploads)
+                }
                 Ok(Err(error)) => self.report.violations.push(error.to_string()),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     self.record_loss(
@@ -304,9 +304,18 @@ impl<'a> Audit<'a> {
                         format!("the upload list of version {number}"),
                     );
                 }
+                // Earlier releases put the evidence into the list.
+                Err(error) if error.get_code() == Some(ErrorCode::Forbidden) && !has_read_list => {
+                    last_private_version = Some(number)
+                }
                 Err(error) => return Err(error),
             }
         }
+        self.report.warnings.extend(last_private_version.map(|version| {
+            format!(
+                "only an operator can verify the upload lists up to version {version}, which show other sites' weights"
+            )
+        }));
         Ok(())
     }
 

@@ -10,14 +10,14 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use pessimist_consensus::LedgerView;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{MergedUpload, Queries, SiteId, StoreResult, Version, is_stale};
+use pessimist_ledger::{Evidence, EvidenceQueries, MergedUpload, Queries, SiteId, StoreResult, Version, is_stale};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::wire::{DownloadQuery, ErrorCode, MAX_WAIT_MS, ManifestList, PageQuery};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
-use super::access::{ReadCaller, find_authorized_site};
+use super::access::{OperatorCaller, ReadCaller, find_authorized_site};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
@@ -34,6 +34,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(list_manifests))
         .routes(routes!(get_upload_list))
         .routes(routes!(get_compressed_upload_list))
+        .routes(routes!(get_evidence_list))
         .routes(routes!(download_model))
         .routes(routes!(download_policy))
 }
@@ -70,8 +71,24 @@ async fn read_version_page<T: Serialize + 'static>(
     Ok((JSON_HEADER, run_queued_read(&coordinator, &caller, create_reply).await?))
 }
 
-fn require_upload_list(version: u64, bytes: Option<Vec<u8>>) -> Result<Vec<u8>> {
-    bytes.ok_or_else(|| Error::from_missing_item(format!("the upload list of version {version}")))
+/// Replies with the form of the upload list that `get_bytes` returns.
+async fn read_upload_list(
+    coordinator: &Arc<Coordinator>,
+    caller: &ReadCaller,
+    version: u64,
+    get_bytes: fn(&LedgerView, u64) -> StoreResult<Option<Vec<u8>>>,
+) -> Result<Bytes> {
+    let is_site = matches!(caller, ReadCaller::Site(_));
+    run_queued_read(coordinator, caller, move |coordinator| {
+        let bytes = coordinator.read_ledger(|ledger| get_bytes(ledger, version))?;
+        let bytes = bytes.ok_or_else(|| Error::from_missing_item(format!("the upload list of version {version}")))?;
+        if is_site && coordinator.read_ledger(|ledger| ledger.has_evidence_in_upload_list(version))? {
+            let message = format!("the upload list of version {version} shows other sites' weights and flags");
+            return Err(Error::new(ErrorCode::Forbidden, message));
+        }
+        Ok(bytes)
+    })
+    .await
 }
 
 async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
@@ -150,7 +167,8 @@ async fn list_manifests(
 
 /// Get the uploads that a version used
 ///
-/// The hash of the body is the manifest's `upload_list_hash`.
+/// The hash of the body is the manifest's `upload_list_hash`. Only the lists from before ledger version 5 have
+/// `evidence`, and sites cannot read those.
 #[utoipa::path(
     get, path = "/v1/versions/{version}/uploads", tags = ["site", "operator"],
     responses((status = OK, description = "The stored list, sorted by site", body = Vec<MergedUpload>)),
@@ -160,9 +178,8 @@ async fn get_upload_list(
     caller: ReadCaller,
     Path(version): Path<u64>,
 ) -> Result<impl IntoResponse> {
-    let reply = run_queued_read(&coordinator, &caller, move |coordinator| {
-        require_upload_list(version, coordinator.read_ledger(|ledger| ledger.get_upload_list_bytes(version))?)
-    });
+    let reply =
+        read_upload_list(&coordinator, &caller, version, |ledger, version| ledger.get_upload_list_bytes(version));
     Ok((JSON_HEADER, reply.await?))
 }
 
@@ -176,10 +193,26 @@ async fn get_compressed_upload_list(
     caller: ReadCaller,
     Path(version): Path<u64>,
 ) -> Result<Bytes> {
-    run_queued_read(&coordinator, &caller, move |coordinator| {
-        require_upload_list(version, coordinator.read_ledger(|ledger| ledger.get_compressed_upload_list(version))?)
-    })
-    .await
+    read_upload_list(&coordinator, &caller, version, |ledger, version| ledger.get_compressed_upload_list(version)).await
+}
+
+/// Get how a version's merge treated each site
+#[utoipa::path(
+    get, path = "/v1/versions/{version}/evidence", tag = "operator",
+    responses((status = OK, description = "One entry for each of the upload list, in its order", body = Vec<Evidence>)),
+)]
+async fn get_evidence_list(
+    State(coordinator): CoordinatorState,
+    _: OperatorCaller,
+    Path(version): Path<u64>,
+) -> Result<impl IntoResponse> {
+    let reply = run_queued_read(&coordinator, &ReadCaller::Operator, move |coordinator| {
+        let uploads = coordinator.read_ledger(|ledger| ledger.get_upload_list(version))?;
+        let uploads = uploads.ok_or_else(|| Error::from_missing_item(format!("the evidence of version {version}")))?;
+        let evidence: Vec<_> = uploads.iter().map(|upload| upload.evidence).collect();
+        Ok(serde_json::to_vec(&evidence).expect("evidence has no maps"))
+    });
+    Ok((JSON_HEADER, reply.await?))
 }
 
 /// Download a version's model

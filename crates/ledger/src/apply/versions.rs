@@ -6,6 +6,7 @@ use super::rounds::check_quorum;
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require};
 use crate::queries::{find_policy, get_existing_version};
+use crate::records::{EVIDENCE_LISTS, encode_upload_list};
 use crate::signing::Keyring;
 use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
@@ -201,7 +202,13 @@ impl Ledger<'_> {
         now_ms: u64,
     ) -> Outcome<Version> {
         let parent = self.state.latest_version.map(|version| get_existing_version(self.store, version)).transpose()?;
-        let upload_list = serde_json::to_vec(uploads).expect("an upload list has no maps");
+        let upload_list = if self.has_version_5_rules() {
+            let evidence = uploads.iter().map(|upload| upload.evidence).collect();
+            EVIDENCE_LISTS.put_record(self.store, &self.state.next_version, &evidence)?;
+            encode_upload_list(uploads)
+        } else {
+            serde_json::to_vec(uploads).expect("an upload list has no maps")
+        };
         let manifest = Manifest {
             version: self.state.next_version,
             epoch: self.state.epoch,

@@ -2,6 +2,7 @@
 
 mod change;
 mod cluster;
+mod evidence;
 mod release;
 mod round;
 mod run;
@@ -13,6 +14,7 @@ mod version;
 
 pub use change::*;
 pub use cluster::*;
+pub use evidence::*;
 pub use release::*;
 pub use round::*;
 pub use run::*;

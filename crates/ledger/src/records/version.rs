@@ -78,5 +78,7 @@ pub struct MergedUpload {
     pub round: u64,
     pub hash: Hash,
     pub base_version: u64,
+    /// The stored list has it only in versions from before ledger version 5.
+    #[serde(default)]
     pub evidence: Evidence,
 }

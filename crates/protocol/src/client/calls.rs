@@ -3,7 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pessimist_ledger::{Change, Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version};
+use pessimist_ledger::{
+    Change, Evidence, Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version,
+};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,9 +62,14 @@ impl Client {
         self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/uploads"), |request| request).await
     }
 
-    /// Returns the input of `decompress_upload_list`. A node of ledger version 2 answers `not_found`.
+    /// Returns the input of `decompress_upload_list`.
     pub async fn get_compressed_upload_list(&self, version: u64) -> Result<Vec<u8>> {
         self.call_for_bytes(Method::GET, &format!("/v1/versions/{version}/uploads.deflate"), |request| request).await
+    }
+
+    /// Returns one entry for each of the version's upload list.
+    pub async fn get_evidence_list(&self, version: u64) -> Result<Vec<Evidence>> {
+        self.get_json(&format!("/v1/versions/{version}/evidence"), &()).await
     }
 
     pub async fn download_onnx(&self, version: u64) -> Result<Vec<u8>> {

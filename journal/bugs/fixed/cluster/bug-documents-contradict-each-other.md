@@ -69,7 +69,7 @@ consent (E27). E12 is gone for anyone with a backup, which holds the authority.
 |---|---|---|
 | E36 | Partly fixed since. A policy file [ignored a constraint on several values](../learner/bug-policy-file-ignores-compound-constraint.md), even one without lags. Ran on `generate --form field --with dither --sites 3 --scale 0.3 --seed 5` after 5 rounds: at the two adopting sites, `is_valid` was 1 on 5 of 6 and 31 of 4,781 logged rows that violate `customer_temperature`, and on none of 5,006 that violate `customer_pressure`. `advise` and `control` check both. | No |
 | E37 | Fixed since. A running `advise --live` or `control` [silently kept](../supervisor/bug-edited-limits-ignored.md) the old `[limits]`. Ran with `advise`: it gave 79.6 after the minimum was raised to 99, and declined once restarted. | No |
-| E23 | Every site [can read](../../open/bug-sites-read-others-evidence.md) each other site's name, weight, disagreement and flag in the upload lists. The brief needs only site, round and hash there. | No |
+| E23 | Every site [can read](bug-sites-read-others-evidence.md) each other site's name, weight, disagreement and flag in the upload lists. The brief needs only site, round and hash there. | No |
 | E32 | Rows logged under a file that runs by itself [count as the plant's own operation](../learner/bug-policy-file-rows-count-as-own.md). | No |
 | E34 | The [midpoint of `savings`](../../open/bug-slow-network-biases-savings.md) is biased, by 12% in one fleet, where a network settles slowly. | No |
 | E22 | [A network memorizes a row](../learner/bug-memorized-row.md). | Yes |

@@ -1,8 +1,10 @@
-# A site reads the other sites' weights and flags (E23, open)
+# A site reads the other sites' weights and flags (E23)
 
-**Known issue (leaks and access).** Every site can read the other sites' weights, disagreements and flags.
+**Fixed** in ledger version 5: the hashed list has only each upload's site, round, hash and base version. The evidence is in a table of its own,
+which only operators read. Sites are refused the earlier lists, and their audit says so. A salted hash of the evidence in each entry was rejected: no promise covers
+the evidence, and it would double the list that every site audits. `test_site_cannot_read_the_evidence_of_other_sites` passes. The rest of this entry describes release 0.3.0.
 
-Found by [a reader of the documents](../fixed/cluster/bug-documents-contradict-each-other.md) of release 0.2.0.
+Found by [a reader of the documents](bug-documents-contradict-each-other.md) of release 0.2.0.
 
 **Symptom.** A site's credentials fetch a version's upload list, with every site's weight, disagreement and flag.
 
