@@ -49,6 +49,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Decisions: supervisor
 
 - [advice](decisions/supervisor/advice.md): Advice: what the fleet has seen, and where a ramp starts
+- [baseline-blocks](decisions/supervisor/baseline-blocks.md): Baseline blocks in every mode, fixed allowances, and a step journal
 - [closed-loop](decisions/supervisor/closed-loop.md): What limits the closed loop
 - [comfort-violations](decisions/supervisor/comfort-violations.md): Comfort violations from delayed effects
 - [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
@@ -108,25 +109,20 @@ One file for each design decision, measurement and bug, with the options that we
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
 - [backup-test-captures-sites](bugs/open/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
 - [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
-- [bad-quality-on-overrange](bugs/open/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad` (partly open)
 - [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
 - [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
-- [drifting-sensor](bugs/open/bug-drifting-sensor.md): A drifting sensor gives a false margin (partly open)
-- [estimated-gain-too-high](bugs/open/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25, partly open)
 - [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
 - [fast-clock-at-restore-blocks-next-restore](bugs/open/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore, open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
-- [future-row-resets-supervisor](bugs/open/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets (partly open)
 - [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
 - [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
 - [held-value-survives-damage](bugs/open/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export (partly open)
 - [honest-plant-counts-as-opposed](bugs/open/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed (open)
 - [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
-- [ignored-advice-spends-violation-budget](bugs/open/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget (open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
 - [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
@@ -148,10 +144,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [overlapping-feed-hides-loss](bugs/open/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
 - [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
 - [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
-- [piped-history-spends-budgets](bugs/open/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
-- [reference-error-hides-loss](bugs/open/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss (open)
 - [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [repeated-row-in-autumn-hour-misdated](bugs/open/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late (partly open)
@@ -167,12 +161,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-without-signing-key](bugs/open/bug-restore-without-signing-key.md): A restored backup of 0.1.0 accepts any version (J25, open)
 - [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
 - [revoked-site-counts-against-attestation](bugs/open/bug-revoked-site-counts-against-attestation.md): A site that a restored cluster revoked counts against its attestation (open)
-- [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (open)
-- [scheduled-gaps-spend-violation-budget](bugs/open/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget (open)
+- [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [second-forced-restore-reuses-versions](bugs/open/bug-second-forced-restore-reuses-versions.md): A second forced restore, from a newer backup, reused version numbers (partly open)
 - [sensor-frozen-at-an-extreme](bugs/open/bug-sensor-frozen-at-an-extreme.md): A sensor that froze at 0 or at an extreme was accepted (partly open)
-- [setpoint-jump-starts-fallback](bugs/open/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
 - [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
@@ -180,10 +172,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
-- [small-offsets-exceed-violation-budget](bugs/open/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them (partly open)
 - [soft-sensor-hides-violation](bugs/open/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
-- [stale-bias-hides-loss](bugs/open/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one (partly open)
 - [standby-boiler-stops-advice](bugs/open/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice (open)
 - [standby-extends-frozen-timeout](bugs/open/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter (open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
@@ -195,13 +185,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
 - [two-minute-feed-hides-metered-loss](bugs/open/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured (partly open)
 - [unconfirmed-clock-dates-requests](bugs/open/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests (partly open)
-- [unreadable-violation](bugs/open/bug-unreadable-violation.md): A violation beyond the sensor's range cost nothing (partly open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
 - [wrong-column](bugs/open/bug-wrong-column.md): A value came from another tag's column, or from a cut row (partly open)
 - [wrong-meter-in-a-fleet-of-two](bugs/open/bug-wrong-meter-in-a-fleet-of-two.md): A wrong meter is not found in a fleet of two (open)
-- [zero-omitting-feed-hides-loss](bugs/open/bug-zero-omitting-feed-hides-loss.md): A live feed that omits a zero reward in every step hides any loss (open)
 
 ## Fixed bugs: cluster
 
@@ -500,6 +488,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [advice-test-timing](bugs/fixed/supervisor/bug-advice-test-timing.md): The advice test depended on timing
 - [advised-periods](bugs/fixed/supervisor/bug-advised-periods.md): A restart erased the advised periods (restart-erases-advised-periods)
+- [bad-quality-on-overrange](bugs/fixed/supervisor/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad`
 - [clock-ahead-suspends-supervisor](bugs/fixed/supervisor/bug-clock-ahead-suspends-supervisor.md): A timestamp in the future suspended the supervisor
 - [clock-step-ends-fallback](bugs/fixed/supervisor/bug-clock-step-ends-fallback.md): A step of the clock ended the fallback after a violation
 - [coarser-live-sensor-declined](bugs/fixed/supervisor/bug-coarser-live-sensor-declined.md): A live sensor that is coarser than its log counts as frozen
@@ -508,13 +497,17 @@ One file for each design decision, measurement and bug, with the options that we
 - [control-ignores-unit-in-tag-name](bugs/fixed/supervisor/bug-control-ignores-unit-in-tag-name.md): `control` ignored the unit in a tag's name (control-ignores-unit-in-tag-name)
 - [control-ignores-violation-after-outage](bugs/fixed/supervisor/bug-control-ignores-violation-after-outage.md): A violation started no fallback if `control` had missed the first half of its step (control-ignores-violation-after-outage)
 - [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
+- [drifting-sensor](bugs/fixed/supervisor/bug-drifting-sensor.md): A drifting sensor gives a false margin
 - [dry-run-with-constant-setpoint](bugs/fixed/supervisor/bug-dry-run-with-constant-setpoint.md): A constant setpoint made a dry run look followed
 - [edited-limits-ignored](bugs/fixed/supervisor/bug-edited-limits-ignored.md): Running advice ignored edited limits (E37)
+- [estimated-gain-too-high](bugs/fixed/supervisor/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25)
 - [feed-start-minute-breaks-barrier](bugs/fixed/supervisor/bug-feed-start-minute-breaks-barrier.md): A one-minute feed learned a wrong barrier unless it started at a multiple of the step
 - [file-name-resets-supervisor](bugs/fixed/supervisor/bug-file-name-resets-supervisor.md): A renamed export reset the supervisor
 - [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
+- [future-row-resets-supervisor](bugs/fixed/supervisor/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets
 - [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer
 - [held-long-feed-sums-uneven-steps](bugs/fixed/supervisor/bug-held-long-feed-sums-uneven-steps.md): A held long feed summed rewards over uneven steps
+- [ignored-advice-spends-violation-budget](bugs/fixed/supervisor/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget
 - [late-mount-erases-trial-state](bugs/fixed/supervisor/bug-late-mount-erases-trial-state.md): `control` that started before its disk was mounted overwrote the trial's state
 - [late-mount-gap-ends-fallback](bugs/fixed/supervisor/bug-late-mount-gap-ends-fallback.md): A late data disk and a gap in the rows ended a fallback
 - [late-poll](bugs/fixed/supervisor/bug-late-poll.md): A late poll was recorded as the start of its step (late-poll-backdates-meter)
@@ -543,10 +536,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [operator-overridden](bugs/fixed/supervisor/bug-operator-overridden.md): Without a trial, advice overrode an operator
 - [overlapping-feed-hides-frozen-meter](bugs/fixed/supervisor/bug-overlapping-feed-hides-frozen-meter.md): A feed that repeats the last hour hid a frozen meter
 - [pinned-action-overrides-operator](bugs/fixed/supervisor/bug-pinned-action-overrides-operator.md): A pinned action overrode the operator
+- [piped-history-spends-budgets](bugs/fixed/supervisor/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets
 - [policy-of-a-site-without-a-log](bugs/fixed/supervisor/bug-policy-of-a-site-without-a-log.md): `local` kept the policy of a site whose log was removed
 - [prorated-sub-step-rows-hide-loss](bugs/fixed/supervisor/bug-prorated-sub-step-rows-hide-loss.md): Prorating rows within a step lost rewards, and hid a loss
 - [punctual-row](bugs/fixed/supervisor/bug-punctual-row.md): One punctual row erased a trial's record (punctual-row-erases-trial-record)
 - [recorded-setpoint](bugs/fixed/supervisor/bug-recorded-setpoint.md): A recorded row held another step's setpoint (shadow-records-next-setpoint, K26)
+- [reference-error-hides-loss](bugs/fixed/supervisor/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss
 - [repeated-live-rows-drop-history](bugs/fixed/supervisor/bug-repeated-live-rows-drop-history.md): Repeated live rows discard the history of the lags
 - [resent-rows-move-setpoint](bugs/fixed/supervisor/bug-resent-rows-move-setpoint.md): Rows that a feed repeats to a running process count as new steps
 - [restart-history-moves-setpoint](bugs/fixed/supervisor/bug-restart-history-moves-setpoint.md): History after a restart moved the setpoint beyond the trust region
@@ -554,13 +549,17 @@ One file for each design decision, measurement and bug, with the options that we
 - [savings-pools-revoked-site](bugs/fixed/supervisor/bug-savings-pools-revoked-site.md): `savings` pooled a revoked site's last figure
 - [savings-understates-missing-days](bugs/fixed/supervisor/bug-savings-understates-missing-days.md): `missing_days` omitted gaps that covered no whole block (savings-understates-missing-days)
 - [savings-wrong-after-step-change](bugs/fixed/supervisor/bug-savings-wrong-after-step-change.md): A trial's saving is wrong after the task's step changes
+- [scheduled-gaps-spend-violation-budget](bugs/fixed/supervisor/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget
 - [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
 - [sensor-fault-before-a-start](bugs/fixed/supervisor/bug-sensor-fault-before-a-start.md): A sensor that failed before a start passed for a constant or absent one
 - [series-of-recorded-rows](bugs/fixed/supervisor/bug-series-of-recorded-rows.md): Recorded rows got another series than the log
+- [setpoint-jump-starts-fallback](bugs/fixed/supervisor/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback
 - [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step
 - [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
+- [small-offsets-exceed-violation-budget](bugs/fixed/supervisor/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them
+- [stale-bias-hides-loss](bugs/fixed/supervisor/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one
 - [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
 - [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)
 - [stepwise-meter-hides-loss](bugs/fixed/supervisor/bug-stepwise-meter-hides-loss.md): A meter that is read every 15 minutes made the loss budgets 16 times as large
@@ -571,11 +570,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [trip-cancels-violation](bugs/fixed/supervisor/bug-trip-cancels-violation.md): A trip cancelled a violation
 - [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
 - [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region
+- [unreadable-violation](bugs/fixed/supervisor/bug-unreadable-violation.md): A violation beyond the sensor's range cost nothing
 - [unshared-sensor-violation-ignored](bugs/fixed/supervisor/bug-unshared-sensor-violation-ignored.md): Advice ignored a violated constraint whose sensor is not shared
 - [untrained-sensor-freezes](bugs/fixed/supervisor/bug-untrained-sensor-freezes.md): A frozen sensor that the policy's log lacked blocked advice
 - [unused-switch](bugs/fixed/supervisor/bug-unused-switch.md): A policy could turn on a switch that was never on
 - [unverified-control](bugs/fixed/supervisor/bug-unverified-control.md): `control` stayed active without control of the plant
 - [violation-without-fallback](bugs/fixed/supervisor/bug-violation-without-fallback.md): A violation started no fallback
+- [zero-omitting-feed-hides-loss](bugs/fixed/supervisor/bug-zero-omitting-feed-hides-loss.md): A live feed that omits a zero reward in every step hides any loss
 
 ## Fixed bugs: learner
 

@@ -34,13 +34,6 @@ def test_no_plant_has_more_violations_under_its_policy_file(binary):
     assert max(site["violation_percent"] - site["own_violation_percent"] for site in sites) <= 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-estimated-gain-too-high.md")
-def test_true_gains_reach_the_lower_bounds_that_short_logs_give(binary):
-    """A 90% interval lies above the truth at one plant in 20."""
-    sites = [site for site in run_field_night(binary, 7403) if site["adopted"]]
-    assert sum(site["true_gain"] < site["estimated_gain"]["lower"] for site in sites) <= 1
-
-
 def generate_template_log(seed, meter_step_count):
     """Returns the log of a plant with too hot a supply, whose fuel meter is read every `meter_step_count` steps."""
     generator = random.Random(seed)

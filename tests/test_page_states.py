@@ -82,7 +82,12 @@ def test_held_plant_is_shown_and_counts_until_its_release_is_taken_back(fleet, p
         expected = ["Adopted, still on release 1, held by the plant", "Adopted, held by the plant", "Adopted"]
         assert page.locator("[data-label=Policy]").all_inner_texts() == expected
         check_answer(page, "release", "warning", "2 of 3 plants adopted the release")
-        check_answer(page, "savings", "neutral", re.compile("3.0% estimated.*3 adopting plants, 1 of them on an earl"))
+        check_answer(
+            page,
+            "savings",
+            "neutral",
+            re.compile("3.0% estimated.*: 3.0%, the mean of the models of 3 adopting plants, 1 of them on an earl"),
+        )
         fleet.run_command("releases", "withdraw")
         check_answer(page, "savings", "neutral", "No saving yet")
 
@@ -206,7 +211,7 @@ def test_report_of_a_night_shows_what_each_plant_last_sent(binary, page, tmp_pat
                     strict=True,
                 )
             )
-            assert (fields["Installed release"], fields["Estimated saving"]) == (str(release), estimate)
+            assert (fields["Installed release"], fields["Estimated saving"].split(" (")[0]) == (str(release), estimate)
 
 
 def test_plant_with_opposite_effects_needs_attention(fleet, page):

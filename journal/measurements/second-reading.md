@@ -67,7 +67,7 @@ The last three tests did not exist at 85c7974, and their earlier forms were neve
 | Extracted helpers: `alliance.py`, control's `conftest.py`, `planted_violations.py`, `check_ledger`, and the Rust fixtures | Accepted. No assertion or planted violation was lost. `wait_for_release` compares the release, and two certificates expire by 1 ms, which is stricter |
 | The wait in `tests/operations/test_shared_tags.py` | Accepted. Each poll still fails if the run ends, and the wait fails if the cost column is never named |
 | No resident-size bound in `tests/test_log_memory.py` | Accepted. The address space of 350 MB also bounds the resident size, below the 400 MB of the bug. No test holds the documented memory figure, and no reason for dropping the bound was found |
-| `advice_resumes_after_a_price_that_decreased_…`, 4 to 8 days (74ea718) | Accepted as a [recorded cost](../bugs/open/bug-stale-bias-hides-loss.md), not as equally strict. Advice must still act on every step of the next 4 days |
+| `advice_resumes_after_a_price_that_decreased_…`, 4 to 8 days (74ea718) | Accepted as a [recorded cost](../bugs/fixed/supervisor/bug-stale-bias-hides-loss.md), not as equally strict. Advice must still act on every step of the next 4 days |
 
 ## What was read
 

@@ -87,11 +87,16 @@ pub fn describe_bounds(percent: GainInterval) -> String {
     format!("With 90% confidence, it lies between {lower} and {upper}.")
 }
 
-/// Describes a gain in percent as a saving or a loss. `source` is "measured" or "estimated".
-pub fn describe_gain(percent: GainInterval, source: &str) -> String {
+/// Describes a model's estimate in percent. Its interval is left out, since the model's error often exceeds that.
+pub fn describe_estimate(percent: GainInterval) -> String {
+    format!("{:.1}% estimated {}", percent.mean.abs(), name_gain(percent.mean))
+}
+
+/// Describes a measured gain in percent as a saving or a loss.
+pub fn describe_gain(percent: GainInterval) -> String {
     let noun = name_gain(percent.mean);
     let qualifier = if (percent.lower..=percent.upper).contains(&0.0) { ", not yet significant" } else { "" };
-    format!("{:.1}% {source} {noun}{qualifier}", percent.mean.abs())
+    format!("{:.1}% measured {noun}{qualifier}", percent.mean.abs())
 }
 
 /// Returns the API's name of an enum's unit variant, with spaces.
@@ -124,8 +129,7 @@ mod tests {
 
     #[test]
     fn gain_names_its_sign_and_significance() {
-        let texts = [-3.0, 1.0]
-            .map(|mean| describe_gain(GainInterval { mean, lower: mean - 2.0, upper: mean + 2.0 }, "measured"));
+        let texts = [-3.0, 1.0].map(|mean| describe_gain(GainInterval { mean, lower: mean - 2.0, upper: mean + 2.0 }));
         assert_eq!(texts, ["3.0% measured loss", "1.0% measured saving, not yet significant"]);
     }
 }

@@ -74,7 +74,7 @@ cannot tell a rest from a stall, but their consumption can.
 | Before | 2.4 | 5 seeds | 19.6 | 97.8 |
 | After | 2.1 | 2 seeds | 13.9 | 98.2 |
 
-Both remaining runs were paused for over half of their steps, and the worse one loses 8.8% with an exact meter too, which suggests [an error of the reference](bug-reference-error-hides-loss.md).
+Both remaining runs were paused for over half of their steps, and the worse one loses 8.8% with an exact meter too, which suggests [an error of the reference](../fixed/supervisor/bug-reference-error-hides-loss.md).
 Eight other exact or finely rounded meters changed by at most 0.1 points in the mean of 16 seeds, with and without a trial. A reward without a main meter keeps the median of steps. Hourly means made `Resting(1)` worse
 (9.9% to 10.4%, and 1.9% to 2.5% in a trial), and daily means left it losing up to 16.5% with half of the advice. The test is `a_rounded_meter_that_advances_in_every_step_hides_no_loss`.
 

@@ -26,7 +26,7 @@ but moves neither the clock nor the step, and is not observed. It is no evidence
 One revised row in each step stalled a trial with "the reward is unknown".
 
 **Fix.** The first such row cannot be told from a corrected clock, so the supervisor follows it as before, and `RewindTracker` keeps the series' earlier state. That state returns with the next new row
-if the feed has repeated its newest row, has skipped most of the times between, or has gone back into the same period as the last time. The fallbacks of both states stay, and [the larger spending](bug-future-row-resets-supervisor.md).
+if the feed has repeated its newest row, has skipped most of the times between, or has gone back into the same period as the last time. The fallbacks of both states stay, and [the larger spending](../fixed/supervisor/bug-future-row-resets-supervisor.md).
 
 **Rejected on paper.** The speed of the rows against the system clock would forget the spending after a real correction in any feed that is faster than real time. Restoring the state
 as soon as a known row arrives would blind the supervisor if each query ends with a row that is dated in the future.

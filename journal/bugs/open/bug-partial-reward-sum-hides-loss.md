@@ -12,7 +12,7 @@ Cases: `partial-reward-sum-hides-loss`. **Found by** a tester of the unreleased 
 
 **Test.** `a_live_sum_with_a_missing_summand_is_unknown`.
 
-**Cost.** Such steps are unmetered, also if the missing reward was an [omitted zero](bug-zero-omitting-feed-hides-loss.md).
+**Cost.** Such steps are unmetered, also if the missing reward was an [omitted zero](../fixed/supervisor/bug-zero-omitting-feed-hides-loss.md).
 
 **With held values,** the gap was detected too, but `prorate_sum` gave the same result for it as for rewards that cannot be split, and the caller then summed the rewards that it had. Now the sum is
 unknown if a regular feed has missed a reward, as in import. Tests: `a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed` and `a_held_feed_loses_only_the_sums_that_lack_a_summand`.

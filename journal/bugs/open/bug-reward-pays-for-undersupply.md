@@ -1,6 +1,7 @@
-# The template's reward pays for undersupply (open)
+# The template's reward pays for undersupply (partly open)
 
-**Known issue (harm to a plant).** The template's reward pays for undersupply where no constraint is measured.
+**Known issue (harm to a plant).** The template's reward pays for undersupply where no constraint is measured. `savings` then gives
+no figure, but advice goes on.
 
 Found by the developer of [the template's reward](../../decisions/learner/template-reward.md).
 
@@ -11,5 +12,8 @@ that from a saving.
 
 **State.** That journal rejects two charges for a shortfall. Without a constraint's sensor, the supervisor keeps a trial within the operators' usual
 offsets.
+
+**Partial fix.** `savings` compares the load between the randomized blocks (`a_load_that_falls_under_the_policy_withholds_the_saving`). The same test
+could veto the policy in the night's derivation, which is not built.
 
 **Expected failure.** `undersupply_does_not_raise_the_reward`.

@@ -297,13 +297,21 @@ fn find_objection(trial: &Trial) -> Option<Objection> {
     SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()).err()
 }
 
+static WITHHELD_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    let objections = (0..8).map(|seed| find_objection(&Trial::simulate_network(seed, -20..90, 90, 0.05)));
+    objections.filter(|objection| *objection == Some(Objection::UnsettledBaseline)).count()
+});
+
 #[test]
 fn a_network_that_settles_slowly_usually_gets_no_figure() {
-    let is_withheld = |&seed: &u64| {
-        find_objection(&Trial::simulate_network(seed, -20..90, 90, 0.05)) == Some(Objection::UnsettledBaseline)
-    };
-    let withheld_count = (0..8).filter(is_withheld).count();
-    assert!(withheld_count >= 5, "{withheld_count}");
+    assert!(*WITHHELD_COUNT >= 5, "{}", *WITHHELD_COUNT);
+}
+
+/// See `journal/bugs/open/bug-slow-network-biases-savings.md`.
+#[test]
+#[should_panic(expected = "biased savings were reported")]
+fn a_network_that_settles_slowly_never_gets_a_figure() {
+    assert_eq!(*WITHHELD_COUNT, 8, "biased savings were reported");
 }
 
 /// Returns what stands against 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block

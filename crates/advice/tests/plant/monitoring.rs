@@ -123,7 +123,7 @@ fn a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero() {
     }
 }
 
-/// See journal/bugs/open/bug-small-offsets-exceed-violation-budget.md.
+/// See journal/bugs/fixed/supervisor/bug-small-offsets-exceed-violation-budget.md.
 #[test]
 fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
     let mut plant = Plant::new("");

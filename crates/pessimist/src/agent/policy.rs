@@ -112,6 +112,6 @@ fn format_record(
         release.release,
         release.get_named_version().map_or("unknown".into(), |version| version.to_string()),
         if *adopted { "Adopted" } else { "Not adopted" },
-        format_percent_interval(*estimated_gain_percent)
+        estimated_gain_percent.map_or("-".into(), |percent| format!("{:.1}%", percent.mean))
     )
 }

@@ -8,7 +8,8 @@ use super::night::Night;
 use super::policy_state::PolicyState;
 use crate::chart::SECONDS_PER_DAY;
 use crate::format::{
-    describe_gain, format_number, format_percent_interval, format_quantity, format_rate, get_reward_unit, name_gain,
+    describe_estimate, describe_gain, format_number, format_percent_interval, format_quantity, format_rate,
+    get_reward_unit, name_gain,
 };
 use crate::page::{Severity, render_answer, render_sentence};
 use crate::savings_notes::describe_cost;
@@ -99,7 +100,7 @@ pub fn render_savings_answer(night: &Night) -> Markup {
         p #estimated {
             b { "Estimated saving: " }
             @if let Some(percent) = estimated {
-                (format_percent_interval(percent)) ", the mean of the models of "
+                (format!("{:.1}%", percent.mean)) ", the mean of the models of "
                 (format_quantity(estimates.len(), "adopting plant"))
                 @if earlier_count > 0 { ", " (earlier_count) " of them on an earlier release" } "."
                 (render_sum(&daily_gains, estimates.len(), "per day"))
@@ -108,7 +109,8 @@ pub fn render_savings_answer(night: &Night) -> Markup {
         }
         @if measured.or(estimated).is_some() {
             p.note {
-                "Percentages are of each plant's cost under its own controller, with 90% intervals. "
+                "Percentages are of each plant's cost under its own controller. Measured ones have 90% "
+                "intervals, and an estimate can be several times the true saving. "
                 @if let Some(task) = task { (render_sentence(&describe_cost(task))) }
                 @if totals.len() + daily_gains.len() == 0 {
                     " The plants in these figures report no amounts, which are on their own pages."
@@ -121,13 +123,10 @@ pub fn render_savings_answer(night: &Night) -> Markup {
         _ => String::new(),
     };
     let (severity, answer) = match (measured, estimated) {
-        (Some(percent), _) => (
-            Severity::from_gain(percent, violations),
-            describe_gain(percent, "measured") + &describe_scope(trials.len()),
-        ),
-        (None, Some(percent)) => {
-            (Severity::Neutral, describe_gain(percent, "estimated") + &describe_scope(estimates.len()))
+        (Some(percent), _) => {
+            (Severity::from_gain(percent, violations), describe_gain(percent) + &describe_scope(trials.len()))
         }
+        (None, Some(percent)) => (Severity::Neutral, describe_estimate(percent) + &describe_scope(estimates.len())),
         (None, None) => (Severity::Neutral, "No saving yet".into()),
     };
     render_answer("savings", "What does it save against today's operation?", severity, answer, details)

@@ -65,7 +65,9 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
                 }
             },
             render_optional(measured.map(format_percent_interval)),
-            render_optional(health.and_then(|health| health.estimated_gain_percent).map(format_percent_interval)),
+            render_optional(
+                health.and_then(|health| health.estimated_gain_percent).map(|percent| format!("{:.1}%", percent.mean))
+            ),
             render_optional(statistics.last_evidence.map(format_weight)),
             render_merged_count(statistics),
             statistics.rejected_count - statistics.unused_count,

@@ -7,7 +7,7 @@ use pessimist_site::records::PolicyRecord;
 use pessimist_site::{POLICY_FILE, PolicyStatus, SiteConfig};
 
 use crate::diagnosis::find_verdict_problem;
-use crate::format::describe_gain;
+use crate::format::describe_estimate;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
 
 pub fn load_policy(config: &SiteConfig) -> Result<SitePolicy> {
@@ -130,7 +130,7 @@ fn render_hold(status: &PolicyStatus, waiting: Option<&PolicyRecord>) -> Markup 
         @if let Some(record) = waiting {
             p #waiting {
                 "That installs release " (record.release.release) " (version " (record.release.version)
-                @if let Some(percent) = record.estimated_gain_percent { ", " (describe_gain(percent, "estimated")) }
+                @if let Some(percent) = record.estimated_gain_percent { ", " (describe_estimate(percent)) }
                 "), which the plant would " @if !record.adopted { "not " } "adopt. " (render_sentence(&record.reason)) " "
                 (render_sentence("`pessimist policy approve` installs it too, but holds later releases"))
             }

@@ -11,8 +11,8 @@ use pessimist_task::{RowReader, Task};
 use super::Plant;
 use crate::chart::{Chart, SECONDS_PER_DAY, Scale, Shape, render_chart};
 use crate::format::{
-    describe_bounds, describe_gain, format_amount_interval, format_number, format_percent_interval, format_quantity,
-    format_rate, get_reward_unit, name_gain,
+    describe_bounds, describe_estimate, describe_gain, format_amount_interval, format_number, format_percent_interval,
+    format_quantity, format_rate, get_reward_unit, name_gain,
 };
 use crate::page::{Severity, render_answer, render_cells, render_optional, render_sentence, render_table};
 use crate::savings_notes::{describe_cost, list_savings_notes};
@@ -110,7 +110,7 @@ pub fn render_measured_answer(measurement: Option<&Measurement>, plant: Option<&
         @for note in list_savings_notes(savings, task, log) { p.warning { (render_sentence(&note)) } }
         p.note { (render_sentence(&describe_cost(task))) }
     };
-    render_answer("measured", question, severity, describe_gain(percent, "measured"), details)
+    render_answer("measured", question, severity, describe_gain(percent), details)
 }
 
 pub fn render_estimated_answer(verdict: Option<&Verdict>, task: Option<&Task>) -> Markup {
@@ -137,7 +137,7 @@ pub fn render_estimated_answer(verdict: Option<&Verdict>, task: Option<&Task>) -
             }
             p.note { (render_sentence(&describe_cost(task))) }
         };
-        let answer = format!("{:.1}% estimated {}", percent.mean.abs(), name_gain(percent.mean));
+        let answer = describe_estimate(percent);
         Some(render_answer("estimated", question, Severity::Neutral, answer, details))
     };
     render_estimate()

@@ -396,7 +396,7 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     assert!(partial_sum.is_nan() || partial_sum == -5.0, "the partial sum passed for the step's reward: {partial_sum}");
 }
 
-/// See `journal/bugs/open/bug-zero-omitting-feed-hides-loss.md`.
+/// See `journal/bugs/fixed/supervisor/bug-zero-omitting-feed-hides-loss.md`.
 #[test]
 #[should_panic(expected = "no step has a reward")]
 fn a_held_feed_that_omits_its_zeros_has_rewards() {

@@ -10,4 +10,4 @@ Cases: `missing-reading-spends-violation-budget`. **Found by** a tester of the u
 
 **Test.** `recurring_faults_of_a_constraints_sensor_are_no_violations`.
 
-**Cost.** A sensor that jumps from a safe value to `Bad` on overrange [needs its own test](../../open/bug-bad-quality-on-overrange.md).
+**Cost.** A sensor that jumps from a safe value to `Bad` on overrange [needs its own test](bug-bad-quality-on-overrange.md).

@@ -1,9 +1,4 @@
-# The bias of an old cost reference hides losses under a new one (partly open)
-
-**Known issue (harm to a plant).** Without a trial, the supervisor can miss a loss while its cost reference has a higher price
-than the live reward: if that reference is its first, if the difference is within the plant's hourly noise (about 20% with the
-template), or if a loss of over half the difference starts in the first six hours (26% in 14 days was measured). Restart `advise
---live` or `control` together with the agent after a price change. A restart ten hours later paused advice for 15 to 34 hours.
+# The bias of an old cost reference hides losses under a new one
 
 Found by the tester of the site's programs.
 
@@ -90,3 +85,8 @@ It was not measured with the template, or with references that are fitted again 
 
 **Test.** The expected failure is `a_loss_is_detected_if_it_starts_with_the_reference_of_a_higher_price`. With a reference price that is 30% higher, the whole loss of 30% stays hidden,
 against 3.4% if it starts a day later. With one that is 40% higher, that plant's loss of 25% is detected and one of 35% is not.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. No bias is stored now, and `PriceCheck` and `rebase_bias` are deleted: a new reference is evaluated on the
+latest baseline block. Tests: `a_price_that_only_the_reference_has_hides_no_loss_and_causes_no_pause`, `a_loss_is_detected_while_the_first_reference_has_a_higher_price`.

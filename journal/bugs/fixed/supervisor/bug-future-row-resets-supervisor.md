@@ -1,9 +1,6 @@
-# A resent row with a future timestamp reset the supervisor's budgets (partly open)
+# A resent row with a future timestamp reset the supervisor's budgets
 
-**Known issue (wrong rows or no advice).** Resent rows spend the supervisor's budgets again if their rewards, constraints or
-setpoints are revised, or if a query has more than 10,080 rows. That can pause harmless advice.
-
-**Found by** the tester of b65eb1c, which [restores the supervisor after a resend](bug-overlapping-feed-hides-loss.md). It is a regression of that commit, and was in no release.
+**Found by** the tester of b65eb1c, which [restores the supervisor after a resend](../../open/bug-overlapping-feed-hides-loss.md). It is a regression of that commit, and was in no release.
 
 **Symptom.** Each query of a live feed returned one row dated a year ahead. Every 1,440 rows the budgets returned to their earlier state: 24 hours of violation in 12 days instead of 8,
 and 33 hours of a 50% loss instead of 15. One row dated three days ahead, or a setback of the clock by a day, did so once if the queries overlapped.
@@ -26,3 +23,8 @@ With three consecutive rewards revised in each step and a noise of 7%, harmless 
 Revising other readings, or one row per query, changed nothing.
 
 **Expected failure.** `queries_that_revise_every_reward_charge_a_loss_once`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. A step index is now charged once, and a future row is declined. `RewindTracker` and `ReceivedRows` are deleted. Tests:
+`chunking_resending_reordering_and_restarts_change_no_decision_and_no_budget`, `no_sequence_of_wrong_timestamps_gets_advice_that_is_not_charged`.

@@ -1,8 +1,4 @@
-# Ignored advice spends the violation budget (open)
-
-**Known issue (wrong rows or no advice).** Outside a trial, violations of the own controller that the log lacks are charged to
-advice, also while operators ignore it. They can pause advice, in `control` too, until that controller repeats them or for over
-two weeks. Use shadow mode while nobody follows the advice.
+# Ignored advice spends the violation budget
 
 **Found by** a tester of the plant's side. Release 0.2.0 had no such budget.
 
@@ -19,7 +15,7 @@ Each cell is without a trial / in a trial.
 | What is charged | Never followed | Followed in half of the 8-hour shifts | Always followed |
 |---|---|---|---|
 | The offset in force, as now | 0.51 / 0.57 | 0.57 / 0.43 | 0.69 / 0.52 |
-| Nothing unless the day's average [tracks the advice](../fixed/supervisor/bug-unfollowed-advice.md) | 0.00 / 0.00 | 0.55 / 0.05 | 0.69 / 0.52 |
+| Nothing unless the day's average [tracks the advice](bug-unfollowed-advice.md) | 0.00 / 0.00 | 0.55 / 0.05 | 0.69 / 0.52 |
 | The same, and also each step within a quarter of the advised offset | 0.22 / 0.05 | 0.57 / 0.34 | 0.69 / 0.52 |
 | The offset in force, clamped between 0 and the advised one | 0.56 / 0.32 | 0.69 / 0.34 | 0.69 / 0.52 |
 
@@ -29,3 +25,8 @@ still charge ignored advice. A cautious offset lies within the operators' own va
 **Best repair.** Estimate the followed fraction over several days, from the correlation of the setpoints' changes with those of the advice, and refund charges in that proportion. It is untried.
 
 **Expected failure.** `violations_under_ignored_advice_do_not_spend_the_budget`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Whether advice is followed cannot be inferred, so the plant states it: with shadow mode, now also
+`advise --live --shadow`, or with `control.enable`. Test: `shadow_mode_makes_the_same_decisions_and_spends_nothing`. Advice that is declared to be in force stays charged.

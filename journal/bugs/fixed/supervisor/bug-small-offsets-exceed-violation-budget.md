@@ -1,7 +1,4 @@
-# A trial's violations exceeded the budget if small offsets caused them (partly open)
-
-**Known issue (harm to a plant).** If both the advice and the own controller cause violations, the latter refund too much of the
-violation budget of 7 hours. At test plants, advice added 10 to 42 hours in 20 to 30 days.
+# A trial's violations exceeded the budget if small offsets caused them
 
 **Found by** the tester of the live feed's fixes, as a variant of `hourly-timer-underspends-violation-budget`. 7b0d684 has it too.
 
@@ -41,3 +38,8 @@ A [piped history](bug-piped-history-spends-budgets.md) counts as ignored advice.
 With 30 minutes a day from the own controller, advice adds 42 hours in 30 days at the in-process plant, and a first version of the fix let it add up to 84 in 60 days. No further fix was attempted.
 
 **Expected failure.** `advice_keeps_the_violation_budget_if_the_own_controller_violates_too`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. All refunds and `Exposure` are deleted. Test:
+`advice_keeps_the_violation_budget_if_the_own_controller_violates_too`. A plant whose own controller violates more often than its log shows must now declare that rate.

@@ -1,9 +1,6 @@
-# A short log's estimated gain can be too high (K25, partly open)
+# A short log's estimated gain can be too high (K25)
 
-**Known issue (a worse policy).** On logs of three to six months, the true gain was below the estimate's 90% interval at 10 of 34
-adopting plants, and two of them lost slightly.
-
-Found by a tester of release 0.2.0, where estimates were two to three times the truth. [The estimator](../../decisions/learner/own-log-policies.md) has changed since.
+Found by a tester of release 0.2.0, where estimates were two to three times the truth. [The estimator](../../../decisions/learner/own-log-policies.md) has changed since.
 
 **Symptom.** These are the adopting plants of `compare --form field --sites 12 --rounds 8`. The tester's pandapipes workload was not rerun.
 
@@ -17,3 +14,8 @@ attempted.
 
 **Tests.** `estimated_gain_does_not_overstate_the_true_gain` bounds the error on a plant without seasons.
 `test_true_gains_reach_the_lower_bounds_that_short_logs_give` is the expected failure, on the worst of these seeds.
+
+## Closed by [baseline blocks](../../../decisions/supervisor/baseline-blocks.md)
+
+The estimator is unchanged, but it no longer claims a confidence level: the pages and `policy show` give the estimate alone, and say that it can be several
+times the true saving. Every adopted policy is now measured. The expected failure is removed with the claim, and `tests/test_page_states.py` requires the bare estimate.

@@ -1,15 +1,11 @@
-# History that is piped into `advise --live` spends the plant's budgets (open)
-
-**Known issue (wrong rows or no advice).** The losses and violations of a history that is piped into `advise --live` spend the
-supervisor's budgets, which can withhold advice for weeks (17 days after 8 hours of violation). A cheap history leaves a credit.
-Send only as much history as the lags need.
+# History that is piped into `advise --live` spends the plant's budgets
 
 **Found by** a tester of the site's tools. A regression against 0.2.0.
 
 **Symptom.** After 30 days of history in which the own controller violated a constraint for 30 minutes a day, all 2,016 steps of the first live week got
 "the violation budget is spent". 150 ordinary days spent the yearly loss budget, and a cheap history left a credit.
 
-**Cause.** [Discarding a history](../fixed/supervisor/bug-live-dry-run-vetoes-policy.md) restored the advised periods and the trial's blocks, but kept the supervisor, which had
+**Cause.** [Discarding a history](bug-live-dry-run-vetoes-policy.md) restored the advised periods and the trial's blocks, but kept the supervisor, which had
 charged the own controller's losses and violations to advice that never reached the plant.
 
 **Undone attempt.** The warm-up's copy of the advisor observed each row without advice, and discarding the history took its supervisors. Its tester found two worse bugs:
@@ -40,3 +36,8 @@ Shadow mode and a trial's control blocks prevented it.
 **Not tried.** Taking `excess_fraction` from the initial advisor when a history is discarded would not help `control`, and risks the undercharged batches of the undone attempt.
 
 **Expected failure.** `the_own_controllers_violations_in_a_piped_history_do_not_pause_advice`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. A row older than `supervisor.max_delay_seconds` now gets no setpoints, and so no charge. `WarmUp` is deleted. Tests:
+`history_and_future_rows_get_no_setpoints_and_spend_nothing`, `test_only_rows_of_the_present_get_setpoints`.

@@ -1,13 +1,11 @@
-# A violation cost nothing if its sensor reported `Bad` (partly open)
-
-**Known issue (harm to a plant).** The supervisor misses rare violations at which the sensor reports only a bad quality.
+# A violation cost nothing if its sensor reported `Bad`
 
 Cases: `bad-on-overrange-not-charged`, `periodic-gap-spends-violation-budget`, `daytime-gaps-spend-violation-budget`. **Found by** testers of the unreleased 0.3.0.
 
 **Symptom.** Advice drove a constraint beyond its sensor's range, and the sensor reported a bad quality. Each time the fallback ended,
 the violation recurred, and no budget was spent.
 
-**Cause.** Since [blank readings spent the budget](../fixed/supervisor/bug-missing-reading-spends-violation-budget.md), a missing reading counted only
+**Cause.** Since [blank readings spent the budget](bug-missing-reading-spends-violation-budget.md), a missing reading counted only
 after a measured violation.
 
 **Fix.** A sensor's failure is independent of who controls the plant. Each gap that starts under advice adds the logarithm of how unlikely
@@ -27,3 +25,8 @@ the confirmation was added, because the charge falls with the offset. It now req
 
 **Still open.** A reading that goes missing after every 60 advised steps caused 120 fallbacks in 30 days, and spent no budget. The expected failure is
 `a_reading_that_goes_missing_after_hours_of_advice_spends_the_budget`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Every unreadable constraint under advice now spends its own allowance, and `GapDependence` is deleted.
+Test: `a_constraint_that_is_unreadable_only_under_advice_stays_within_an_allowance`. Gaps below that allowance, 0.5% of the time, are charged and never pause advice.

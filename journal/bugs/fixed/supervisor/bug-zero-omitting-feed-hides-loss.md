@@ -1,9 +1,6 @@
-# A live feed that omits a zero reward in every step hides any loss (open)
+# A live feed that omits a zero reward in every step hides any loss
 
-**Known issue (harm to a plant).** A live feed with summed rewards must send its zeros. An omitted one makes the step's reward
-unknown, and if nearly every step has one, the supervisor sees no loss.
-
-**Found by** the tester of the fix for [partial sums in a held feed](bug-partial-reward-sum-hides-loss.md), which caused it.
+**Found by** the tester of the fix for [partial sums in a held feed](../../open/bug-partial-reward-sum-hides-loss.md), which caused it.
 
 **Symptom.** A long feed with `reward_aggregation = "sum"` and `hold_seconds` omitted one zero of the five rewards in each step. A loss of 30% caused no fallback.
 
@@ -22,3 +19,8 @@ The fix stays. Summing does better only if nearly every step omits a zero, and i
 A lost row needs no such setup, and its partial sum counts as a saving, also in a trial. Charging a partial sum that already shows a loss was not tried: it assumes that no summand is a gain.
 
 **Test.** The expected failure is `a_held_feed_that_omits_its_zeros_has_rewards`.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Unknown rewards now spend an allowance in every mode, so such a feed gets a day of advice and a reason that
+names the meters. Test: `a_feed_without_rewards_gets_a_day_of_advice`.

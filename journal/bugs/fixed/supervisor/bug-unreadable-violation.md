@@ -1,6 +1,4 @@
-# A violation beyond the sensor's range cost nothing (partly open)
-
-**Known issue (harm to a plant).** A rare violation beyond the sensor's range spends no budget.
+# A violation beyond the sensor's range cost nothing
 
 Cases: `out-of-range-violation-not-charged`. **Found by** a tester of the unreleased 0.3.0.
 
@@ -20,3 +18,8 @@ violations become sporadic once the trust region shrinks. Between steps, an out-
 
 **Still open.** Such rare violations share their cause and the expected failure `a_reading_that_goes_missing_after_hours_of_advice_spends_the_budget`
 with [bad qualities](bug-bad-quality-on-overrange.md).
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Each reading beyond the range on a bounded side is now a violation, and each blank or bad one spends its own
+allowance. Tests: `a_constraint_that_is_unreadable_only_under_advice_stays_within_an_allowance`, `a_failed_sensor_spends_no_violation_budget_and_at_most_an_hour_of_its_own`.

@@ -1,10 +1,6 @@
-# An error of the cost reference hides a loss (open)
+# An error of the cost reference hides a loss
 
-**Known issue (harm to a plant).** The supervisor bounds only the loss that it measures, and its cost reference can err for days.
-Without a trial, a plant that has become cheaper than its log can hide a loss: 5% less fuel hid one of 26% of the template's
-avoidable cost.
-
-Found by the developer of [the supervisor](../../decisions/supervisor/supervisor.md), in the year benchmark.
+Found by the developer of [the supervisor](../../../decisions/supervisor/supervisor.md), in the year benchmark.
 
 **Symptom.** A plant's worst 14 days cost 11% more under the learned policy, and 16.5% under a hostile one. The target is 3%. Hostile policies also
 added up to 4.7 points of violations. On the test plant, advice that costs 10% more loses 2.5% in 14 days, and 3.7% if an unlogged price falls by 2% a
@@ -54,3 +50,8 @@ all 11 field plants were paused for a measurement, three of them for 22 to 25% o
 
 **Also rejected.** Charging the advised hours for the whole change of the bias spent the budget after a harmless fall of the price, so both attempts charged only the loss that the last advised hour showed at the new bias.
 Six hours at a low load underestimated the change and left a loss of 9.7%, hence the longer measurement there.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. The level is now measured in every baseline block, in every mode. Tests:
+`a_loss_stays_within_the_budget_while_an_unlogged_price_falls`, `a_loss_is_detected_after_the_plant_has_become_cheaper_than_its_log`. The noise of a fortnight remains a limit.

@@ -1,6 +1,4 @@
-# A drifting sensor gives a false margin (partly open)
-
-**Known issue (harm to a plant).** A trial can overshoot a constraint that responds over days or whose sensor drifts slowly.
+# A drifting sensor gives a false margin
 
 Cases: J22. **Found by** a reader of the journal.
 
@@ -20,3 +18,8 @@ when the own controller's block ends. `a_drifting_sensor_of_a_slow_constraint_gi
 
 **Cost.** Three field fleets of 8 after 60 trial days, one run each, saved 6.4, 3.6 and 6.1% before, and 6.7, 3.6 and 5.7% after.
 Their worst 14 days went from +0.6, +1.2 and +1.7% to +1.5, +1.7 and +1.8%.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Blocks now follow `supervisor.settling_hours`, and `a_drifting_sensor_of_a_slow_constraint_gives_no_false_margin` passes with
+18 hours. A drift within the scatter of the log remains a limit.

@@ -1,7 +1,4 @@
-# Gaps on a daily schedule spend the violation budget (open)
-
-**Known issue (wrong rows or no advice).** Outside a trial, a constraint's sensor that goes missing on a daily schedule can spend
-the violation budget, which reduces the policy's offsets and pauses advice at times.
+# Gaps on a daily schedule spend the violation budget
 
 Case: `scheduled-gaps-spend-violation-budget`. **Found by** a tester of the fixes for [bad-quality-on-overrange](bug-bad-quality-on-overrange.md).
 
@@ -16,3 +13,8 @@ sensor that fails only under advice, and replay them as a schedule. The rule see
 control to the own controller at random times, and take its evidence only from those draws. That costs advised steps and detection time, and was not attempted.
 
 **Test.** `scheduled_gaps_with_two_pauses_per_day_spend_no_budget`, an expected failure.
+
+## Closed by [baseline blocks and the step journal](../../../decisions/supervisor/baseline-blocks.md)
+
+The text above describes release 0.3.0. Gaps no longer touch the violation budget. Their own allowance follows the rate in the log, or
+`supervisor.unreadable_percent`, which the pause names. Tests: `gaps_and_stops_at_the_logged_rate_pause_no_advice`, `gaps_at_the_declared_rate_pause_no_advice`.
