@@ -84,10 +84,12 @@ impl Effects<'_> {
         effects
     }
 
-    fn fit_limit(&self, margin: &Margin, outcome: Outcome) -> Option<Limit> {
+    fn fit_limit(&self, mut margin: Margin, outcome: Outcome) -> Option<Limit> {
         let mut effect = self.select_effect(outcome, margin.bound.get_sign())?;
         let source =
             margin.constraint_index.and_then(|index| self.find_effect(effect.action_index, Outcome::Source(index)));
+        margin.has_soft_sensor = source.is_some_and(|source| source.gain != 0.0);
+        let margin = &margin;
         if margin.is_estimated {
             effect = source.filter(|source| source.max_gain / effect.max_gain > 0.0)?;
         } else {
@@ -160,12 +162,10 @@ impl ConstraintCritic {
                 continue;
             };
             for margin in margins {
-                match effects.fit_limit(&margin, outcome) {
+                let (sign, is_estimated) = (margin.bound.get_sign(), margin.is_estimated);
+                match effects.fit_limit(margin, outcome) {
                     Some(limit) => critic.limits.push(limit),
-                    None => critic.record_unguarded(
-                        effects.list_harmful_sides(outcome, margin.bound.get_sign()),
-                        margin.is_estimated,
-                    ),
+                    None => critic.record_unguarded(effects.list_harmful_sides(outcome, sign), is_estimated),
                 }
             }
         }
@@ -174,7 +174,7 @@ impl ConstraintCritic {
             let values = sample.copy_observation(index);
             let peak = Bound::Capacity(critic.find_max_load(sample, index, &values));
             let margin = Margin::new(None, peak, &values, Some(Formula(vec![Instruction::Observation(index)])));
-            critic.limits.extend(effects.fit_limit(&margin, Outcome::Observation(index)));
+            critic.limits.extend(effects.fit_limit(margin, Outcome::Observation(index)));
         }
         critic
     }

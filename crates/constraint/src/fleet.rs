@@ -112,13 +112,11 @@ impl FleetEffects {
             _ if own.compute_statistic() < MIN_OWN_STATISTIC => fleet.copied(),
             Some(fleet) if fleet.max_gain / max_gain > 0.0 => {
                 let factor = (max_gain / fleet.max_gain).max(1.0);
-                // One site's delay is too noisy to be taken much beyond the fleet's.
-                let delay = own.lag.delay.clamp(fleet.lag.delay, fleet.lag.delay.saturating_mul(2));
                 Some(MergedEffect {
                     max_gain: factor * fleet.max_gain,
-                    lag: Lag { delay, ..fleet.lag.stretch_response(factor) },
-                    action_scale: fleet.action_scale,
-                    ..merged
+                    lag: fleet.lag.stretch_response(factor),
+                    gain: factor * fleet.gain,
+                    ..*fleet
                 })
             }
             // The site contradicts the fleet.

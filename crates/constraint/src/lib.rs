@@ -19,6 +19,7 @@
 mod critic;
 mod curve;
 mod effects;
+mod feedback;
 mod filter;
 mod fleet;
 mod graph;

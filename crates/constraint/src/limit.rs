@@ -8,11 +8,12 @@
 //! feedback is what keeps a slow margin safe if its gain or its curve is wrong.
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_stats::{compute_mean, compute_quantile, compute_standard_deviation};
+use pessimist_stats::{compute_mean, compute_quantile};
 use pessimist_task::formula::Formula;
 use serde::{Deserialize, Serialize};
 
 use crate::curve::{Curve, Term, list_terms};
+use crate::feedback::{Loop, select_loop};
 use crate::fleet::MergedEffect;
 use crate::lag::Lag;
 use crate::margin::{Bound, Margin};
@@ -22,18 +23,8 @@ use crate::sample::Sample;
 /// The replay violates the constraint in this fraction of the own controller's violating rows, within the range.
 const OWN_MISS_FRACTION: f32 = 0.5;
 const MISS_RATE_RANGE: [f32; 2] = [0.002, 0.005];
-/// The loop gain is this fraction of the time constant over the delay, about a quarter of where the loop is unstable.
-const LOOP_GAIN_FRACTION: f32 = 0.4;
-/// Up to this time constant over the delay, the delay dominates. A transport delay may be several times its usual length.
-const MIN_SLOW_RATIO: f32 = 5.0;
-/// A loop gain below 1 is stable with any delay.
-const LOOP_GAIN_RANGE: [f32; 2] = [0.5, 12.0];
-/// The factor on the gain and the time constant of a response that is not immediate. It is largest for a slow one.
-const EXTENSION_RANGE: [f32; 2] = [1.2, 2.0];
 /// The errors of an immediate margin are independent between steps, so each miss is a separate violation.
 const IMMEDIATE_BUFFER_FACTOR: f64 = 1.7;
-/// The margin's noise may move the action by this fraction of its range per step.
-const MAX_NOISE_FRACTION: f32 = 0.02;
 /// The weight of a row in which the curve exceeds the demand, against 1 for the others.
 const SAFE_ROW_WEIGHT: f64 = 0.03;
 const REWEIGHTING_COUNT: usize = 5;
@@ -107,7 +98,7 @@ impl Limit {
         disturbances: &[usize],
         load_candidates: &[usize],
     ) -> Option<Self> {
-        let (action_index, (loop_gain, gain, lag)) = (effect.action_index, select_gains(sample, margin, effect));
+        let (action_index, Loop { loop_gain, gain, lag }) = (effect.action_index, select_loop(sample, margin, effect));
         let is_known = |row: &usize| margin.values[*row].is_finite();
         let list_rows = |count: usize| -> Vec<usize> {
             sample.spread_rows(count, 1 + usize::from(lag.delay)).into_iter().filter(is_known).collect()
@@ -203,33 +194,6 @@ impl Limit {
             self.feedback.as_ref().map(|feedback| feedback.gain * feedback.margin.compute_value(observation));
         self.curve.compute_value(observation) - correction.unwrap_or(0.0)
     }
-}
-
-/// Returns the loop gain, and the gain and the lag that the limit assumes.
-///
-/// Whatever the true gain is, a steady margin then falls below 0 by at most the logged margin over the loop gain. So if
-/// noise restricts the feedback, the assumed gain rises and the loop gain stays.
-fn select_gains(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> (f32, f32, Lag) {
-    // On an immediate response, feedback would only add the noise of the previous step.
-    if effect.lag.is_immediate() {
-        return (0.0, margin.bound.get_sign() * effect.max_gain, effect.lag);
-    }
-    let (delay, time_constant) = (1.0 + f32::from(effect.lag.delay), f32::from(effect.lag.time_constant));
-    // A log shows how fast a slow response starts, but not where it ends. So it is assumed to go on for longer.
-    let extension = (time_constant / delay / MIN_SLOW_RATIO).clamp(EXTENSION_RANGE[0], EXTENSION_RANGE[1]);
-    // A load rises ever faster as the action that relieves it is withdrawn.
-    let extension = if matches!(margin.bound, Bound::Capacity(_)) { EXTENSION_RANGE[1] } else { extension };
-    let gain = extension * margin.bound.get_sign() * effect.max_gain;
-    let lag = effect.lag.stretch_response(extension);
-    if margin.formula.is_none() || margin.is_estimated {
-        return (0.0, gain, lag);
-    }
-    let loop_gain = (LOOP_GAIN_FRACTION * (extension * time_constant / delay - MIN_SLOW_RATIO))
-        .clamp(LOOP_GAIN_RANGE[0], LOOP_GAIN_RANGE[1]);
-    let changes = sample.spread_rows(ROW_COUNT, 1).into_iter().map(|row| margin.values[row] - margin.values[row - 1]);
-    let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
-    let min_gain = loop_gain * noise / (MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index));
-    (loop_gain, gain.abs().max(min_gain).copysign(gain), lag)
 }
 
 /// Returns the weights and the intercept of a function that `miss_rate` of `targets` exceed out of sample, with its

@@ -92,6 +92,8 @@ pub struct Margin {
     pub formula: Option<Formula>,
     /// Whether a soft sensor gives it, so that it responds like that sensor's source.
     pub is_estimated: bool,
+    /// Whether a soft sensor's source has shown the gain.
+    pub has_soft_sensor: bool,
 }
 
 impl Margin {
@@ -102,6 +104,7 @@ impl Margin {
             values: values.iter().map(|&value| bound.compute_margin(value)).collect(),
             formula: formula.map(|formula| bound.build_formula(formula)),
             is_estimated: false,
+            has_soft_sensor: false,
         }
     }
 }

@@ -1,0 +1,72 @@
+//! Chooses the gain that a limit assumes, and the strength of its feedback.
+//!
+//! A log shows how fast a response starts, but often not where it ends: local controllers, such as thermostatic
+//! valves, absorb a change until they saturate. The initial slope alone decides how strong the feedback may be. Unless
+//! the gain is known, the limit then assumes one so large that the feedback does nearly all the work. Whatever the true
+//! gain is, a steady margin falls short of its target by at most the logged margin over the loop gain.
+
+use pessimist_stats::compute_standard_deviation;
+
+use crate::fleet::MergedEffect;
+use crate::lag::Lag;
+use crate::margin::{Bound, Margin};
+use crate::sample::Sample;
+
+/// The feedback's gain times the initial slope times the delay. The loop is unstable from about four times this.
+const CORRECTION_PER_DELAY: f32 = 0.4;
+/// A response is slow from this time constant over its delay.
+const MIN_SLOW_RATIO: f32 = 3.0;
+/// A loop gain below 1 is stable with any delay, and a transport delay may be several times its usual length.
+const DELAYED_LOOP_GAIN: f32 = 0.5;
+const MAX_LOOP_GAIN: f32 = 10.0;
+/// The margin's noise may move the action by this fraction of its range per step.
+const MAX_NOISE_FRACTION: f32 = 0.02;
+/// A gain is known if its bound is within the first factor of it, or the second after a transport delay of
+/// `MIN_TRANSPORT_DELAY` steps.
+const MAX_KNOWN_SPREADS: [f32; 2] = [1.25, 1.6];
+const MIN_TRANSPORT_DELAY: u16 = 4;
+/// The factors on a known gain and on one that grows toward the bound, as a load's does.
+const KNOWN_GAIN_FACTOR: f32 = 1.2;
+const GROWING_GAIN_FACTOR: f32 = 2.0;
+
+/// The closed loop that a limit assumes.
+pub struct Loop {
+    pub loop_gain: f32,
+    /// The margin's lasting change per unit of the action.
+    pub gain: f32,
+    pub lag: Lag,
+}
+
+pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> Loop {
+    let (MergedEffect { lag, .. }, max_gain) = (*effect, effect.max_gain.abs());
+    let create_loop = |feedback_gain: f32, gain: f32, lag: Lag| Loop {
+        loop_gain: (feedback_gain * gain).min(MAX_LOOP_GAIN),
+        gain: gain.copysign(margin.bound.get_sign() * effect.max_gain),
+        lag,
+    };
+    // On an immediate response, feedback would only add the noise of the previous step.
+    if lag.is_immediate() {
+        return create_loop(0.0, max_gain, lag);
+    }
+    let delay = 1.0 + f32::from(lag.delay);
+    let (is_slow, is_capacity) =
+        (f32::from(lag.time_constant) >= MIN_SLOW_RATIO * delay, matches!(margin.bound, Bound::Capacity(_)));
+    let is_consistent =
+        max_gain <= MAX_KNOWN_SPREADS[usize::from(lag.delay >= MIN_TRANSPORT_DELAY)] * effect.gain.abs();
+    let is_known = margin.has_soft_sensor || is_capacity || (is_consistent && !is_slow);
+    let factor = if is_known && !is_capacity { KNOWN_GAIN_FACTOR } else { GROWING_GAIN_FACTOR };
+    if margin.formula.is_none() || margin.is_estimated {
+        return create_loop(0.0, factor * max_gain, lag.stretch_response(factor));
+    }
+    let changes = sample.spread_rows(16_000, 1).into_iter().map(|row| margin.values[row] - margin.values[row - 1]);
+    let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
+    let max_feedback_gain = MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index) / noise;
+    if is_known && (is_capacity || !is_slow) {
+        let feedback_gain = (DELAYED_LOOP_GAIN / (factor * max_gain)).min(max_feedback_gain);
+        return create_loop(feedback_gain, factor * max_gain, lag.stretch_response(factor));
+    }
+    let slope = max_gain * lag.get_rate();
+    let feedback_gain = (CORRECTION_PER_DELAY / (slope * delay)).min(max_feedback_gain);
+    let gain = (factor * max_gain).max(f32::from(!is_known) * MAX_LOOP_GAIN / feedback_gain);
+    create_loop(feedback_gain, gain, Lag { time_constant: (gain / slope) as u16, ..lag })
+}
