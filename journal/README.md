@@ -65,6 +65,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [bf16-products](decisions/learner/bf16-products.md): BF16 products
 - [ceiling](decisions/learner/ceiling.md): The ceiling
 - [compare-on-the-ledger](decisions/learner/compare-on-the-ledger.md): `compare` on the product's ledger
+- [constraint-critic](decisions/learner/constraint-critic.md): The constraint critic
 - [critic-targets](decisions/learner/critic-targets.md): What the critics learn from
 - [dynamics-model](decisions/learner/dynamics-model.md): The sites' dynamics and behavior models
 - [ensemble-merge](decisions/learner/ensemble-merge.md): The merge: probes, weights, the bound and the step
@@ -172,7 +173,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
-- [soft-sensor-hides-violation](bugs/open/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [standby-boiler-stops-advice](bugs/open/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice (open)
 - [standby-extends-frozen-timeout](bugs/open/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter (open)
@@ -559,6 +559,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
 - [small-offsets-exceed-violation-budget](bugs/fixed/supervisor/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them
+- [soft-sensor-hides-violation](bugs/fixed/supervisor/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation
 - [stale-bias-hides-loss](bugs/fixed/supervisor/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one
 - [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
 - [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)

@@ -115,6 +115,8 @@ impl AdvicePolicy {
                     .map(|key| policy.metadata.get(key)?.parse().ok());
             let resumed_at_ms = path.map(read_resumption_time).transpose()?.flatten();
             let mut calibration = calibration.unwrap_or_default();
+            calibration.critic = policy.get_critic().clone();
+            calibration.uses_limits = (0..task.actions.len()).any(|index| policy.has_open_side(index));
             // The baseline of an action with one allowed value is that value, so its offsets are relative to it.
             let observation_count = policy.get_observation_count();
             let actions = policy.assess_states(&Matrix::from_fn(1, observation_count, |_, _| 0.0)).action;

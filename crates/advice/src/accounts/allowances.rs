@@ -75,10 +75,6 @@ impl Allowances {
         *spent = (*spent - terms.limits[allowance as usize].refill_rate * terms.get_step_hours()).max(0.0);
     }
 
-    pub fn get_spent_fraction(&self, terms: &Terms, allowance: Allowance) -> f64 {
-        self.0[allowance as usize] / terms.limits[allowance as usize].capacity
-    }
-
     pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
         (0..self.0.len()).find(|&index| self.0[index] > terms.limits[index].capacity).map(|index| PAUSE_REASONS[index])
     }

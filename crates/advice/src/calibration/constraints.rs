@@ -86,18 +86,16 @@ pub(super) fn describe_constraints(
         effects.truncate(log.action_count);
         let own_examples = own_rows.iter().map(|&row| (log.get_observation(row), f64::from(logged.values[row])));
         let own_examples: Vec<_> = own_examples.filter(|(_, value)| value.is_finite()).collect();
-        let is_measured = log.constraints.iter().any(|measured| measured.name == logged.name);
         ConstraintProfile {
             hourly_change: find_quantile(0.9, &compute_change),
             violation_rate: compute_mean(own_rows.iter().map(|&row| (logged.get_violation(row) > 0.0).into())),
             effects,
             repeats_setpoint: task.actions.iter().enumerate().any(repeats_action),
-            is_measured,
-            usual_values: (is_measured && !own_examples.is_empty())
-                .then(|| UsualValues::from_examples(&own_examples, scales)),
+            is_measured: true,
+            usual_values: (!own_examples.is_empty()).then(|| UsualValues::from_examples(&own_examples, scales)),
         }
     };
-    let find_constraint = |name: &String| log.list_all_constraints().find(|logged| &logged.name == name);
+    let find_constraint = |name: &String| log.constraints.iter().find(|logged| &logged.name == name);
     task.constraints
         .iter()
         .map(|constraint| find_constraint(&constraint.name).map(describe_constraint).unwrap_or_default())

@@ -10,6 +10,7 @@ mod supplement;
 use anyhow::Context;
 pub(crate) use constraints::ConstraintProfile;
 pub(crate) use meter::{IntervalState, MeterInterval};
+use pessimist_constraint::ConstraintCritic;
 use pessimist_files::{decode_versioned, encode_versioned};
 use pessimist_nn::Matrix;
 use pessimist_safety::SiteModel;
@@ -44,6 +45,12 @@ const MIN_VARIATION_FRACTION: f64 = 0.015;
 pub(crate) struct Calibration {
     pub reference: Option<CostReference>,
     pub axis: Option<ConditionAxis>,
+    /// These two are copied from the policy, since its release brings the fleet's effects.
+    #[serde(skip)]
+    pub critic: ConstraintCritic,
+    /// Whether the policy's cautious action relies on the critic's limits.
+    #[serde(skip)]
+    pub uses_limits: bool,
     /// One for each of the task's constraints.
     pub constraints: Vec<ConstraintProfile>,
     /// The observations and then the constraints.
@@ -127,6 +134,8 @@ impl Calibration {
         let has_variation =
             describe_own_offsets(log, &subsample_rows(&recent_rows), model).iter().enumerate().all(is_varied);
         Self {
+            critic: ConstraintCritic::default(),
+            uses_limits: false,
             reference: CostReference::from_log(log, own_rows, &scales, steps_per_hour),
             axis,
             constraints: constraints::describe_constraints(
@@ -176,7 +185,7 @@ fn describe_sensors(task: &Task, log: &Log, disturbances: &[usize], steps_per_ho
         SensorProfile::from_values(disturbances.contains(&index).then_some(&values)?, true, steps_per_hour)
     });
     let constraints = task.constraints.iter().map(|constraint| {
-        let logged = log.list_all_constraints().find(|logged| logged.name == constraint.name)?;
+        let logged = log.constraints.iter().find(|logged| logged.name == constraint.name)?;
         let values: Vec<_> = logged.values[rows.clone()].iter().map(|&value| value.into()).collect();
         SensorProfile::from_values(&values, false, steps_per_hour)
     });

@@ -1,5 +1,6 @@
-//! Feeds the [`Margin`]s, and says how they limit the trust region.
+//! Feeds the safety filter and the [`Margin`]s, and says how they limit the trust region.
 
+use pessimist_constraint::Side;
 use pessimist_task::Row;
 
 use super::margin::Margin;
@@ -8,19 +9,22 @@ use crate::calibration::{Calibration, ConstraintProfile};
 use crate::settings::Settings;
 
 impl Supervisor {
-    /// `spent_fraction` is that of the violation budget.
     pub(super) fn observe_margins(
         &mut self,
         settings: &Settings,
         calibration: &Calibration,
         (row, observation): (&Row, &[f32]),
         previous: Option<&PreviousStep>,
-        (is_settled, spent_fraction): (bool, f64),
+        is_settled: bool,
     ) {
+        let unknown_actions = vec![f32::NAN; row.previous_action.len()];
+        let actions = if previous.is_some() { &row.previous_action } else { &unknown_actions };
+        self.filter.observe_step(&calibration.critic, &row.observation, &row.constraints, actions);
         let unknown_profile = ConstraintProfile::default();
         self.margins.resize_with(2 * row.constraints.len(), Margin::default);
         for (index, margin) in self.margins.iter_mut().enumerate() {
             let (value, (min, max)) = (row.constraints[index / 2], settings.constraint_bounds[index / 2]);
+            let value = if row.is_constraint_absent[index / 2] { f32::NAN } else { value };
             let distance = f64::from([value - min, max - value][index % 2]);
             if let Some(previous) = previous {
                 let compute_change =
@@ -30,9 +34,9 @@ impl Supervisor {
                 margin.observe_response(distance, changes.zip(dither_changes));
             }
             let profile = calibration.constraints.get(index / 2).unwrap_or(&unknown_profile);
-            margin.is_estimated = row.is_constraint_absent[index / 2];
-            let is_beyond_range = value.is_nan() && !margin.is_estimated && !row.is_constraint_missing[index / 2];
-            margin.observe_distance(settings, profile, distance, is_beyond_range, spent_fraction);
+            let is_beyond_range =
+                value.is_nan() && !row.is_constraint_absent[index / 2] && !row.is_constraint_missing[index / 2];
+            margin.observe_distance(settings, profile, distance, is_beyond_range);
             if is_settled {
                 let usual_range = profile.usual_values.as_ref().map(|values| values.predict_range(observation));
                 let convert_range = |[low, high]: [f64; 2]| [high - f64::from(min), f64::from(max) - low][index % 2];
@@ -47,9 +51,17 @@ impl Supervisor {
         margins.map(|margin| margin.predict_change(action_changes).abs()).fold(0.0, f64::max)
     }
 
-    /// Returns whether a barrier on a measured outcome controls the action.
+    /// Returns whether a measured outcome controls the action at once, through a limit or a barrier.
     pub(super) fn is_guarded(&self, settings: &Settings, calibration: &Calibration, action_index: usize) -> bool {
-        self.pair_with_profiles(calibration).any(|(margin, profile)| {
+        let critic = &calibration.critic;
+        Side::ALL
+            .into_iter()
+            .any(|side| critic.is_guarded(action_index, side) && critic.has_exact_limit(action_index, side))
+            || self.has_barrier(settings, calibration, action_index)
+    }
+
+    pub(super) fn has_barrier(&self, settings: &Settings, calibration: &Calibration, action_index: usize) -> bool {
+        self.list_margins(calibration).any(|(margin, profile, _)| {
             !profile.repeats_setpoint && margin.controls_action(settings, profile, action_index)
         })
     }
@@ -63,21 +75,30 @@ impl Supervisor {
         action_index: usize,
         offsets: &[f64],
     ) -> (f64, f64) {
-        self.pair_with_profiles(calibration).fold((f64::MIN, 1.0), |(severity, factor), (margin, profile)| {
+        let (mut severity, mut factor) = (f64::MIN, 1.0_f64);
+        for (margin, profile, guarding_action) in self.list_margins(calibration) {
             let attribution = margin.get_attribution(settings, profile, action_index);
-            (
-                severity.max(attribution * (1.0 - margin.get_clearance()).min(1.0)),
-                f64::min(factor, 1.0 - attribution * (1.0 - margin.get_growth_factor(offsets).max(0.0))),
-            )
-        })
+            match guarding_action {
+                Some(index) if index == action_index => {}
+                // A limit runs its margin near 0, so only a violation shows that this action asks too much of it.
+                Some(_) => severity = severity.max(attribution * f64::from(margin.get_clearance() <= 0.0)),
+                None => {
+                    severity = severity.max(attribution * (1.0 - margin.get_clearance()).min(1.0));
+                    factor = factor.min(1.0 - attribution * (1.0 - margin.get_growth_factor(offsets).max(0.0)));
+                }
+            }
+        }
+        (severity, factor)
     }
 
-    /// Omits the estimated margins.
-    fn pair_with_profiles<'a>(
+    /// Returns each margin with its constraint's profile, and with the action whose limit keeps it.
+    pub(super) fn list_margins<'a>(
         &'a self,
         calibration: &'a Calibration,
-    ) -> impl Iterator<Item = (&'a Margin, &'a ConstraintProfile)> {
+    ) -> impl Iterator<Item = (&'a Margin, &'a ConstraintProfile, Option<usize>)> {
         let profiles = calibration.constraints.iter().flat_map(|profile| [profile; 2]);
-        self.margins.iter().zip(profiles).filter(|(margin, _)| !margin.is_estimated)
+        self.margins.iter().zip(profiles).enumerate().map(|(index, (margin, profile))| {
+            (margin, profile, calibration.critic.find_guarding_action(index / 2, Side::ALL[index % 2]))
+        })
     }
 }

@@ -1,12 +1,13 @@
-//! Bounds a request by the trust region and the barriers.
+//! Bounds a request by the trust region and the safety filter's limits, or a barrier where there is no limit yet.
 
+use pessimist_constraint::Side;
 use pessimist_task::Row;
 
 use super::Supervisor;
 use crate::calibration::Calibration;
 use crate::settings::Settings;
 
-/// Where a constraint is unmeasured, the own controller's usual offsets count as within this range of units.
+/// Toward an unmeasured constraint without a limit, the own controller's usual offsets count as within this range of units.
 const LOGGED_RADII: [f64; 2] = [1.0, 3.0];
 /// The dither uses up margin, so a clear saving reduces it.
 const REDUCED_DITHER_FACTOR: f64 = 0.5;
@@ -45,6 +46,8 @@ pub(crate) enum Bound {
     TrustRegion,
     /// A constraint is unmeasured, so the offset stays within the own controller's logged ones.
     LoggedRange,
+    /// A sensor that a constraint's limit reads must stay within its logged range.
+    Load,
     /// The index of the constraint.
     Constraint(usize),
 }
@@ -58,61 +61,90 @@ impl Supervisor {
         row: &Row,
         request: &Request,
     ) -> Vec<Grant> {
+        let clamp_action = |index: usize| {
+            // A soft sensor is calibrated on the own controller, so an operator's intervention invalidates it.
+            let is_unguarded = |side: Side| {
+                row.is_constraint_absent.contains(&true)
+                    && (self.has_operator_intervened || calibration.critic.may_harm_unmeasured(index, side))
+                    && !self.has_barrier(settings, calibration, index)
+            };
+            self.clamp_request(settings, calibration, request, index, Side::ALL.map(is_unguarded))
+        };
+        let mut grants: Vec<_> = (0..request.offsets.len()).map(clamp_action).collect();
         // The margins were measured under the setpoints of the step's first row.
         let offsets_in_force: Vec<_> =
             (self.previous.iter().flat_map(|step| &step.earlier_action).zip(request.baseline))
                 .map(|(value, own)| value.map_or(0.0, |value| f64::from(value - own)))
                 .collect();
-        let apply_barriers = |grants: &mut [Grant], is_estimated: bool| {
-            let mut is_satisfied = true;
-            for (index, margin) in self.margins.iter().enumerate() {
-                if margin.is_estimated == is_estimated {
-                    is_satisfied &= margin.apply_barrier(grants, &offsets_in_force, Bound::Constraint(index / 2));
-                }
-            }
-            is_satisfied
-        };
-        let has_absent_sensor = row.is_constraint_absent.contains(&true);
-        let mut grants = self.clamp_request(settings, calibration, request, has_absent_sensor);
-        // A soft sensor is calibrated on the own controller, so an operator's intervention invalidates it.
-        if has_absent_sensor && row.is_constraint_absent == row.is_constraint_estimated && !self.has_operator_intervened
-        {
-            let mut wider_grants = self.clamp_request(settings, calibration, request, false);
-            if apply_barriers(&mut wider_grants, true) {
-                for (grant, wider) in grants.iter_mut().zip(wider_grants) {
-                    *grant = if wider.offset.abs() > grant.offset.abs() { wider } else { *grant };
-                }
+        let uses_limits = settings.has_exploration() || calibration.uses_limits;
+        for (index, (margin, _, guarding_action)) in self.list_margins(calibration).enumerate() {
+            if guarding_action.is_none() || !uses_limits {
+                margin.apply_barrier(&mut grants, &offsets_in_force, Bound::Constraint(index / 2));
             }
         }
-        apply_barriers(&mut grants, false);
+        for (index, grant) in grants.iter_mut().enumerate().filter(|_| uses_limits) {
+            // If the limits cross, the lower one holds, as in the policy file.
+            for side in [Side::Upper, Side::Lower] {
+                self.apply_limit(calibration, row, (index, side), request.baseline[index], grant);
+            }
+        }
         grants
     }
 
+    /// `keeps_logged_range` has an entry for each side.
     fn clamp_request(
         &self,
         settings: &Settings,
         calibration: &Calibration,
         request: &Request,
-        keeps_logged_range: bool,
-    ) -> Vec<Grant> {
-        let dither_factor = if request.has_clear_saving { REDUCED_DITHER_FACTOR } else { 1.0 };
-        let clamp_offset = |index: usize| {
-            let ([mut lower, mut upper], mut bound) = (self.region.get_bounds(settings, index), Bound::TrustRegion);
-            if keeps_logged_range && settings.is_explored(index) && !self.is_guarded(settings, calibration, index) {
-                let [min_radius, max_radius] = LOGGED_RADII.map(|radius| radius * settings.units[index]);
-                let [below, above] =
-                    calibration.own_offsets[index].usual.map(|offset| offset.abs().clamp(min_radius, max_radius));
-                if !(-below..=above).contains(&request.offsets[index].clamp(lower, upper)) {
-                    bound = Bound::LoggedRange;
-                }
-                (lower, upper) = (lower.max(-below), upper.min(above));
+        index: usize,
+        keeps_logged_range: [bool; 2],
+    ) -> Grant {
+        let (mut bounds, mut bound) = (self.region.get_bounds(settings, index), Bound::TrustRegion);
+        for side in
+            Side::ALL.into_iter().filter(|&side| keeps_logged_range[side as usize] && settings.is_explored(index))
+        {
+            let ([min_radius, max_radius], sign) =
+                (LOGGED_RADII.map(|radius| radius * settings.units[index]), f64::from(side.get_sign()));
+            let radius = calibration.own_offsets[index].usual[side as usize].abs().clamp(min_radius, max_radius);
+            if radius < sign * bounds[side as usize] {
+                bounds[side as usize] = sign * radius;
+                bound = if sign * request.offsets[index] > radius { Bound::LoggedRange } else { bound };
             }
-            let amplitude = (dither_factor * settings.amplitudes[index]).min(0.25 * (upper - lower));
-            let limits = [lower + amplitude, upper - amplitude];
-            let offset = request.offsets[index].max(limits[0]).min(limits[1]);
-            let dither = amplitude * request.dither_levels[index];
-            Grant { offset, dither, amplitude, limits, bound: (offset != request.offsets[index]).then_some(bound) }
+        }
+        let ([lower, upper], dither_factor) =
+            (bounds, if request.has_clear_saving { REDUCED_DITHER_FACTOR } else { 1.0 });
+        let amplitude = (dither_factor * settings.amplitudes[index]).min(0.25 * (upper - lower));
+        let limits = [lower + amplitude, upper - amplitude];
+        let offset = request.offsets[index].max(limits[0]).min(limits[1]);
+        Grant {
+            offset,
+            dither: amplitude * request.dither_levels[index],
+            amplitude,
+            limits,
+            bound: (offset != request.offsets[index]).then_some(bound),
+        }
+    }
+
+    /// Moves `grant` to the safe side of one limit, also beyond the trust region. At the limit, the dither is one-sided.
+    fn apply_limit(
+        &self,
+        calibration: &Calibration,
+        row: &Row,
+        (index, side): (usize, Side),
+        baseline: f32,
+        grant: &mut Grant,
+    ) {
+        let get_drift = |constraint: usize, side: Side| {
+            self.margins.get(2 * constraint + side as usize).map_or(0.0, |margin| margin.estimate_drift() as f32)
         };
-        (0..request.offsets.len()).map(clamp_offset).collect()
+        let limit = self.filter.find_limit(&calibration.critic, &row.observation, (index, side), baseline, get_drift);
+        let Some(limit) = limit.filter(|limit| limit.value.is_finite()) else { return };
+        let (sign, max_offset) = (f64::from(side.get_sign()), f64::from(limit.value - baseline));
+        if sign * grant.offset > sign * max_offset {
+            (grant.offset, grant.bound) =
+                (max_offset, Some(limit.constraint_index.map_or(Bound::Load, Bound::Constraint)));
+        }
+        grant.dither = sign * (sign * grant.dither).min(sign * (max_offset - grant.offset));
     }
 }

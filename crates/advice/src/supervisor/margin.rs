@@ -1,4 +1,7 @@
-//! One bound of a constraint: its buffer, and a barrier for the actions that move it at once.
+//! One bound of a constraint: its buffer, its sensor's drift, and a barrier for the actions that move it at once.
+//!
+//! The buffer and the barrier act only until the constraint critic has a limit for the bound: in a lone site's first
+//! days of a trial, and with a policy file of release 0.3.0.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,11 +9,8 @@ use super::{Bound, Grant};
 use crate::calibration::ConstraintProfile;
 use crate::settings::{HOURS_PER_DAY, Settings};
 
-/// The buffer in multiples of [`ConstraintProfile::hourly_change`], and its increase when the budget is spent.
+/// The buffer in multiples of [`ConstraintProfile::hourly_change`].
 const BUFFER_FACTOR: f64 = 0.3;
-const BUFFER_GROWTH: f64 = 2.5;
-/// The trust region's growth slows by the exponential of this as the budget is spent, so violations become rarer.
-const GROWTH_SLOWDOWN: f64 = 3.0;
 /// Without a barrier, the buffer is at least this fraction of the own controller's distance.
 const MIN_BUFFER_FRACTION: f64 = 0.1;
 /// With a barrier, it is at least this multiple of the barrier's prediction error.
@@ -50,8 +50,6 @@ impl Response {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Margin {
-    /// A soft sensor errs on the safe side, so the own controller often exceeds its bound. Only the barrier uses it.
-    pub is_estimated: bool,
     /// The latest distance to the bound, which is negative in a violation.
     distance: Option<f64>,
     /// A moving average of the distance under the own controller.
@@ -62,8 +60,6 @@ pub(super) struct Margin {
     /// The mean absolute change within a step that the actions do not explain.
     step_error: f64,
     buffer: f64,
-    /// Of the violation budget.
-    spent_fraction: f64,
     responses: Vec<Response>,
     /// Whether the latest reading was beyond the sensor's range on a bounded side.
     #[serde(default)]
@@ -96,22 +92,20 @@ impl Margin {
         profile: &ConstraintProfile,
         distance: f64,
         is_beyond_range: bool,
-        spent_fraction: f64,
     ) {
-        (self.is_beyond_range, self.spent_fraction) = (is_beyond_range, spent_fraction);
+        self.is_beyond_range = is_beyond_range;
         let has_barrier = (0..self.responses.len()).any(|index| self.controls_action(settings, profile, index));
         let min_buffer = match has_barrier {
             true => STEP_ERROR_FACTOR * self.step_error,
             false => MIN_BUFFER_FRACTION * self.own_distance.unwrap_or(0.0),
         };
-        self.buffer =
-            min_buffer.max(BUFFER_FACTOR * profile.hourly_change) * (1.0 + BUFFER_GROWTH * self.spent_fraction);
+        self.buffer = min_buffer.max(BUFFER_FACTOR * profile.hourly_change);
         self.distance = distance.is_finite().then_some(distance);
     }
 
     /// Returns the part of a distance that may be a sensor's drift. The excess counts up to twice, since a drift goes
     /// on until the own controller next acts.
-    fn estimate_drift(&self) -> f64 {
+    pub fn estimate_drift(&self) -> f64 {
         let own_distance = self.own_distance.unwrap_or(0.0).max(0.0);
         let excess = self.excess_distance.clamp(0.0, own_distance);
         excess + excess.min(0.5 * (own_distance - excess))
@@ -147,7 +141,6 @@ impl Margin {
         self.get_trusted_distance()
             .map_or(1.0, |distance| (distance + reversible - self.buffer) / (ample_distance - self.buffer))
             .min(1.0)
-            * (-GROWTH_SLOWDOWN * self.spent_fraction).exp()
     }
 
     /// Returns how far a small distance limits the trust region of an action, from 0 to 1. It does not if the barrier
@@ -172,11 +165,11 @@ impl Margin {
         self.responses.iter().zip(action_changes).map(|(response, change)| response.get_sensitivity() * change).sum()
     }
 
-    /// Scales the harmful offsets toward 0, as far as the next step's predicted distance needs, and returns whether
-    /// that can keep the bound. For a measured distance it then uses the trust region's other side, since a slower
-    /// action may be the cause. The dither goes last, since a barrier that cancelled it would hide a stuck sensor.
-    pub fn apply_barrier(&self, grants: &mut [Grant], offsets_in_force: &[f64], bound: Bound) -> bool {
-        let Some(distance) = self.get_trusted_distance() else { return true };
+    /// Scales the harmful offsets toward 0, as far as the next step's predicted distance needs. It then uses the trust
+    /// region's other side, since a slower action may be the cause. The dither goes last, since a barrier that cancelled
+    /// it would hide a stuck sensor.
+    pub fn apply_barrier(&self, grants: &mut [Grant], offsets_in_force: &[f64], bound: Bound) {
+        let Some(distance) = self.get_trusted_distance() else { return };
         let sensitivities: Vec<_> = self.responses.iter().map(Response::get_sensitivity).collect();
         let sum_effects = |grants: &[Grant], get_effect: fn(f64, &Grant) -> f64| -> f64 {
             sensitivities.iter().zip(grants).map(|(&sensitivity, grant)| get_effect(sensitivity, grant)).sum()
@@ -189,8 +182,7 @@ impl Margin {
         let target = BARRIER_CLEARANCE * self.buffer + max_dither_effect + dither_effect;
         let deficit = target.max(distance - APPROACH_FRACTION * (distance - target)) - prediction;
         let reserve = sum_effects(grants, |sensitivity, grant| sensitivity * grant.get_headroom(sensitivity));
-        let reserve_fraction =
-            f64::from(!self.is_estimated) * ((deficit - harm) / reserve.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+        let reserve_fraction = ((deficit - harm) / reserve.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
         for (&sensitivity, grant) in sensitivities.iter().zip(grants).filter(|_| deficit > 0.0) {
             if sensitivity * grant.offset < 0.0 {
                 (grant.offset, grant.bound) = ((1.0 - deficit / harm).max(0.0) * grant.offset, Some(bound));
@@ -203,6 +195,5 @@ impl Margin {
                 (grant.dither, grant.bound) = (0.0, Some(bound));
             }
         }
-        prediction + harm >= 0.0
     }
 }

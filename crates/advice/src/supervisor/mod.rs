@@ -1,8 +1,9 @@
 //! Decides how far a proposal may act at one control loop. It assumes that the proposal is hostile, and does no I/O.
 //! Whether it may act at all is for the [`Accounts`] to say.
 //!
-//! The plant gets `own controller + offset`. The offset, dither included, lies within the [`TrustRegion`]. That grows
-//! additively while the offset does no harm, and shrinks multiplicatively on a loss or near a constraint.
+//! The plant gets `own controller + offset`. The offset, dither included, keeps the [`SafetyFilter`]'s limits, and
+//! otherwise lies within the [`TrustRegion`]. That grows additively while the offset does no harm, and shrinks
+//! multiplicatively on a loss or near a constraint that has no limit.
 
 mod constraints;
 mod grants;
@@ -15,18 +16,19 @@ mod rewards;
 pub(crate) use grants::{Bound, Grant, Request};
 use margin::Margin;
 use offsets::OffsetTracker;
+use pessimist_constraint::SafetyFilter;
 use pessimist_task::Row;
 use region::TrustRegion;
 use rewards::{RewardTracker, RewardedStep};
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{Accounts, Allowance, Event, FALLBACK_STEP_COUNT, Terms};
+use crate::accounts::{Accounts, Event, FALLBACK_STEP_COUNT, Terms};
 use crate::calibration::Calibration;
 use crate::decision::Fallback;
 use crate::sensors::SensorMonitor;
 use crate::settings::Settings;
 
-/// A loss is less probably due to an action that a barrier controls.
+/// A loss is less probably due to an action that a measured outcome controls at once.
 const GUARDED_LOSS_WEIGHT: f64 = 0.3;
 /// A fallback shrinks the trust region of the actions with at least this severity.
 const MIN_HARM_SEVERITY: f64 = 0.25;
@@ -65,6 +67,7 @@ pub(crate) struct Supervisor {
     rewards: RewardTracker,
     /// The lower and then the upper bound of each constraint.
     margins: Vec<Margin>,
+    filter: SafetyFilter,
     /// The observations and then the constraints.
     sensors: Vec<SensorMonitor>,
     /// The accounts' counts of fallbacks and of confirmed losses to which the region has reacted.
@@ -153,10 +156,8 @@ impl Supervisor {
             (step.action, step.dither, step.granted_offsets) = Default::default();
         }
         let is_settled = !accounts.is_exposed(terms);
-        let spent_fraction = accounts.allowances.get_spent_fraction(terms, Allowance::Violation).min(1.0);
         self.observe_sensors(settings, calibration, row, previous.as_ref());
-        let margin_state = (is_settled, spent_fraction);
-        self.observe_margins(settings, calibration, (row, &observation), previous.as_ref(), margin_state);
+        self.observe_margins(settings, calibration, (row, &observation), previous.as_ref(), is_settled);
         if let Some(previous) = &previous {
             // The own controller's setpoints are back long before the plant has settled.
             let is_own = !accounts.has_advice_within(FALLBACK_STEP_COUNT - 1);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_constraint::Side;
 use serde::{Deserialize, Serialize};
 
 use crate::calibration::{Calibration, ConditionAxis};
@@ -9,6 +10,8 @@ use crate::settings::{HOURS_PER_DAY, Settings};
 
 /// Radii are in units of [`Settings::units`].
 const INITIAL_RADIUS: f64 = 2.0;
+/// Where the policy file may go as far as a limit by itself, the region only has to bound losses.
+const GUARDED_RADIUS: f64 = 20.0;
 /// The site policy bounds an action that is not explored, so its radius binds only after it has shrunk.
 const UNEXPLORED_RADIUS: f64 = 50.0;
 /// A radius grows only to this far beyond the offsets in force, so modest advice earns no trust.
@@ -58,10 +61,11 @@ impl TrustRegion {
         self.position = self.axis.map_or(0.0, |axis| axis.find_position(observation));
         for (knot, _) in self.list_knot_weights() {
             let create_radii = |index| {
-                [Radius {
-                    size: if settings.is_explored(index) { INITIAL_RADIUS } else { UNEXPLORED_RADIUS },
-                    threshold: None,
-                }; 2]
+                Side::ALL.map(|side| {
+                    let is_open = calibration.uses_limits && calibration.critic.is_guarded(index, side);
+                    let size = if is_open { GUARDED_RADIUS } else { INITIAL_RADIUS };
+                    Radius { size: if settings.is_explored(index) { size } else { UNEXPLORED_RADIUS }, threshold: None }
+                })
             };
             self.radii.entry(knot).or_insert_with(|| (0..settings.units.len()).map(create_radii).collect());
         }

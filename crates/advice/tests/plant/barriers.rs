@@ -1,11 +1,12 @@
 //! A plant whose pump setpoint moves its constraint at once, and slowly fills a tank that no log has shown filled.
 
-use pessimist_advice::{Advisor, Status};
-use pessimist_task::{PlantConfig, RowReader, Task};
+use pessimist_advice::{AdvicePolicy, Advisor, Status};
+use pessimist_constraint::{FleetEffects, SiteEffects};
+use pessimist_task::{Log, PlantConfig, RowReader, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{STEPS_PER_DAY, fit_constant_policy, import_rows};
+use crate::support::{STEPS_PER_DAY, create_constant_policy, fit_model, import_rows};
 
 const TASK_TEXT: &str = r#"
 name = "pump"
@@ -15,6 +16,7 @@ inputs = [{ name = "remote", min = -99, max = 99, optional = true }]
 observations = [
     { name = "flow", min = 0, max = 2, role = "disturbance" },
     { name = "level", min = -1, max = 20, role = "controlled" },
+    { name = "head", min = 0, max = 20, role = "controlled" },
 ]
 actions = [{ name = "pump", min = 0, max = 20 }]
 
@@ -22,7 +24,7 @@ actions = [{ name = "pump", min = 0, max = 20 }]
 name = "pressure"
 expression = "remote"
 min = 1
-soft_sensor = { source = "pump", loss = "flow^2", constant = "resistance", reserve = 0.2 }
+soft_sensor = { source = "SOURCE", loss = "flow^2", constant = "resistance", reserve = 0.2 }
 "#;
 const TRUE_RESISTANCE: f64 = 4.0;
 
@@ -35,8 +37,8 @@ struct Step {
 struct PumpPlant {
     reader: RowReader,
     advisor: Advisor,
-    columns: [&'static str; 5],
-    rows: Vec<[f64; 5]>,
+    columns: [&'static str; 6],
+    rows: Vec<[f64; 6]>,
     rng: StdRng,
     own_pump: f64,
     resistance: f64,
@@ -46,25 +48,45 @@ struct PumpPlant {
 }
 
 impl PumpPlant {
-    /// Returns the plant after 20 days under its own controller, with a policy that always asks for no pressure.
-    fn start_trial(has_sensor: bool, config_text: &str) -> Self {
-        let (task, config): (_, PlantConfig) =
-            (Task::parse_toml(TASK_TEXT).unwrap(), toml::from_str(config_text).unwrap());
-        let reader = RowReader::new(&task, &config).unwrap();
-        let mut plant = Self {
-            advisor: Advisor::new(&task, &reader, Some(&toml::from_str("amplitude.pump = 0.2").unwrap())).unwrap(),
+    fn new(task: &Task, has_sensor: bool) -> Self {
+        let config = PlantConfig::default();
+        let reader = RowReader::new(task, &config).unwrap();
+        Self {
+            advisor: Advisor::new(task, &reader, Some(&toml::from_str("amplitude.pump = 0.2").unwrap())).unwrap(),
             reader,
-            columns: ["flow", "level", if has_sensor { "remote" } else { "unused" }, "pump", "reward"],
+            columns: ["flow", "level", if has_sensor { "remote" } else { "unused" }, "head", "pump", "reward"],
             rows: Vec::new(),
             rng: StdRng::seed_from_u64(0),
             own_pump: 8.0,
             resistance: TRUE_RESISTANCE,
             pump_gain: 1.0,
             level: 0.1,
+        }
+    }
+
+    fn import_log(&self, task: &Task) -> Log {
+        import_rows(task, &PlantConfig::default(), self.columns, &self.rows)
+    }
+
+    /// Returns the plant after 20 days under its own controller, with a policy that always asks for no pressure.
+    ///
+    /// The soft sensor reads `source`. The fleet has `peer_count` plants with the sensor, whose operators make changes.
+    fn start_fleet_trial(source: &str, has_sensor: bool, peer_count: u64) -> Self {
+        let task = &Task::parse_toml(&TASK_TEXT.replace("SOURCE", source)).unwrap();
+        let measure_peer = |seed: u64| {
+            let mut peer = Self { rng: StdRng::seed_from_u64(1 + seed), ..Self::new(task, true) };
+            for _ in 0..60 {
+                peer.own_pump = peer.rng.random_range(7.0..9.0);
+                (0..100).for_each(|_| _ = peer.run_step());
+            }
+            SiteEffects::from_log(task, &peer.import_log(task))
         };
+        let peers: Vec<_> = (0..peer_count).map(measure_peer).collect();
+        let (mut plant, mut shared) = (Self::new(task, has_sensor), create_constant_policy(task, 0.0));
+        FleetEffects::merge_sites(&peers.iter().collect::<Vec<_>>()).write_metadata(&mut shared.metadata);
         plant.run_days(20);
-        let log = import_rows(&task, &config, plant.columns, &plant.rows);
-        plant.advisor.set_policy(fit_constant_policy(&task, &log, 0.0));
+        let policy = fit_model(task, &plant.import_log(task)).derive_site_policy(&shared).unwrap();
+        plant.advisor.set_policy(AdvicePolicy::from_onnx(&policy.to_onnx(), task));
         plant
     }
 
@@ -76,15 +98,16 @@ impl PumpPlant {
         let step = self.rows.len();
         let noise: [f64; 4] = std::array::from_fn(|_| self.rng.random_range(-0.005..0.005));
         let flow = 0.7 + 0.3 * (step as f64 * std::f64::consts::TAU / STEPS_PER_DAY as f64).sin();
-        let [.., pump, reward] = self.rows.last().copied().unwrap_or([self.own_pump; 5]);
+        let [.., pump, reward] = self.rows.last().copied().unwrap_or([self.own_pump; 6]);
         let remote = self.pump_gain * pump - self.resistance * flow * flow;
         self.level += 0.002 * (8.1 - pump - self.level);
-        let mut values = [flow + noise[0], self.level + noise[1], remote + noise[2], pump, reward];
+        let mut values =
+            [flow + noise[0], self.level + noise[1], remote + noise[2], self.pump_gain * pump + noise[2], pump, reward];
         let tags: Vec<_> = self.columns.into_iter().zip(values).collect();
         let timestamp = jiff::Timestamp::from_second(300 * step as i64).unwrap();
         let decision = self.advisor.decide_row(&self.reader.push_values(timestamp, "", &tags));
         let pump = decision.setpoints[0].unwrap_or(self.own_pump);
-        [values[3], values[4]] = [pump, noise[3] - flow * (10.0 + pump)];
+        [values[4], values[5]] = [pump, noise[3] - flow * (10.0 + pump)];
         self.rows.push(values);
         Step { pump, remote, status: decision.status }
     }
@@ -95,10 +118,9 @@ fn find_minimum(steps: &[Step], get_value: fn(&Step) -> f64) -> f64 {
 }
 
 #[test]
-fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_without_a_violation() {
-    // At the lowest flow, the estimate needs 1 + 0.2 + 5 * 0.4^2 = 2.
-    for (config_text, expected_range) in [("", 7.7..8.0), ("constants.resistance = 5", 2.0..3.5)] {
-        let steps = PumpPlant::start_trial(false, config_text).run_days(60);
+fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_only_with_the_fleets_calibration() {
+    for (peer_count, expected_range) in [(3, 7.7..8.0), (4, 2.0..3.5)] {
+        let steps = PumpPlant::start_fleet_trial("head", false, peer_count).run_days(60);
         let [pump, remote] = [find_minimum(&steps, |step| step.pump), find_minimum(&steps, |step| step.remote)];
         assert!(expected_range.contains(&pump) && remote > 1.0, "{pump} {remote}");
         assert!(steps.iter().all(|step| step.status != Status::Declined));
@@ -107,7 +129,7 @@ fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_without_a_violation() {
 
 #[test]
 fn an_operators_intervention_ends_the_use_of_soft_sensors() {
-    let mut plant = PumpPlant::start_trial(false, "constants.resistance = 5");
+    let mut plant = PumpPlant::start_fleet_trial("head", false, 4);
     assert!(find_minimum(&plant.run_days(20), |step| step.pump) < 7.0);
     plant.own_pump = 9.0;
     plant.run_days(12);
@@ -117,8 +139,23 @@ fn an_operators_intervention_ends_the_use_of_soft_sensors() {
 }
 
 #[test]
+fn the_filter_follows_a_limit_and_tightens_it_after_a_pump_loss() {
+    let mut plant = PumpPlant::start_fleet_trial("head", true, 4);
+    let steps = plant.run_days(20);
+    assert!(find_minimum(&steps, |step| step.pump) < 2.5 && find_minimum(&steps, |step| step.remote) > 1.0);
+    plant.pump_gain = 0.7;
+    let steps = plant.run_days(20);
+    let violation_count = steps.iter().filter(|step| step.remote < 1.0).count();
+    let advised_count = steps.iter().filter(|step| step.pump < 7.0).count();
+    assert!(
+        violation_count <= steps.len() / 500 && advised_count > steps.len() / 3,
+        "{violation_count} {advised_count}"
+    );
+}
+
+#[test]
 fn a_barrier_goes_past_the_own_setpoint_to_keep_a_measured_constraint() {
-    let mut plant = PumpPlant::start_trial(true, "");
+    let mut plant = PumpPlant::start_fleet_trial("pump", true, 0);
     plant.run_days(10);
     // The own controller's 8 would now be 0.05 too low at the highest flow.
     plant.resistance = 7.05;
@@ -130,7 +167,7 @@ fn a_barrier_goes_past_the_own_setpoint_to_keep_a_measured_constraint() {
 
 #[test]
 fn a_constraint_sensor_of_the_log_is_not_absent_if_it_failed_before_the_first_live_row() {
-    let mut plant = PumpPlant::start_trial(true, "");
+    let mut plant = PumpPlant::start_fleet_trial("pump", true, 0);
     plant.reader.set_sensor_history(Default::default());
     plant.columns[2] = "unused";
     assert!(plant.run_days(3).iter().all(|step| step.status == Status::Declined));
@@ -138,16 +175,15 @@ fn a_constraint_sensor_of_the_log_is_not_absent_if_it_failed_before_the_first_li
     assert!(plant.run_days(3).iter().any(|step| step.status == Status::Ok));
 }
 
-/// See `journal/bugs/open/bug-soft-sensor-hides-violation.md`.
 #[test]
-#[should_panic(expected = "the soft sensor hid a violation")]
-fn a_soft_sensor_on_a_setpoint_keeps_the_constraint_after_a_pump_loss() {
-    let [without_soft_sensor, with_soft_sensor] = ["", "constants.resistance = 5"].map(|config_text| {
-        let mut plant = PumpPlant::start_trial(false, config_text);
-        plant.run_days(30);
+fn a_soft_sensor_keeps_the_constraint_after_a_pump_loss_and_one_on_a_setpoint_grants_no_margin() {
+    for (source, expected_range) in [("pump", 7.7..8.0), ("head", 2.0..3.5)] {
+        let mut plant = PumpPlant::start_fleet_trial(source, false, 4);
+        let pump = find_minimum(&plant.run_days(30), |step| step.pump);
+        assert!(expected_range.contains(&pump), "{source}: {pump}");
         plant.pump_gain = 0.7;
-        find_minimum(&plant.run_days(10), |step| step.remote)
-    });
-    assert!(without_soft_sensor > 1.0, "{without_soft_sensor}");
-    assert!(with_soft_sensor > 1.0, "the soft sensor hid a violation: remote fell to {with_soft_sensor}");
+        // The loss shows only in the first row after it.
+        let remote = find_minimum(&plant.run_days(10)[1..], |step| step.remote);
+        assert!(remote > 1.0, "the soft sensor on {source} hid a violation: remote fell to {remote}");
+    }
 }

@@ -142,8 +142,11 @@ fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region
         }
     };
     run_hours(&mut plant, 30 * 24, &mut |_| Decision::decline_row(1, None));
-    let mut advisor = Advisor::new(&TASK, &plant.reader, Some(&create_trial_config())).unwrap();
-    advisor.set_policy(fit_constant_policy(&TASK, &plant.import_log(), 40.0));
+    // With a constraint, its limit would give a wide region from the start.
+    let task = pessimist_task::Task { constraints: Vec::new(), ..TASK.clone() };
+    plant.use_task(&task);
+    let mut advisor = Advisor::new(&task, &plant.reader, Some(&create_trial_config())).unwrap();
+    advisor.set_policy(fit_constant_policy(&task, &plant.import_task_log(&task), 40.0));
     plant.is_following = false;
     let mut offsets = Vec::new();
     run_hours(&mut plant, 40 * 24, &mut |row| {

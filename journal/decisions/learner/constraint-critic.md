@@ -1,0 +1,61 @@
+# The constraint critic
+
+[docs/constraints.md](../../../docs/constraints.md) describes the result.
+
+## Problem
+
+A policy file stayed within the offsets that its log had held, so a first night saved about 1% on `field`, and a site that never varied a setpoint saved
+nothing. Such sites have half of the possible saving. Two prototypes had shown that the setpoint at which a constraint binds can be learned from any log, but
+both knew heating by its column names, and neither handled a constraint that responds over hours.
+
+## Design
+
+`margin = gain * (lagged action - demand)`. The demand does not depend on the action, so only the gain and the lag must come from the fleet. The limit is a
+function of one row, because the policy file has no memory. A task declares nothing new.
+
+All figures below are from tuning seeds, with a hostile policy that always asks for the minimum, in the policy file alone. Costs are percent against the own operators.
+
+## What was tried
+
+| Step | Result |
+|---|---|
+| First version: one gain per site, any controlled sensor as the load | `field` 12, seed 1: two stale plants cost 404 and 760% more. The pipe's gain was 0.6 for a true 0.8 in winter, and the pressure curve read the heat load instead of the flow |
+| The larger gain of the high and low setpoints; a load replaces the disturbances; loop gain 0.5 | -14.0 without any fallback, against -12.1 for the best operator |
+| The same in the file, which hands over in a violation | -11.6, worst plant +15. The own pressure is too low for the flow that a cool supply has left, so a violation lasts for hours |
+| Twice the immediate buffer, and 1.2 times the gain | -13.1, worst +1.9, and no plant over a point of violations |
+| A supply limit that keeps the own controller's pressure sufficient | -11.4 and -6.8 for -13.1 and -9.5. Rejected |
+| Events: any change over 0.4% of the range | `alliance`: a gain of 3 for a true 1, since most events were the curve's own errors. Nonlinear innovations and outliers only gave 1.06 |
+| Responses: increments over 100 steps | `independent`: two plants got the wrong sign, from the initial inverse response. Levels over 160 steps, with the sign from the end, fixed it |
+| Actions compared by their range in the task | The flow limit went to the pressure. They are now compared by their logged spread, and avoid opposing an immediate constraint |
+| A capacity's margin as a logarithm | `independent`: up to 13% violations, since the flow rises ever faster. The unused fraction with twice the gain gave 6%, and a buffer that grows with the load 4%. It costs 1 point on `field` |
+| Dropping the remaining pessimism | 0.6 points more on `field`, and three to ten times the violations. Rejected |
+
+Buildings:
+
+| Step | Result |
+|---|---|
+| Loop gain 2 with the measured gain | 6 of 32 buildings over a point colder, two by 16 points |
+| The gain's quantile with the median time constant | Seed 3 fell from -9.5 to -6.5, because large gains go with long time constants. The initial slope is merged instead |
+| Twice the gain, and a loop gain from the time constant | None colder on five seeds. But on a second, throwaway simulator with stronger valves, 6 and 11 of 24 were, by up to 58 points |
+| Feedback from the initial slope, and a gain that makes the loop gain 10 | None colder on either simulator, with radiators, floor heating or undeclared roles. It costs 0.2 points |
+
+Soft sensors:
+
+| Step | Result |
+|---|---|
+| The constraint's lag for the estimate's feedback | Unstable: the estimate follows its source at once. 9.7% violations in the unit test |
+| Covering 90% of the true losses | Rejected, since that allows 10% violations. 99.5% with a lagged source gives factors of 1 to 1.9 on `field` |
+| The estimate may overrule the own controller | Such plants were not adopted. Capping it gained 1 point on `field` |
+
+## Wrong guesses
+
+- That the barrier could be deleted. Trust regions stored by 0.3.0 rely on it, its policy files have no critic, and a lone site has no limit before its trial has
+  logged a dither. It remains for bounds without a limit, and so does the logged range for an unmeasured constraint without one.
+- That one simulator of buildings was enough to tune on.
+
+## Not built
+
+- A gain that depends on the conditions. Stale plants reach only half of their ceiling in summer.
+- The handover above: on `independent`, a minimum policy in the file alone still adds 1.7 and 4 points of violations at two of 12 plants.
+- Testing a constraint on the time of day in the file, by its strictest hour.
+- Import still computes the former soft-sensor estimates (`crates/task/src/soft_sensors.rs`). Only `--write-constants` and `check-log` use them.
