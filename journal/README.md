@@ -45,6 +45,8 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [import-ambiguities](decisions/import/import-ambiguities.md): Hidden cells, stated units and local times
 - [log-import](decisions/import/log-import.md): Log import
+- [resampler](decisions/import/resampler.md): One resampler on a fixed grid
+- [signal-contracts](decisions/import/signal-contracts.md): Contracts instead of run-time guesses
 
 ## Decisions: supervisor
 

@@ -249,12 +249,7 @@ def test_swapped_daily_workbooks_without_a_text_date_are_refused(check_log):
     assert check_log(create_daily_workbooks(range(1, 11), is_swapped=False))["transition_count"] == 24 * 10 - 1
 
 
-ONE_DATE_MARK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/open/bug-swapped-dates-in-daily-workbooks.md"
-)
-
-
-@pytest.mark.parametrize("days", [pytest.param([3], marks=ONE_DATE_MARK), [3, 4]])
+@pytest.mark.parametrize("days", [[3], [3, 4]])
 def test_one_or_two_swapped_daily_workbooks_are_not_misdated(check_log, days):
     report = check_log(create_daily_workbooks(days, is_swapped=True))
     if isinstance(report, str):

@@ -311,3 +311,38 @@ def test_draft_keeps_the_units_that_tell_two_tags_apart(run_command, tmp_path):
     assert all(f'"{tag}"' in text for tag in ["Heat [MW]", "Heat [MWh]", "Supply setpoint"]), text
     report = json.loads(run_command("check-log", "task.toml", "--config", "site.toml", "--json"))
     assert report["transition_count"] == STEP_COUNT - 1
+
+
+def write_opaque_export(path, prefix, efficiency=0.9):
+    """Returns the tag of each of the template's required columns."""
+    tags = {name: f"{prefix}.AI{index}" for index, name in enumerate(PLANT)}
+    columns = PLANT | {"fuel_meter": PLANT["fuel_meter"] * 0.9 / efficiency}
+    rows = [[time.isoformat(), *values] for time, *values in zip(TIMES, *columns.values(), strict=True)]
+    path.write_text("".join(",".join(map(str, row)) + "\n" for row in [["time", *tags.values()], *rows]))
+    return tags
+
+
+def test_opaque_tags_are_answered_once_for_all_sites_with_that_export(run_command, tmp_path):
+    run_command("init", "--template", "district-heating")
+    sites = tmp_path / "sites"
+    sites.mkdir()
+    tags = write_opaque_export(sites / "b1.csv", "City/B1")
+    write_opaque_export(sites / "b2.csv", "City/B1")
+    write_opaque_export(sites / "b17.csv", "City/B17", efficiency=0.8)
+    write_opaque_export(sites / "other.csv", "City/B3")
+    (sites / "other.csv").write_text((sites / "other.csv").read_text().replace("AI2", "AI9"))
+    output = run_command("init", "sites/b1.csv", "--task", "task.toml")
+    keys = [line[2:].split(":")[0] for line in output.splitlines() if line.startswith("- ")]
+    assert len(keys) <= 16
+    answer_questions(sites / "b1.toml", [(tags | PLANT_ANSWERS | {"time_zone": ZONE})[key] for key in keys])
+    run_command("check-log", "task.toml", "--config", "sites/b1.toml", "--write-constants", "--write-signals")
+    assert tomllib.loads((sites / "b1.toml").read_text())["signals"]["columns"]["fuel_meter"]["kind"] == "counter"
+
+    arguments = ["init", *map(str, sites.iterdir()), "--task", "task.toml", "--like", "sites/b1.toml"]
+    assert "other.csv: it lacks the tags" in run_command(*arguments, expected_status=1)
+    assert not (sites / "other.toml").exists()
+    for site, efficiency in [("b2", 0.9), ("b17", 0.8)]:
+        report = json.loads(run_command("check-log", "task.toml", "--config", f"sites/{site}.toml", "--json"))
+        config = tomllib.loads((sites / f"{site}.toml").read_text())
+        assert (report["transition_count"], config["constants"]["usual_efficiency"]) == (TRANSITION_COUNT, efficiency)
+        assert "signals" not in config

@@ -26,6 +26,8 @@ const MAX_LEAD_MICROSECONDS: i64 = 600_000_000;
 #[derive(Clone)]
 pub struct Advisor {
     setpoints: Setpoints,
+    /// Shares its state with the reader of the rows, which must read them as the policy's log was read.
+    reader: RowReader,
     step_seconds: f64,
     /// It has no amplitudes unless `has_trial`.
     trial: TrialConfig,
@@ -69,6 +71,7 @@ impl Advisor {
         let (task_hash, equipment_changed) = (task.compute_hash(), settings.equipment_changed);
         Ok(Self {
             setpoints: Setpoints::new(task, reader),
+            reader: reader.clone(),
             step_seconds: task.step_seconds,
             trial,
             has_trial,
@@ -108,6 +111,10 @@ impl Advisor {
 
     /// [`Fallback::Baseline`] stands for a withdrawal, and ends the offsets.
     pub(crate) fn set_shared_policy(&mut self, policy: Result<Arc<AdvicePolicy>, Fallback>) {
+        if let Ok(policy) = &policy {
+            policy.configure_reader(&self.reader);
+            self.settings.sensor_contracts = self.reader.list_declared_contracts();
+        }
         let start_schedule = |policy: Arc<AdvicePolicy>| match self.start_schedule(&policy) {
             Ok(()) => Ok(policy),
             Err(error) => Err(Fallback::Declined(format!("{error:#}"))),
@@ -318,6 +325,7 @@ impl Advisor {
     fn observe_outcome(&mut self, row: &Row, is_new: bool) -> Result<(Arc<AdvicePolicy>, Proposal), Fallback> {
         let policy = self.policy.clone()?;
         let supervisor = &mut self.monitors.series.get_mut(&row.series).expect("the step has begun").supervisor;
+        supervisor.record_rewards(row);
         let explored_ranges = if self.settings.has_exploration() { supervisor.get_explored_ranges() } else { &[] };
         let proposal = policy.propose_action(&row.observation, explored_ranges);
         let calibration = policy

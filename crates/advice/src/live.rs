@@ -109,7 +109,6 @@ impl LiveAdvisor {
         let policy = version.clone().map_err(Fallback::Baseline).and_then(|_| {
             let policy = AdvicePolicy::load_file(&self.policy_path, &self.task);
             let policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")))?;
-            self.reader.set_untrained_columns(policy.get_absent_columns());
             Ok(Arc::new(policy))
         });
         self.shadow.iter_mut().chain([&mut self.advisor]).for_each(|advisor| advisor.set_shared_policy(policy.clone()));

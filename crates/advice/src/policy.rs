@@ -145,12 +145,12 @@ impl AdvicePolicy {
         Ok(Self { kind, observations: task.observations.clone(), origin, has_calibration })
     }
 
-    /// Returns the optional columns that the plant's log lacked. The shared policy has no such log.
-    pub fn get_absent_columns(&self) -> &[String] {
-        match &self.kind {
-            PolicyKind::Site(_, calibration) => &calibration.absent_columns,
-            PolicyKind::Shared(..) => &[],
-        }
+    /// Makes `reader` lack the columns, and apply the contracts, of the plant's log. The shared policy has no such log.
+    pub(crate) fn configure_reader(&self, reader: &pessimist_task::RowReader) {
+        let empty = Calibration::default();
+        let calibration = self.get_calibration().unwrap_or(&empty);
+        reader.set_untrained_columns(&calibration.absent_columns);
+        reader.set_proposed_signals(&calibration.signals);
     }
 
     /// Exploration may act where the evidence is insufficient, but never under a veto.

@@ -7,6 +7,7 @@
 mod table_tests;
 
 use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_task::SignalContract;
 use serde::{Deserialize, Serialize};
 
 /// A working sensor's hourly mean leaves a band of this many standard errors from time to time.
@@ -179,12 +180,13 @@ impl SensorMonitor {
     /// `expected_change` is the effect of the dither, or `None` if the setpoints need not have moved the sensor.
     pub fn observe_value(
         &mut self,
-        profile: &SensorProfile,
+        (profile, declared): (&SensorProfile, &SignalContract),
         value: f64,
         expected_change: Option<f64>,
         steps_per_hour: f64,
     ) {
-        if !value.is_finite() {
+        // Only the row reader can evaluate a rest condition.
+        if !value.is_finite() || declared.rests_when.is_some() {
             return;
         }
         let run_length = self.repeat_count + 1;
@@ -199,7 +201,8 @@ impl SensorMonitor {
         let speed_ratio = (profile.update_step_count.unwrap_or(1) as f64 / run_length as f64).max(1.0);
         let expected_change =
             expected_change.map(|change| if profile.update_step_count.is_some() { 0.0 } else { change });
-        if profile.resting_values.contains(&(value as f32)) {
+        let declared_values = declared.rests_at.iter().flatten().map(|&value| value as f32);
+        if declared_values.chain(profile.resting_values.iter().copied()).any(|other| other == value as f32) {
             return self.observe_movement(profile, value, None, steps_per_hour);
         }
         // A coarse or slowly updated feed repeats its reading while the plant moves, so only the run's length counts.
@@ -208,7 +211,9 @@ impl SensorMonitor {
             self.observe_movement(profile, value, expected_change, speed_ratio * steps_per_hour);
         }
         let factor = if is_coarse && profile.is_disturbance { COARSE_DISTURBANCE_FACTOR } else { 1 };
-        if self.repeat_count >= profile.max_repeat_count.max(factor * count_improbable_repeats(self.repeat_rate)) {
+        let max_repeat_count = profile.max_repeat_count.max(factor * count_improbable_repeats(self.repeat_rate));
+        // The row reader applies a declared limit, which knows more about a coarse feed than the log does.
+        if self.repeat_count >= max_repeat_count && !(is_coarse && declared.max_constant_seconds.is_some()) {
             self.fault = Some(SensorFault::Frozen);
         }
     }
@@ -247,7 +252,10 @@ impl SensorMonitor {
 
     pub fn describe_fault(&self, name: &str) -> Option<String> {
         self.fault.map(|fault| match fault {
-            SensorFault::Frozen => format!("{name} is frozen at {}", self.value as f32),
+            SensorFault::Frozen => format!(
+                "{name} is frozen at {}; if that is real, set rests_at or max_constant_seconds for its column in [signals]",
+                self.value as f32
+            ),
             SensorFault::Stuck => format!("{name} is stuck: it varies only by its noise"),
         })
     }
@@ -283,7 +291,7 @@ mod tests {
         let profile = SensorProfile::from_values(&round_values(&generate_temperatures(0), 0.01), true, 12.0).unwrap();
         let mut monitor = SensorMonitor::default();
         let has_fault = |&index: &usize| {
-            monitor.observe_value(&profile, values[index], None, 12.0);
+            monitor.observe_value((&profile, &SignalContract::default()), values[index], None, 12.0);
             monitor.fault.is_some()
         };
         (0..values.len()).filter(has_fault).collect()
@@ -329,7 +337,7 @@ mod tests {
             let (mut monitor, start, end) = (SensorMonitor::default(), 2000, 3000);
             live[start..end].fill(50.0);
             for (index, &value) in live.iter().enumerate() {
-                monitor.observe_value(&profile, value, Some(1.0), 12.0);
+                monitor.observe_value((&profile, &SignalContract::default()), value, Some(1.0), 12.0);
                 if !(start..start + max_delay).contains(&index) {
                     assert_eq!(monitor.fault.is_some(), (start..end).contains(&index), "{hold_count} {index}");
                 }
@@ -346,7 +354,7 @@ mod tests {
         let Some(profile) = SensorProfile::from_values(logged, false, 12.0) else { return Vec::new() };
         let mut monitor = SensorMonitor::default();
         let has_fault = |&index: &usize| {
-            monitor.observe_value(&profile, live[index], expected_change, 12.0);
+            monitor.observe_value((&profile, &SignalContract::default()), live[index], expected_change, 12.0);
             monitor.fault.is_some()
         };
         (0..live.len()).filter(has_fault).collect()
@@ -418,14 +426,6 @@ mod tests {
         let mut logged = generate_constraint(0, 0.001, 1);
         logged.chunks_mut(STEPS_PER_DAY).for_each(|day| day[..STEPS_PER_DAY / 2].fill(0.0));
         assert!(list_constraint_faults(&logged, &logged, Some(0.0)).is_empty(), "a working sensor has a fault");
-    }
-
-    /// See `journal/bugs/open/bug-coarse-live-constraint-declined.md`.
-    #[test]
-    #[should_panic(expected = "a working sensor has a fault")]
-    fn a_constraint_that_is_much_coarser_live_than_in_the_log_has_no_fault() {
-        let indexes = list_constraint_faults(&generate_constraint(0, 0.01, 1), &generate_constraint(1, 1.0, 1), None);
-        assert!(indexes.iter().all(|&index| index < 2 * STEPS_PER_DAY), "a working sensor has a fault");
     }
 
     /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.

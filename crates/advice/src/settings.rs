@@ -1,6 +1,6 @@
 //! What is the same for every series and step of a plant.
 
-use pessimist_task::{RowReader, Task};
+use pessimist_task::{RowReader, SignalContract, Task};
 
 use crate::{SupervisorConfig, TrialConfig};
 
@@ -31,6 +31,7 @@ pub(crate) struct Settings {
     pub action_names: Vec<String>,
     /// The observations and then the constraints.
     pub sensor_names: Vec<String>,
+    pub sensor_contracts: Vec<SignalContract>,
 }
 
 /// The supervisor's durations are in hours. For a task with steps under a minute, an hour stands for 60 steps.
@@ -70,6 +71,7 @@ impl Settings {
             column_names: reader.list_tags().into_iter().map(|tag| tag.column).chain(sensor_names.clone()).collect(),
             action_names: reader.get_actions().iter().map(|action| action.name.clone()).collect(),
             sensor_names: sensor_names.collect(),
+            sensor_contracts: reader.list_declared_contracts(),
         })
     }
 

@@ -43,7 +43,7 @@ pub struct Sample<'a> {
 
 impl<'a> Sample<'a> {
     pub fn from_log(task: &'a Task, log: &Log) -> Self {
-        Self { task, log: sample_log(log).average_meter_intervals() }
+        Self { task, log: sample_log(log) }
     }
 
     pub fn count_rows(&self) -> usize {

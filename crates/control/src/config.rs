@@ -77,7 +77,10 @@ pub struct ControlConfig<C: Connection> {
     #[serde(default)]
     pub accelerated: bool,
     /// Keyed by the column's name in the site's log. The file may also use the task's.
+    #[serde(default = "BTreeMap::new")]
     pub read: BTreeMap<String, C::Point>,
+    /// The address of each tag that `read` lacks, with `{tag}` for its name in the log.
+    read_template: Option<String>,
     /// The log's names for the setpoints.
     #[serde(skip)]
     pub setpoint_tags: BTreeSet<String>,
@@ -124,6 +127,7 @@ impl<C: Connection> ControlConfig<C> {
         reader.check_log_conventions()?;
         config.check_recording(inputs, &reader)?;
         config.resolve_names(&reader)?;
+        config.apply_read_template(&reader)?;
         config.remove_points_of_other_tasks(&reader, &plant);
         config.check_names(&reader)?;
         config.check_constraints(inputs, &reader)?;
@@ -178,6 +182,17 @@ impl<C: Connection> ControlConfig<C> {
         let name_pairs: Vec<_> = actions.filter_map(|action| Some((&action.name, action.tag.as_ref()?))).collect();
         let mut tables = self.advice.iter_mut().chain(&mut self.write);
         tables.try_for_each(|outputs| replace_aliases(&mut outputs.setpoints, &name_pairs))
+    }
+
+    /// An optional column is read only if the config names its tag.
+    fn apply_read_template(&mut self, reader: &RowReader) -> anyhow::Result<()> {
+        let Some(template) = &self.read_template else { return Ok(()) };
+        ensure!(template.contains("{tag}"), "control.read_template must contain {{tag}}, as in \"ns=2;s={{tag}}\"");
+        for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_optional || tag.tag != tag.column) {
+            let point = toml::Value::from(template.replace("{tag}", &tag.tag)).try_into();
+            self.read.entry(tag.tag).or_insert(point.context("invalid control.read_template")?);
+        }
+        Ok(())
     }
 
     fn remove_points_of_other_tasks(&mut self, reader: &RowReader, plant: &PlantConfig) {
@@ -308,6 +323,19 @@ mod tests {
         assert_eq!(points, BTreeMap::from([(first.clone(), 1), (second.clone(), 2), (third.clone(), 3)]));
         points.insert(alias.clone(), 4);
         assert!(replace_aliases(&mut points, &name_pairs).unwrap_err().to_string().contains("the same column"));
+    }
+
+    #[test]
+    fn a_template_gives_the_node_of_each_tag_that_has_none() {
+        let keys = "format.columns = { outdoor = 'TT01', supply = 'TC02.SP', pump = 'PC03.SP' }\n[control]\nread_template = 'ns=2;s=Plant.{tag}'";
+        let text = SITE.replace("[control]", keys).replace("outdoor = 'i=1', ", "").replace("pump = 'i=2', ", "");
+        let (task, site) = (&Task::parse_toml(TASK).unwrap(), &toml::from_str(&text).unwrap());
+        let inputs = ControlInputs { task, site, config_path: Path::new(""), policy_path: Path::new("") };
+        let read = ControlConfig::<OpcUaConnection>::from_inputs(&inputs).unwrap().read;
+        assert_eq!(read.keys().collect::<Vec<_>>(), ["PC03.SP", "TC02.SP", "TT01", "reward"]);
+        for (tag, node) in [("TT01", "ns=2;s=Plant.TT01"), ("TC02.SP", "nsu=urn:plant;s=Supply")] {
+            assert!(read[tag].may_equal(&toml::Value::from(node).try_into().unwrap()), "{tag}");
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use pessimist_advice::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, 
 use pessimist_files::resolve_config_path;
 use pessimist_protocol::pki::Credentials;
 use pessimist_safety::SiteModel;
-use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Task, read_text_file};
+use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Signals, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_FILE;
@@ -43,6 +43,8 @@ pub struct SiteConfig {
     #[serde(deserialize_with = "pessimist_task::deserialize_constants")]
     pub constants: BTreeMap<String, f64>,
     pub limits: Limits,
+    #[serde(skip_serializing_if = "Signals::is_empty")]
+    pub signals: Signals,
     /// The plant's consent to a trial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trial: Option<TrialConfig>,
@@ -67,6 +69,9 @@ impl SiteConfig {
             format,
             constants,
             limits,
+            signals: self.signals.clone(),
+            signals_path: (!self.data_directory.as_os_str().is_empty())
+                .then(|| self.data_directory.join("signals.json")),
             shared_columns,
             equipment_changed,
             logs,

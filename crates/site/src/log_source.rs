@@ -158,6 +158,7 @@ impl LogSource {
         let mut result = import_log(task, &self.config.list_log_paths(), &plant);
         if let Ok((_, report)) = &mut result {
             plant.report_ignored_entries(task, report);
+            plant.store_signals(task, report).unwrap_or_else(|error| tracing::warn!("{error}"));
         }
         let report = result.as_ref().map_or_else(|error| error.report.as_deref(), |(_, report)| Some(report));
         *self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner) =

@@ -10,13 +10,15 @@ pub mod formula;
 mod log;
 mod memory;
 pub mod schema;
+mod signals;
 mod task;
 
 pub use action_limits::{ActionLimits, Bounds};
 pub use coverage::Coverage;
 pub use formula::{CompoundConstraint, ConstraintFormulas};
-pub use log::{Log, LogBuilder, LoggedConstraint, LoggedMeter, OmittedStep, SafeRange, Segment, has_stepwise_rewards};
+pub use log::{Log, LogBuilder, LoggedConstraint, OmittedStep, SafeRange, Segment, has_stepwise_rewards};
 pub use memory::check_available_memory;
+pub use signals::{SignalContract, SignalKind, Signals};
 pub use task::{
     Columns, Constraint, RatioEstimate, Reference, Reward, Role, SoftSensor, Task, TaskError, Variable, read_text_file,
 };

@@ -2,14 +2,7 @@
 
 use std::ops::Range;
 
-use pessimist_stats::compute_mean;
-
-use crate::{ActionLimits, ConstraintFormulas, Task};
-
-/// A coarse meter's rounding error is the same for an interval of any length, so intervals between its updates are
-/// merged until they reach either limit.
-const MAX_MERGED_STEP_COUNT: usize = 12;
-const MAX_MERGED_MICROSECONDS: i64 = 3_600_000_000;
+use crate::{ActionLimits, ConstraintFormulas, Signals, Task};
 
 /// Rows of one series that are one step apart, within the tolerance of import. It holds at least one transition.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,14 +45,6 @@ impl LoggedConstraint {
     pub fn get_violation(&self, row: usize) -> f32 {
         (self.min - self.values[row]).max(self.values[row] - self.max).max(0.0)
     }
-}
-
-/// An input whose increase per step the reward reads.
-#[derive(Clone, Debug, PartialEq)]
-pub struct LoggedMeter {
-    pub name: String,
-    /// For each row, the change of the reading since the segment's previous row. It is 0 without a new reading.
-    pub increases: Vec<f32>,
 }
 
 /// The values of an observation that satisfy a constraint which it determines. There are none if `min > max`.
@@ -118,10 +103,8 @@ pub struct Log {
     pub estimated_constraints: Vec<LoggedConstraint>,
     /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
     pub is_policy_action: Vec<bool>,
-    /// For each row, whether the reward's meter has a new reading. Empty unless its readings are several steps apart.
-    pub is_meter_updated: Vec<bool>,
-    /// The meter that measures the largest part of the cost, if that part is large, however often it is updated.
-    pub main_meter: Option<LoggedMeter>,
+    /// The contracts that were proposed from this log, or stored before.
+    pub signals: Signals,
     /// Only reports use them.
     pub omitted_steps: Vec<OmittedStep>,
     /// In microseconds, the steps of any series that are no transitions because the plant is not running.
@@ -210,12 +193,6 @@ impl Log {
             self.is_policy_action.resize(row_count, false);
             self.is_policy_action.extend((0..other.count_rows()).map(|row| other.has_policy_action(row)));
         }
-        if !(self.is_meter_updated.is_empty() && other.is_meter_updated.is_empty()) {
-            self.is_meter_updated.resize(row_count, true);
-            self.is_meter_updated.extend_from_slice(&other.is_meter_updated);
-            self.is_meter_updated.resize(self.rewards.len(), true);
-        }
-        self.main_meter = None;
         self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
         for (constraints, others) in [
             (&mut self.constraints, &other.constraints),
@@ -250,8 +227,6 @@ impl Log {
             values: copy_rows(&constraint.values, 1),
             ..*constraint
         };
-        let copy_meter =
-            |meter: &LoggedMeter| LoggedMeter { name: meter.name.clone(), increases: copy_rows(&meter.increases, 1) };
         let renumber_rows = |end_row: &mut usize, segment: &Segment| {
             let start_row = std::mem::replace(end_row, *end_row + segment.get_rows().len());
             Some(Segment { start_row, end_row: *end_row, ..*segment })
@@ -275,39 +250,10 @@ impl Log {
             constraint_formulas: self.constraint_formulas.clone(),
             estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
             is_policy_action: copy_flags(&self.is_policy_action),
-            is_meter_updated: copy_flags(&self.is_meter_updated),
-            main_meter: self.main_meter.as_ref().map(copy_meter),
+            signals: self.signals.clone(),
             omitted_steps: Vec::new(),
             stopped_periods: Vec::new(),
         }
-    }
-
-    /// Replaces the rewards between two updates of the meter by their mean, since the last of them holds the cost of
-    /// all. A row outside such an interval gets the mean of the nearest one. Terminal rows keep their reward.
-    pub fn average_meter_intervals(mut self) -> Self {
-        let mut intervals = Vec::new();
-        for segment in &self.segments {
-            let mut updates: Vec<_> =
-                segment.get_rows().filter(|&row| self.is_meter_updated.get(row) == Some(&true)).collect();
-            updates.dedup_by(|&mut end, &mut start| {
-                end - start < MAX_MERGED_STEP_COUNT
-                    && self.timestamps[end] - self.timestamps[start] < MAX_MERGED_MICROSECONDS
-            });
-            for rows in updates.windows(2).map(|pair| pair[0]..pair[1]) {
-                intervals.push((rows.clone(), compute_mean(self.rewards[rows].iter().copied())));
-            }
-        }
-        for segment in &self.segments {
-            for row in segment.start_row..segment.end_row - usize::from(segment.is_terminal) {
-                let index = intervals.partition_point(|(rows, _)| rows.end <= row);
-                let candidates = intervals[index.saturating_sub(1)..].iter().take(2);
-                let nearest = candidates.min_by_key(|(rows, _)| row.abs_diff(row.clamp(rows.start, rows.end - 1)));
-                if let Some(&(_, mean)) = nearest {
-                    self.rewards[row] = mean;
-                }
-            }
-        }
-        self
     }
 
     /// Returns the segment that contains `row`, by binary search.

@@ -45,6 +45,9 @@ pub struct Task {
     pub constraints: Vec<Constraint>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub reference: Reference,
+    /// The contracts of all sites' signals. A site's config takes precedence.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub signals: crate::Signals,
 }
 
 /// Names of the log columns that are neither observations nor actions.

@@ -1,28 +1,28 @@
-//! Sorts the table and reduces it to chains: rows of one series that are one step apart.
+//! Sorts the table and reduces it to chains: the consecutive steps of one series.
 
 use std::collections::TryReserveError;
 use std::ops::Range;
 
-use crate::chain_phase::{MAX_SEARCH_STEP_COUNT, find_row_in_phase, list_fine_periods};
-use crate::diagnosis::is_finer_than_step;
-use crate::file_coverage::list_file_coverages;
-use crate::format::{Duplicates, RewardAggregation};
-pub(crate) use crate::held_rows::HeldValues;
-use crate::held_rows::{aggregate_present_rewards, hold_values};
+use crate::contracts::coverage::{Coverage, EndedHolds};
+use crate::contracts::{propose_amount_interval, propose_grid_offset};
+use crate::diagnosis::{find_fine_reward_interval, is_finer_than_step};
+use crate::format::Duplicates;
 use crate::read::ambiguity::{check_daylight_saving, check_year_order};
-use crate::read::{Origins, RawRows, SKIPPED_SERIES};
+use crate::read::sources::check_interleaved_readings;
+use crate::read::{LostUpdate, MAX_ROW_COUNT, Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
-use crate::reward_rows::{find_fine_reward_interval, invalidate_incomplete_sums};
-use crate::schema::{MISSING, Slot};
+use crate::resample::{Convention, Grid, HeldValues, Resampler, append_step};
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table, check_working_memory};
-use crate::{ImportError, ImportErrorKind, ImportReport, WarningKind};
+use crate::{ImportError, ImportErrorKind, ImportReport, Signals, WarningKind};
 
 pub(crate) struct AlignedRows {
     pub table: Table,
     /// They cover the table, in order. A terminal row is the last of its chain.
     pub chains: Vec<SeriesRows>,
     pub series_names: Vec<String>,
+    /// The stored contracts, and those that this log proposes beside them.
+    pub proposal: Signals,
     /// [`RawRows::policy_times`], sorted.
     pub policy_times: Vec<(usize, i64)>,
     /// The median distance between a series' rows in the files, for messages.
@@ -43,6 +43,12 @@ impl AlignedRows {
         &self.chains[self.chains.partition_point(|chain| chain.rows.end <= row)]
     }
 
+    /// Returns the chains of each series.
+    pub fn list_series_chains(&self) -> Vec<Vec<Range<usize>>> {
+        let all_series = self.chains.chunk_by(|first, second| first.series_index == second.series_index);
+        all_series.map(|chains| chains.iter().map(|chain| chain.rows.clone()).collect()).collect()
+    }
+
     /// Returns all rows of the series that `row` belongs to.
     pub fn find_series_rows(&self, row: usize) -> Range<usize> {
         let (earlier, later) = self.chains.split_at(self.chains.partition_point(|chain| chain.rows.end <= row));
@@ -52,7 +58,8 @@ impl AlignedRows {
     }
 }
 
-pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRows, ImportError> {
+/// `stored` has the contracts that were proposed before.
+pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -> Result<AlignedRows, ImportError> {
     let RawRows {
         mut table,
         series_indexes,
@@ -62,6 +69,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         mut policy_times,
         lost_updates,
         has_empty_file,
+        undecodable_files,
         local_period,
         zoned_period,
         two_digit_year_file,
@@ -74,18 +82,15 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     table.permute_rows(&order);
     let get_file_index = |row: usize| origins.get_file_index(order[row]);
     let fine_reward_interval_seconds = find_fine_reward_interval(&table, &all_series, settings, get_file_index);
-    let file_coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
-        .map(|series| list_file_coverages(&table, series.rows.clone(), settings, get_file_index))
-        .collect();
-    let fine_periods: Vec<_> = all_series
-        .iter()
-        .map(|series| list_fine_periods(&table, series.rows.clone(), settings, get_file_index))
+    let coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
+        .map(|series| Coverage::new(&table, series.rows.clone(), settings, get_file_index))
         .collect();
     let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
         .map_err(|_| {
             ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
         })?;
     drop(order);
+    check_interleaved_readings(&table, &all_series, &is_exported, settings, &mut report);
     if let Some(file_name) = two_digit_year_file {
         for series in &all_series {
             check_year_order(&table.timestamps[series.rows.clone()], &file_name, settings, &mut report);
@@ -105,21 +110,34 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
     let has_reward = |row: usize| is_exported[row] && !table.rewards[row].is_nan();
     let reward_interval_seconds = fine_reward_interval_seconds
         .or_else(|| find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward));
-    let list_recorded_times = |series: &SeriesRows| {
-        series.rows.clone().filter(|&row| !is_exported[row]).map(|row| table.timestamps[row]).collect()
+
+    let mut proposal = Signals::default();
+    coverages.iter().for_each(|coverage| coverage.propose_contracts(has_empty_file, settings, &mut proposal));
+    if let Some(series) = all_series.iter().max_by_key(|series| series.rows.len()) {
+        proposal.grid_offset_seconds = propose_grid_offset(&table, series.rows.clone(), settings);
+        propose_amount_interval(&table, series.rows.clone(), settings, &mut proposal);
+    }
+    let proposal = stored.with_fallback(&proposal);
+    let (signals, mut ended_holds) = (settings.declared_signals.with_fallback(&proposal), EndedHolds::default());
+    let list_lost_updates = |(coverage, series): (&Coverage, &SeriesRows)| {
+        let updates =
+            lost_updates.iter().filter(|update| update.series.is_none_or(|index| index == series.series_index));
+        updates.cloned().chain(coverage.list_lost_updates(&signals, settings, &mut ended_holds)).collect()
     };
-    let recorded_times: Vec<_> = all_series.iter().map(list_recorded_times).collect();
-    if settings.format.is_reward_summed() {
-        invalidate_incomplete_sums(&mut table, &all_series, settings);
+    let lost_updates = coverages.iter().zip(&all_series).map(list_lost_updates).collect();
+    // A gap or a missing period already ends the holds where such a file belongs.
+    if let Some(name) = undecodable_files.first().filter(|_| ended_holds.is_empty()) {
+        report.add_error(ImportErrorKind::UnreadableFile, None, || {
+            format!("{name} is corrupt, and may have changed a held value at any time; export it again, or remove it")
+        });
     }
-    if settings.holds_values() {
-        table =
-            hold_values(&table, &mut all_series, &file_coverages, &lost_updates, has_empty_file, settings, &mut report)
-                .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
-    }
+    ended_holds.report_periods(settings, &mut report);
     let row_count = table.count_rows();
-    let chains = select_chains(&mut table, &all_series, &recorded_times, &fine_periods, settings);
-    report.skipped_rows.between_steps = row_count - table.count_rows();
+    let chains = resample_table(&mut table, &all_series, (&is_exported, lost_updates), &signals, settings)
+        .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
+    if settings.find_shortest_hold_microseconds() == 0 {
+        report.skipped_rows.between_steps = row_count - table.count_rows();
+    }
     if let Some(interval) =
         row_interval_seconds.filter(|&interval| is_finer_than_step(interval, settings.task.step_seconds))
         && 10 * report.skipped_rows.between_steps > row_count
@@ -136,6 +154,7 @@ pub(crate) fn align_rows(rows: RawRows, settings: &Settings) -> Result<AlignedRo
         table,
         chains,
         series_names,
+        proposal,
         policy_times,
         row_interval_seconds,
         reward_interval_seconds,
@@ -284,12 +303,6 @@ fn find_interval_seconds(
     intervals.get(intervals.len() / 2).map(|&interval| interval as f64 / 1e6)
 }
 
-/// Returns the first multiple of the step that is not before `timestamp`, within the tolerance.
-pub(crate) fn find_grid_time(timestamp: i64, settings: &Settings) -> i64 {
-    let earliest = timestamp - settings.tolerance_microseconds;
-    earliest + (-earliest).rem_euclid(settings.step_microseconds)
-}
-
 /// Returns the index of the timestamp nearest to `target`, if it is within the tolerance. `timestamps` is sorted.
 pub(crate) fn find_nearest_index(timestamps: &[i64], target: i64, settings: &Settings) -> Option<usize> {
     if timestamps.first() == Some(&target) {
@@ -301,82 +314,78 @@ pub(crate) fn find_nearest_index(timestamps: &[i64], target: i64, settings: &Set
     nearest.filter(|index| get_distance(index) <= settings.tolerance_microseconds)
 }
 
-/// Keeps one row per step and returns the chains. `recorded_times` has, for each of `all_series`, the times that only
-/// `control` recorded, and `fine_periods` the result of [`list_fine_periods`].
-fn select_chains(
-    table: &mut Table,
-    all_series: &[SeriesRows],
-    recorded_times: &[Vec<i64>],
-    fine_periods: &[Vec<Range<i64>>],
-    settings: &Settings,
-) -> Vec<SeriesRows> {
-    let step = settings.step_microseconds;
-    let (mut chains, mut kept_count) = (Vec::new(), 0);
-    for (&SeriesRows { series_index, rows: Range { mut start, end } }, (recorded_times, fine_periods)) in
-        all_series.iter().zip(recorded_times.iter().zip(fine_periods))
-    {
-        let is_recorded = |time| recorded_times.binary_search(&time).is_ok();
-        let mut previous_time = None;
-        let find_row = |table: &Table, start: usize, target| {
-            find_nearest_index(&table.timestamps[start..end], target, settings).map(|index| start + index)
-        };
-        let find_successor = |table: &Table, row: usize| find_row(table, row + 1, table.timestamps[row] + step);
-        while start < end {
-            // In a log with several rows per step, the rows at multiples of the step are the ones that other sites
-            // and a coarser export have.
-            let grid_row = find_row(table, start, find_grid_time(table.timestamps[start], settings));
-            let is_usable =
-                |&row: &usize| find_successor(table, row).is_some() && !(start..row).any(|row| table.is_terminal(row));
-            // A log that is off the multiples keeps the phase of its previous chain, unless a long gap suggests that
-            // the controller restarted.
-            let is_recent = |&time: &i64| (table.timestamps[start] - time) / step < MAX_SEARCH_STEP_COUNT;
-            let mut anchors = std::iter::once(0).chain(previous_time.filter(is_recent));
-            let find_later_row =
-                |anchor| find_row_in_phase(table, start..end, anchor, fine_periods, is_recorded, settings);
-            let first_row = grid_row.filter(is_usable).or_else(|| anchors.find_map(find_later_row));
-            let (chain_start, mut row) = (kept_count, first_row.unwrap_or(start));
-            loop {
-                let successor = find_successor(table, row);
-                let step_rows = row..successor.unwrap_or(row + 1);
-                let terminal_row = step_rows.clone().find(|&row| table.is_terminal(row));
-                let step_rows = row..terminal_row.map_or(step_rows.end, |terminal_row| terminal_row + 1);
-                table.copy_row(row, kept_count);
-                if step_rows.len() > 1 {
-                    let rewards = &table.rewards[step_rows.clone()];
-                    let reward = match settings.holds_values() {
-                        true => aggregate_present_rewards(rewards, settings).unwrap_or(MISSING),
-                        false => aggregate_rewards(rewards, settings),
-                    };
-                    table.set_value(kept_count, Slot::Reward, reward);
-                    table.set_value(kept_count, Slot::Terminal, terminal_row.is_some().into());
-                }
-                (kept_count, row) = (kept_count + 1, step_rows.end);
-                if terminal_row.is_some() || successor.is_none() {
-                    break;
-                }
-            }
-            chains.push(SeriesRows { series_index, rows: chain_start..kept_count });
-            // The rest of the last step belongs to the chain, unless a new chain starts there.
-            start = row;
-            let last_time = table.timestamps[kept_count - 1];
-            previous_time = (!table.is_terminal(kept_count - 1)).then_some(last_time);
-            while start < end && table.timestamps[start] < last_time + step && !table.is_terminal(start) {
-                if table.is_terminal(kept_count - 1) || find_successor(table, start).is_some() {
-                    break;
-                }
-                start += 1;
-            }
-        }
-    }
-    table.set_row_count(kept_count);
-    chains
+/// Splits the steps `rows` of one series where a step is missing or terminal.
+pub(crate) fn split_chains(steps: &Table, rows: Range<usize>, grid: Grid) -> Vec<Range<usize>> {
+    let is_last = |&row: &usize| {
+        row + 1 == rows.end
+            || steps.is_terminal(row)
+            || !grid.is_consecutive(steps.timestamps[row], steps.timestamps[row + 1])
+    };
+    let mut start = rows.start;
+    rows.clone().filter(is_last).map(|last| std::mem::replace(&mut start, last + 1)..last + 1).collect()
 }
 
-pub(crate) fn aggregate_rewards(rewards: &[f32], settings: &Settings) -> f64 {
-    let sum: f64 = rewards.iter().copied().map(f64::from).sum();
-    match settings.format.reward_aggregation {
-        None | Some(RewardAggregation::First) => rewards[0].into(),
-        Some(RewardAggregation::Mean) => sum / rewards.len() as f64,
-        Some(RewardAggregation::Sum) => sum,
+/// Returns an empty table for the steps of `samples` with held values, or why it would be too large.
+fn reserve_held_steps(
+    samples: &Table,
+    all_series: &[SeriesRows],
+    grid: Grid,
+    settings: &Settings,
+) -> Result<Table, String> {
+    let hold_step_count = settings.find_shortest_hold_microseconds() / grid.step + 1;
+    let count_steps = |series: &SeriesRows| {
+        let indexes = samples.timestamps[series.rows.clone()].iter().map(|&time| grid.find_index(time));
+        1 + indexes.clone().zip(indexes.skip(1)).map(|(index, next)| (next - index).min(hold_step_count)).sum::<i64>()
+    };
+    let row_count = all_series.iter().map(count_steps).sum::<i64>() as usize;
+    let cause = format!("hold_seconds gives {row_count} rows");
+    if row_count as u64 > MAX_ROW_COUNT {
+        return Err(format!("{cause}, over the limit of {MAX_ROW_COUNT}"));
     }
+    let mut steps = Table::new(&settings.schema);
+    let reservation = steps.reserve_rows(row_count, 0).and_then(|()| check_working_memory(row_count));
+    reservation.map(|()| steps).map_err(|_| format!("the memory is full, because {cause}"))
+}
+
+/// Replaces the samples in `table` by their steps, and returns the chains. With held values, `lost_updates` has an
+/// entry for each of `all_series`. Without them, there are no more steps than samples, so this works in place.
+fn resample_table(
+    table: &mut Table,
+    all_series: &[SeriesRows],
+    (is_exported, lost_updates): (&[bool], Vec<Vec<LostUpdate>>),
+    signals: &Signals,
+    settings: &Settings,
+) -> Result<Vec<SeriesRows>, String> {
+    let grid = Grid::new(settings, signals.grid_offset_seconds);
+    let mut resampler = Resampler::new(settings, grid, Convention::Leading, settings.find_shortest_hold_microseconds());
+    resampler.set_amount_interval(signals);
+    let mut held_steps =
+        settings.holds_values().then(|| reserve_held_steps(table, all_series, grid, settings)).transpose()?;
+    let (mut chains, mut step_count, mut lost_updates) = (Vec::new(), 0, lost_updates.into_iter());
+    let (mut boundaries, mut values) = (Vec::new(), Vec::new());
+    for &SeriesRows { series_index, ref rows } in all_series {
+        let range = (i64::MIN..=i64::MAX, table.timestamps[rows.end - 1]);
+        boundaries.clear();
+        resampler.visit_boundaries(table, rows.clone(), range, |row| !is_exported[row], |step| boundaries.push(step));
+        let amounts = resampler.list_amounts(table, rows.clone());
+        let mut held_values = HeldValues::new(settings, rows.start, lost_updates.next().unwrap_or_default());
+        for (index, &boundary) in boundaries.iter().enumerate() {
+            resampler.compute_step((table, rows.end), &amounts, &boundaries[index..], &mut held_values, &mut values);
+            if let Some(steps) = &mut held_steps {
+                append_step(steps, table, boundary, &values);
+            } else {
+                table.copy_row(boundary.row as usize, step_count + index);
+                values.iter().for_each(|&(slot, value)| table.set_value(step_count + index, slot, value));
+            }
+        }
+        let rows = step_count..step_count + boundaries.len();
+        step_count = rows.end;
+        let series_chains = split_chains(held_steps.as_ref().unwrap_or(table), rows, grid);
+        chains.extend(series_chains.into_iter().map(|rows| SeriesRows { series_index, rows }));
+    }
+    match held_steps {
+        Some(steps) => *table = steps,
+        None => table.set_row_count(step_count),
+    }
+    Ok(chains)
 }

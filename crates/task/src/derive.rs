@@ -36,6 +36,16 @@ pub(crate) fn derive_fields(table: &mut Table, chain: Range<usize>, settings: &S
     derive_selected_fields(table, chain, settings, is_absent, |_| true);
 }
 
+/// Evaluates the reward of one chain again, and the inputs that it reads.
+pub(crate) fn derive_reward(table: &mut Table, chain: Range<usize>, settings: &Settings, is_absent: &[bool]) {
+    let is_in_reward = settings.schema.mark_dependencies(|slot| slot == Slot::Reward);
+    let is_selected = |index: usize| match settings.schema.fields[index].slot {
+        Slot::Input(input) => is_in_reward[index] && input < settings.task.inputs.len(),
+        slot => slot == Slot::Reward,
+    };
+    derive_selected_fields(table, chain, settings, is_absent, is_selected);
+}
+
 fn derive_selected_fields(
     table: &mut Table,
     chain: Range<usize>,
@@ -106,8 +116,14 @@ impl<'a> Evaluator<'a> {
                 Term::Lag { slot, .. } if let Some(entry) = self.overrides.iter().find(|entry| entry.0 == slot) => {
                     entry.1
                 }
+                Term::Lag { slot, step_count: 0 } => table.get_value(row, slot),
                 Term::Lag { slot, step_count } if row >= chain.start + step_count => {
-                    table.get_value(row - step_count, slot)
+                    // A step can start late in its cell, which matters for a short lag but not for a long one.
+                    let error = table.timestamps[row]
+                        - table.timestamps[row - step_count]
+                        - step_count as i64 * settings.step_microseconds;
+                    let is_on_time = error.abs() <= step_count as i64 * settings.tolerance_microseconds;
+                    if is_on_time { table.get_value(row - step_count, slot) } else { MISSING }
                 }
                 Term::Next { slot } if row + 1 < chain.end => table.get_value(row + 1, slot),
                 Term::Lag { .. } | Term::Next { .. } => MISSING,

@@ -4,11 +4,42 @@ use crate::align::AlignedRows;
 use crate::report::join_messages;
 use crate::schema::Slot;
 use crate::settings::Settings;
+use crate::table::{SeriesRows, Table};
 use crate::{ColumnReport, ImportErrorKind, ImportReport, WarningKind};
 
 /// Leaves room for values that are stored about once a step, but not at fixed times.
 pub(crate) fn is_finer_than_step(interval_seconds: f64, step_seconds: f64) -> bool {
     interval_seconds < 0.85 * step_seconds
+}
+
+/// Returns the interval, in seconds, of the first period in which one file has several rewards in each step.
+pub(crate) fn find_fine_reward_interval(
+    table: &Table,
+    all_series: &[SeriesRows],
+    settings: &Settings,
+    get_file_index: impl Fn(usize) -> u32,
+) -> Option<f64> {
+    /// This many equal intervals show a logger's rate, and not a burst of changes.
+    const REGULAR_INTERVAL_COUNT: usize = 12;
+    all_series.iter().filter(|_| settings.format.reward_aggregation.is_none()).find_map(|series| {
+        let mut rows = series.rows.clone().filter(|&row| !table.rewards[row].is_nan());
+        let (mut previous_row, mut usual_interval, mut count) = (rows.next()?, 0.0, 0);
+        rows.find_map(|row| {
+            let interval =
+                Some((table.timestamps[row] - table.timestamps[previous_row]) as f64 / 1e6).filter(|&x| x > 0.0)?;
+            if !is_finer_than_step(interval, settings.task.step_seconds)
+                || get_file_index(row) != get_file_index(previous_row)
+            {
+                count = 0;
+            } else if 4.0 * (interval - usual_interval).abs() <= usual_interval {
+                count += 1;
+            } else {
+                (usual_interval, count) = (interval, 1);
+            }
+            previous_row = row;
+            (count == REGULAR_INTERVAL_COUNT).then_some(usual_interval)
+        })
+    })
 }
 
 pub(crate) fn check_reward_interval(rows: &mut AlignedRows, settings: &Settings) {

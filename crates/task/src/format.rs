@@ -24,6 +24,12 @@ pub struct LogFormat {
     pub(crate) value_column: Option<String>,
     pub(crate) quality_column: Option<String>,
     pub(crate) good_quality: Vec<Marker>,
+    /// Only the rows that have these cells, by column name, are read.
+    pub(crate) select: BTreeMap<String, Marker>,
+    /// Whether the exporter ends the last line of a file too, so that a line without an end is cut.
+    pub(crate) terminates_lines: Option<bool>,
+    /// Whether Parquet's INT96 timestamps are UTC, and not local.
+    pub(crate) int96_is_utc: Option<bool>,
     pub series_from_file_name: bool,
     pub(crate) keep_suspect_values: bool,
     /// Keyed by the task's column name.
@@ -54,8 +60,8 @@ impl LogFormat {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = "expected a tag name, a table of tag, unit, scale, offset, missing_values, hold_seconds and \
-                 keep_suspect_values, or a list of those"
+    expecting = "expected a tag name, a table of tag, unit, scale, offset, missing_values, hold_seconds, \
+                 keep_suspect_values, select and label, or a list of those"
 )]
 pub(crate) enum ColumnEntry {
     Tag(String),
@@ -97,6 +103,10 @@ pub(crate) struct ColumnFormat {
     pub missing_values: Vec<Marker>,
     pub hold_seconds: Option<f64>,
     pub keep_suspect_values: Option<bool>,
+    /// Completes [`LogFormat::select`] for this column of a wide layout.
+    pub select: BTreeMap<String, Marker>,
+    /// The label of the column to read, where the tag's name spans several.
+    pub label: Option<String>,
 }
 
 /// A cell value named in the settings.

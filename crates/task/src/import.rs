@@ -4,13 +4,14 @@ use std::path::Path;
 
 use crate::align::{AlignedRows, align_rows};
 use crate::constants::estimate_constants;
+use crate::contracts::settle_rewards;
 use crate::derive::{derive_rows, derive_running};
 use crate::diagnosis::{check_reward_interval, explain_empty_log, report_lacking_files};
 use crate::files::LogFiles;
 use crate::read::ambiguity::Purpose;
 use crate::read::{RawRows, SKIPPED_SERIES, read_files};
 use crate::schema::{INVALID, OUT_OF_RANGE, Slot};
-use crate::sensors::inspect_columns;
+use crate::sensors::{inspect_derived_columns, inspect_logged_columns};
 use crate::settings::Settings;
 use crate::soft_sensors::{apply_soft_sensors, copy_setpoints};
 use crate::transitions::build_log;
@@ -59,17 +60,20 @@ fn import_rows(mut rows: RawRows, settings: &Settings) -> Result<(Log, ImportRep
         rows.series_names[index].clear();
     }
     let exported_cells = find_exported_cells(&rows, settings);
-    let mut rows = align_rows(rows, settings)?;
+    let mut rows = align_rows(rows, &settings.stored_signals, settings)?;
     check_reward_interval(&mut rows, settings);
     exclude_sparse_sensors(&mut rows, settings, &exported_cells);
     let setpoints = copy_setpoints(&rows, settings);
     derive_running(&mut rows, settings);
     // Faults are marked first, so that they reach every lag, mean and difference that reads them.
-    let mut columns = inspect_columns(&mut rows, settings, |field| field.expression.is_none());
+    let (mut columns, contracts) = inspect_logged_columns(&mut rows, settings);
     report_lacking_files(&mut rows, settings, &columns);
     derive_rows(&mut rows, settings);
-    columns.extend(inspect_columns(&mut rows, settings, |field| field.expression.is_some()));
     estimate_constants(&mut rows, settings);
+    for chains in rows.list_series_chains() {
+        settle_rewards(&mut rows.table, &chains, &contracts, &rows.is_absent, settings);
+    }
+    columns.extend(inspect_derived_columns(&mut rows, settings));
     apply_soft_sensors(&mut rows, settings, &setpoints);
     columns.sort_by_key(|&(index, _)| index);
     rows.report.columns = columns.into_iter().map(|(_, column)| column).collect();

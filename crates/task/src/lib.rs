@@ -1,30 +1,28 @@
 //! Task files, log import and transitions.
 //!
 //! A [`Task`] defines the learning problem that all sites share, and a [`PlantConfig`] says how one site differs
-//! from it. [`import_log`] turns its files into a [`Log`] of transitions in four stages that work on one table in
-//! place: `read` decodes cells, `align` puts rows one step apart, `derive` evaluates the task's expressions, and
-//! `transitions` drops the rows that cannot be learned from.
+//! from it. [`import_log`] turns its files into a [`Log`] of transitions in stages that work on one table in place:
+//! `read` decodes cells, `align` sorts them for `resample`, which puts them on the grid of steps, `contracts` marks the
+//! unknown values, `derive` evaluates the task's expressions, and `transitions` drops the rows that cannot be learned
+//! from. `rows` applies the same stages to a live feed.
 
 mod align;
-mod chain_phase;
 mod constants;
 mod constraint_formulas;
+mod contracts;
 mod derive;
 mod diagnosis;
 mod draft;
 mod error;
-mod file_coverage;
 mod files;
 mod format;
-mod held_rows;
 mod import;
 mod limits;
-mod meter_updates;
 mod other_tasks;
 mod plant;
 mod read;
 mod report;
-mod reward_rows;
+mod resample;
 mod rows;
 mod safe_ranges;
 mod sensors;
@@ -36,7 +34,7 @@ mod transitions;
 mod units;
 mod write;
 
-pub use draft::{Draft, DraftFile, DraftOptions, draft_files, insert_constants};
+pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use files::{list_log_files, strip_log_extensions};
 pub use format::LogFormat;

@@ -155,6 +155,10 @@ impl PlantConfig {
                 }
             }
         }
+        let list_names = |task: &Task| Table::Columns.list_keys(task);
+        let (own_keys, other_keys) =
+            (list_names(task), self.other_tasks.iter().flat_map(list_names).collect::<Vec<_>>());
+        selected.signals.columns.retain(|name, _| has_key(&own_keys, name) || !has_key(&other_keys, name));
         Ok(selected)
     }
 }

@@ -8,7 +8,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::settings::{UNANSWERED, check_answer};
-use crate::{ImportError, ImportErrorKind, Limits, LogFormat, Task};
+use crate::{ImportError, ImportErrorKind, Limits, LogFormat, Signals, Task};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,6 +22,10 @@ pub struct PlantConfig {
     #[serde(deserialize_with = "deserialize_constants")]
     pub constants: BTreeMap<String, f64>,
     pub limits: Limits,
+    pub signals: Signals,
+    /// The file with the contracts that were proposed from the site's log before. Import proposes only what they lack.
+    #[serde(skip)]
+    pub signals_path: Option<PathBuf>,
     /// The files that the site trains on. Live rows must agree with their units and time zone.
     pub logs: Vec<PathBuf>,
     pub has_trial: bool,

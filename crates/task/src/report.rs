@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::{ImportError, ImportErrorKind};
+use crate::{ImportError, ImportErrorKind, Signals};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct ImportReport {
@@ -35,6 +35,8 @@ pub struct ImportReport {
     /// The values that the log gives for the site's constants that have an `estimate` in the task. A soft sensor's
     /// constant is listed only if the config lacks it or has a lower value.
     pub estimated_constants: BTreeMap<String, f64>,
+    /// The contracts that the site has stored, and those that the log proposes beside them.
+    pub proposed_signals: Signals,
     pub warnings: Vec<Warning>,
     /// Empty if the import succeeded.
     pub errors: Vec<ImportError>,

@@ -9,7 +9,7 @@ use crate::read::tag_spellings::is_certain_match;
 use crate::read::text::TextEncoding;
 use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE, Schema, Slot};
 use crate::units::{Conversion, find_conversion, find_difference_unit};
-use crate::{ImportError, ImportErrorKind, LogFormat, PlantAction, PlantConfig, Task};
+use crate::{ImportError, ImportErrorKind, LogFormat, PlantAction, PlantConfig, Signals, Task};
 
 /// Absorbs a historian's clock jitter and a spreadsheet's rounding: 3 s at five-minute steps.
 pub(crate) const DEFAULT_TOLERANCE_FRACTION: f64 = 0.01;
@@ -38,6 +38,8 @@ pub(crate) struct FieldSettings {
     pub numeric_markers: Vec<f32>,
     pub hold_microseconds: i64,
     pub keeps_suspect_values: bool,
+    pub select: std::collections::BTreeMap<String, Marker>,
+    pub label: Option<String>,
     /// Whether the field is constrained, but has no bound below, or above.
     pub is_side_unbounded: [bool; 2],
 }
@@ -70,6 +72,11 @@ pub(crate) struct Settings {
     pub tolerance_microseconds: i64,
     /// One error for each `per_site` input or constraint that the config lacks.
     pub site_value_errors: Vec<ImportError>,
+    /// The site's `[signals]`, completed by the task's.
+    pub declared_signals: Signals,
+    pub stored_signals: Signals,
+    /// For each field, how many earlier steps it depends on.
+    pub history_step_counts: Vec<usize>,
 }
 
 /// The mistakes in a config, so that they are reported together.
@@ -166,6 +173,9 @@ impl Settings {
         if format.quality_column.is_some() == format.good_quality.is_empty() {
             errors.add_error("format.quality_column and format.good_quality must be given together".into());
         }
+        if format.select.values().any(|cell| cell.matches_text(UNANSWERED)) {
+            errors.check_result(check_answer("format.select", UNANSWERED));
+        }
         let (mut fields, mut tags) = (Vec::new(), Vec::new());
         for (index, field) in schema.fields.iter_mut().enumerate() {
             if matches!(field.slot, Slot::Action(action) if task.actions[action].offset_from.is_some()) {
@@ -181,7 +191,12 @@ impl Settings {
             fields.extend(tags.last().cloned());
         }
         let list_tags = |name: &String| format.list_column_tags(name).into_iter().map(|(tag, _)| tag).collect();
+        let declared_signals = plant.signals.with_fallback(&task.signals);
+        errors.check_result(crate::contracts::validate_signals(&declared_signals, task, &schema));
         let mut settings = Self {
+            declared_signals,
+            stored_signals: plant.load_signals(task),
+            history_step_counts: Vec::new(),
             task: task.clone(),
             format: format.clone(),
             recorded_format: LogFormat { decimal_mark: Some(DecimalMark::Point), ..LogFormat::default() },
@@ -215,6 +230,7 @@ impl Settings {
             settings.restrict_columns(shared_columns, &mut errors);
         }
         settings.tags.retain(|tag| settings.schema.fields[tag.field_index].expression.is_none());
+        settings.history_step_counts = settings.schema.count_history_steps();
         if errors.0.is_empty() {
             Ok(settings)
         } else {
@@ -389,6 +405,8 @@ impl FieldSettings {
             markers,
             hold_microseconds: (hold_seconds * 1e6) as i64,
             keeps_suspect_values: column.keep_suspect_values.unwrap_or(format.keep_suspect_values),
+            select: column.select,
+            label: column.label,
             is_side_unbounded: [false; 2],
         }
     }

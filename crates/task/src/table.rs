@@ -125,11 +125,19 @@ impl Table {
         Self { input_count, observation_count, action_count, ..Self::default() }
     }
 
-    /// Returns a table with a copy of one row.
-    pub fn extract_row(&self, row: usize) -> Self {
+    /// Returns a table with a copy of `rows`.
+    pub fn extract_rows(&self, rows: Range<usize>) -> Self {
         let mut table = self.create_empty_table();
-        table.append_row(self, row);
+        rows.for_each(|row| _ = table.append_row(self, row));
         table
+    }
+
+    /// Inserts a copy of the first row of `source` before `row`.
+    pub fn insert_row(&mut self, row: usize, source: &Self) {
+        let later_rows = self.extract_rows(row..self.count_rows());
+        self.set_row_count(row);
+        self.append_row(source, 0);
+        (0..later_rows.count_rows()).for_each(|row| _ = self.append_row(&later_rows, row));
     }
 
     /// Copies the values that the first row of `source` has to `row`.

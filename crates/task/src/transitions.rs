@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use crate::align::AlignedRows;
 use crate::constraint_formulas::find_constraint_formulas;
-use crate::meter_updates::{find_main_meter, find_meter_updates};
 use crate::report::convert_timestamp;
 use crate::safe_ranges::find_safe_ranges;
 use crate::schema::{INVALID, OUT_OF_RANGE, Schema, Slot};
@@ -18,7 +17,7 @@ const MAX_OUT_OF_RANGE_MICROSECONDS: i64 = 86_400_000_000;
 
 pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {
     let mut omitted_steps = list_omitted_steps(&rows, settings);
-    let AlignedRows { mut table, chains, series_names, policy_times, mut report, is_absent, .. } = rows;
+    let AlignedRows { mut table, chains, series_names, policy_times, mut report, is_absent, proposal, .. } = rows;
     let schema = &settings.schema;
     let history_step_count = settings.schema.count_history_steps().into_iter().max().unwrap_or(0);
     let (mut segments, mut used_series_names) = (Vec::<Segment>::new(), Vec::<String>::new());
@@ -28,13 +27,13 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         let mut is_segment_open = false;
         for row in chain.rows.clone() {
             let is_terminal = table.is_terminal(row);
-            let has_successor = row + 1 < chain.rows.end;
+            let has_successor = has_successor(&table, row, &chain.rows, settings);
             let marker = (is_terminal || has_successor).then(|| find_marker(&table, row, is_terminal, schema));
             match marker {
                 None => {
                     let continues =
                         chains.get(chain_index + 1).is_some_and(|next| next.series_index == chain.series_index);
-                    dropped.gap += usize::from(continues);
+                    dropped.gap += usize::from(continues || row + 1 < chain.rows.end);
                 }
                 Some(Some(0.0)) => {
                     dropped.not_running += 1;
@@ -95,8 +94,6 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     report.last_timestamp =
         segments.iter().map(|segment| table.timestamps[segment.end_row - 1]).max().map(convert_timestamp);
 
-    let is_meter_updated = find_meter_updates(&table, &segments, settings);
-    let main_meter = find_main_meter(&table, &segments, settings);
     let constraint_formulas = find_constraint_formulas(&table, &is_absent, settings);
     let safe_ranges = find_safe_ranges(&table, &is_absent, settings);
     let columns =
@@ -149,15 +146,21 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         constraint_formulas,
         estimated_constraints,
         is_policy_action,
-        is_meter_updated,
-        main_meter,
+        signals: proposal.clone(),
         omitted_steps,
         stopped_periods,
     };
+    report.proposed_signals = proposal;
     report.transition_count = log.count_transitions();
     report.terminal_count = log.segments.iter().filter(|segment| segment.is_terminal).count();
     report.series_count = log.series_names.len();
     (log, report)
+}
+
+/// Returns true if the next step of `chain` starts one step after `row`. A longer or shorter one is not trained on.
+fn has_successor(table: &Table, row: usize, chain: &Range<usize>, settings: &Settings) -> bool {
+    let get_error = || table.timestamps[row + 1] - table.timestamps[row] - settings.step_microseconds;
+    row + 1 < chain.end && get_error().abs() <= settings.tolerance_microseconds
 }
 
 /// The steps' series indexes are those of `rows`.
@@ -176,8 +179,8 @@ fn list_omitted_steps(rows: &AlignedRows, settings: &Settings) -> Vec<OmittedSte
                 *run = row..row + (row..chain.rows.end).take_while(is_out_of_range).count();
             }
             let is_terminal = table.is_terminal(row);
-            let marker =
-                (is_terminal || row + 1 < chain.rows.end).then(|| find_marker(table, row, is_terminal, schema));
+            let marker = (is_terminal || has_successor(table, row, &chain.rows, settings))
+                .then(|| find_marker(table, row, is_terminal, schema));
             let running = schema.running_slot.map_or(1.0, |slot| table.get_value(row, slot));
             let is_affected = marker == Some(Some(OUT_OF_RANGE as f32)) || runs.iter().any(|run| run.contains(&row));
             let is_dropped = marker != Some(None);

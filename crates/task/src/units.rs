@@ -248,11 +248,23 @@ impl<'a> StatedUnit<'a> {
         // Ignition starts a tag's path with its provider in brackets.
         let groups = name.trim_start_matches('[').split(['[', '(', '{']).skip(1);
         let bracketed = groups.filter_map(|group| Self::from_cell(group.split_once([']', ')', '}'])?.0));
+        // M-Bus gateways write `quantity,unit,function,tariff`.
+        let find_field = || {
+            let mut fields = name.split([',', ';', '|']).skip(1).map(str::trim);
+            fields.find(|field| is_known_unit(field)).map(|symbol| Self { symbol, is_certain: true })
+        };
         let find_inner_word = || {
-            let mut words = name.split(|character| is_separator(character) || "[]()".contains(character));
-            words.find(|word| word.len() > 1 && is_known_unit(word)).map(|symbol| Self { symbol, is_certain: false })
+            let words: Vec<_> = name.split(|character| is_separator(character) || "[]()".contains(character)).collect();
+            // One letter is more often a part of a tag, unless only a statistic follows it, as in "power_W_avg".
+            let is_last = |index: usize| {
+                words[index + 1..].iter().all(|word| is_remark(word) && !word.starts_with(char::is_numeric))
+            };
+            let is_unit_word =
+                |&index: &usize| (words[index].len() > 1 || index > 0 && is_last(index)) && is_known_unit(words[index]);
+            (0..words.len()).find(is_unit_word).map(|index| Self { symbol: words[index], is_certain: false })
         };
         (bracketed.clone().find(|unit| is_unit(unit.symbol)))
+            .or_else(find_field)
             .or_else(|| split_suffix(name, is_unit).map(|(_, unit)| unit))
             .or_else(|| bracketed.last().filter(|_| name.ends_with([']', ')', '}'])))
             .or_else(find_inner_word)

@@ -2,20 +2,18 @@
 //! metadata, and the supervisor compares live rows with it. It never leaves the plant.
 
 mod constraints;
-mod meter;
 mod rates;
 mod reference;
 mod supplement;
 
 use anyhow::Context;
 pub(crate) use constraints::ConstraintProfile;
-pub(crate) use meter::{IntervalState, MeterInterval};
 use pessimist_constraint::ConstraintCritic;
 use pessimist_files::{decode_versioned, encode_versioned};
 use pessimist_nn::Matrix;
 use pessimist_safety::SiteModel;
 use pessimist_stats::{compute_correlation, compute_quantile};
-use pessimist_task::{Log, Task};
+use pessimist_task::{Log, Signals, Task};
 pub(crate) use reference::{CostReference, Residual};
 use serde::{Deserialize, Serialize};
 pub use supplement::supplement_calibration;
@@ -63,6 +61,9 @@ pub(crate) struct Calibration {
     /// [`Log::absent_columns`].
     #[serde(default)]
     pub absent_columns: Vec<String>,
+    /// [`Log::signals`].
+    #[serde(default)]
+    pub signals: Signals,
     /// The index and the central range of each disturbance that, like a price, may change the reward but not the plant.
     pub prices: Vec<(usize, [f32; 2])>,
     #[serde(default)]
@@ -150,6 +151,7 @@ impl Calibration {
             own_offsets: describe_own_offsets(log, &rows, model),
             is_action_logged: log.is_action_absent.iter().map(|is_absent| !is_absent).collect(),
             absent_columns: log.absent_columns.clone(),
+            signals: log.signals.clone(),
             prices: (0..scales.len()).filter(is_price).map(describe_price).collect(),
             own_rates: rates::OwnRates::from_log(log, own_rows, task.step_seconds, steps_per_hour),
         }

@@ -1,11 +1,9 @@
 //! Predicts the reward under the plant's own controller from the disturbances, corrected for stored energy.
 
 use pessimist_stats::{compute_mean, compute_quantile};
-use pessimist_task::Log;
-use pessimist_task::has_stepwise_rewards;
+use pessimist_task::{Log, SignalKind, has_stepwise_rewards};
 use serde::{Deserialize, Serialize};
 
-use super::meter::MeterProfile;
 use super::{RECENT_ROW_COUNT, subsample_rows};
 use crate::covariates::Covariates;
 use crate::regression::{compute_dot, fit_robustly};
@@ -33,9 +31,6 @@ pub(crate) struct CostReference {
     /// If single rewards say little about their step's cost, the number of steps over which residuals are averaged.
     #[serde(default)]
     window_step_count: Option<usize>,
-    /// If it is known, the reference describes the mean rewards between its updates.
-    #[serde(default)]
-    pub meter: Option<MeterProfile>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,12 +79,7 @@ impl CostReference {
         steps_per_hour: f64,
     ) -> Option<Self> {
         let hour_step_count = steps_per_hour as usize;
-        let has_own_reward = |(_, rewards): &(_, Vec<f32>)| own_rows.iter().any(|&row| !rewards[row].is_nan());
-        let meter = MeterProfile::from_log(log, hour_step_count);
-        let (meter, rewards) =
-            meter.clone().zip(meter.map(|meter| meter.average_rewards(log))).filter(has_own_reward).unzip();
-        let rewards = rewards.as_ref().unwrap_or(&log.rewards);
-        let own_rows = &own_rows.iter().copied().filter(|&row| !rewards[row].is_nan()).collect::<Vec<_>>();
+        let rewards = &log.rewards;
         let hour_starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
         let hourly_rewards = hour_starts.iter().map(|&start| &log.rewards[start..start + hour_step_count]);
         let window_step_count = has_stepwise_rewards(hourly_rewards).then_some(hour_step_count);
@@ -113,15 +103,13 @@ impl CostReference {
             hourly_error: 0.0,
             daily_error: 0.0,
             window_step_count,
-            meter,
         };
 
         // The policy's rows count too, since its setpoints move stored energy most.
         let list_hours = |segment: &pessimist_task::Segment| {
             (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
         };
-        let is_known = |&start: &usize| !compute_mean_reward(rewards, start, hour_step_count).is_nan();
-        let hours = log.segments.iter().flat_map(list_hours).rev().filter(is_known);
+        let hours = log.segments.iter().flat_map(list_hours).rev();
         let hours: Vec<_> = hours.take(RECENT_ROW_COUNT / hour_step_count).collect();
         reference.fit_storage_values(log, rewards, &hours, hour_step_count, partition_observations(scales).1);
 
@@ -150,9 +138,10 @@ impl CostReference {
             let windows = residuals.windows(window_row_count.min(residuals.len()));
             compute_quantile(windows.map(|window| Residual::compute_mean(window).relative_loss), 0.5)
         };
-        let bias = if reference.has_stepwise_meter() {
+        let counters = || log.signals.columns.values().filter(|contract| contract.kind == Some(SignalKind::Counter));
+        let bias = if counters().any(|counter| counter.interval_seconds > Some(3600.0 / steps_per_hour)) {
             compute_median_of_means(2 * day_step_count, day_step_count)
-        } else if reference.meter.is_some() && window_step_count.is_none() {
+        } else if counters().next().is_some() && window_step_count.is_none() {
             compute_median_of_means(day_step_count, hour_step_count)
         } else {
             compute_quantile(starts.iter().rev().take(day_step_count).map(|&row| compute_loss(row)), 0.5)
@@ -185,10 +174,6 @@ impl CostReference {
     /// Differs between two fits.
     pub fn compute_id(&self) -> u64 {
         self.mean_cost.to_bits() ^ self.bias.to_bits().rotate_left(32)
-    }
-
-    pub fn has_stepwise_meter(&self) -> bool {
-        self.meter.as_ref().is_some_and(|meter| !meter.is_continuous)
     }
 
     pub fn count_window_steps(&self) -> usize {

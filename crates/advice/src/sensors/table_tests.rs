@@ -5,7 +5,7 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 
 use jiff::Timestamp;
-use pessimist_task::{PlantConfig, RowReader, Task, import_log};
+use pessimist_task::{PlantConfig, RowReader, Signals, Task, import_log};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -156,6 +156,8 @@ struct Case {
     live: Feed,
     /// The lower end of the input's range.
     min: f64,
+    /// The site's `[signals]`.
+    config: &'static str,
 }
 
 impl Case {
@@ -179,13 +181,13 @@ impl Case {
     fn measure_errors(&self, seeds: Range<u64>) -> [usize; FAULTS.len()] {
         let (task, mut sums) = (self.create_task(), [0; FAULTS.len()]);
         for seed in seeds.clone() {
-            let profile = import_profile(&task, &self.logged.generate_readings(2 * seed, LOG_STEP_COUNT));
+            let (profile, proposal) = import_profile(&task, &self.logged.generate_readings(2 * seed, LOG_STEP_COUNT));
             let start = 3 * STEPS_PER_DAY + (50 + 131 * seed as usize) % STEPS_PER_DAY;
             for (sum, fault) in sums.iter_mut().zip(FAULTS) {
                 let steps = if fault.is_some() { start..start + FAULT_STEP_COUNT } else { 0..LIVE_STEP_COUNT };
                 let faults = fault.map(|fault| (fault, steps.clone())).into_iter().collect();
                 let readings = Feed { faults, ..self.live.clone() }.generate_readings(2 * seed + 1, steps.end);
-                let declines = list_declines(&task, profile.as_ref(), &readings);
+                let declines = list_declines(&task, self.config, (profile.as_ref(), &proposal), &readings);
                 *sum += declines[steps].iter().filter(|&&is_declined| is_declined != fault.is_some()).count();
             }
         }
@@ -193,7 +195,7 @@ impl Case {
     }
 }
 
-fn import_profile(task: &Task, readings: &[(f64, f64)]) -> Option<SensorProfile> {
+fn import_profile(task: &Task, readings: &[(f64, f64)]) -> (Option<SensorProfile>, Signals) {
     let format_line = |(step, (reading, _)): (usize, &(f64, f64))| {
         format!("{},{reading:.3},{},80,-{}\n", 1_700_000_000 + 300 * step, 50 + step % 7, 10 + step % 5)
     };
@@ -202,13 +204,22 @@ fn import_profile(task: &Task, readings: &[(f64, f64)]) -> Option<SensorProfile>
     std::fs::write(directory.path().join("log.csv"), format!("timestamp,sensor,load,setpoint,reward\n{lines}"))
         .unwrap();
     let log = import_log(task, &[directory.path()], &PlantConfig::default()).unwrap().0;
-    let values: Vec<f64> = log.constraints[0].values.iter().map(|&value| value.into()).collect();
-    SensorProfile::from_values(&values, false, 12.0)
+    let values: Vec<f64> =
+        log.constraints.iter().flat_map(|logged| &logged.values).map(|&value| value.into()).collect();
+    (SensorProfile::from_values(&values, false, 12.0), log.signals)
 }
 
 /// Returns whether each step is declined. The service restarts from its stored state every 1,000 steps.
-fn list_declines(task: &Task, profile: Option<&SensorProfile>, readings: &[(f64, f64)]) -> Vec<bool> {
-    let (mut reader, mut monitor) = (RowReader::new(task, &PlantConfig::default()).unwrap(), SensorMonitor::default());
+fn list_declines(
+    task: &Task,
+    config: &str,
+    (profile, proposal): (Option<&SensorProfile>, &Signals),
+    readings: &[(f64, f64)],
+) -> Vec<bool> {
+    let (mut reader, mut monitor) =
+        (RowReader::new(task, &toml::from_str(config).unwrap()).unwrap(), SensorMonitor::default());
+    reader.set_proposed_signals(proposal);
+    let declared = &reader.list_declared_contracts().pop().unwrap();
     let is_declined = |(step, &(reading, dither_effect)): (usize, &(f64, f64))| {
         if step % 1000 == 999 {
             let stored = serde_json::to_string(&(reader.get_sensor_history(), &monitor)).unwrap();
@@ -220,7 +231,7 @@ fn list_declines(task: &Task, profile: Option<&SensorProfile>, readings: &[(f64,
         let values = [("sensor", reading), ("load", (50 + step % 7) as f64), ("setpoint", 80.0)];
         let row = reader.push_values(timestamp, "", &values);
         if let Some(profile) = profile {
-            monitor.observe_value(profile, row.constraints[0].into(), Some(dither_effect), 12.0);
+            monitor.observe_value((profile, declared), row.constraints[0].into(), Some(dither_effect), 12.0);
         }
         row.problem.is_some() || monitor.describe_fault("limit").is_some()
     };
@@ -232,7 +243,7 @@ fn list_cases() -> Vec<Case> {
     use Process::*;
     let mut cases = Vec::new();
     let mut add_case = |name, logged: &Feed, live: &Feed, min| {
-        cases.push(Case { name, logged: logged.clone(), live: live.clone(), min })
+        cases.push(Case { name, logged: logged.clone(), live: live.clone(), min, config: "" })
     };
     let create_temperature = |resolution, step_count| Feed::new(Temperature, resolution, step_count);
     let create_fine = |process| Feed::new(process, 0.01, 1);
@@ -341,8 +352,12 @@ fn no_kind_of_sensor_has_more_wrong_decisions_than_recorded() {
     });
 }
 
+fn find_case(name: &str) -> Case {
+    list_cases().into_iter().find(|case| case.name == name).unwrap()
+}
+
 fn measure_case(name: &str) -> [usize; FAULTS.len()] {
-    list_cases().into_iter().find(|case| case.name == name).unwrap().measure_errors(SEEDS)
+    find_case(name).measure_errors(SEEDS)
 }
 
 fn assert_never_declined(name: &str) {
@@ -351,7 +366,6 @@ fn assert_never_declined(name: &str) {
 
 /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
 #[test]
-#[should_panic(expected = "the freeze is not detected")]
 fn a_coarse_constraint_that_freezes_is_detected() {
     assert!(measure_case("1 K")[1] < FAULT_STEP_COUNT, "the freeze is not detected");
 }
@@ -365,9 +379,18 @@ fn a_signed_input_may_rest_at_zero() {
 
 /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
-#[should_panic(expected = "a working sensor is declined")]
-fn equipment_that_was_never_off_in_the_log_may_be_off() {
-    assert_never_declined("boiler never off in the log");
+fn equipment_that_was_never_off_in_the_log_may_be_off_if_its_contract_says_so() {
+    let case = find_case("boiler never off in the log");
+    let counts = Case { config: "signals.columns.sensor.rests_at = [0]", ..find_case(case.name) }.measure_errors(SEEDS);
+    assert_eq!((counts[0], counts[3]), (0, case.measure_errors(SEEDS)[3]));
+}
+
+#[test]
+fn a_constraint_that_is_much_coarser_live_than_in_the_log_follows_its_declared_limit() {
+    let config = "signals.columns.sensor.max_constant_seconds = 172800";
+    let counts = Case { config, ..find_case("live 1 K") }.measure_errors(SEEDS);
+    // The monitor learns from the first run that the feed is coarse.
+    assert!(counts[0] < LIVE_STEP_COUNT / 100 && counts[1] <= 2 * STEPS_PER_DAY, "{counts:?}");
 }
 
 #[test]
@@ -377,7 +400,7 @@ fn a_signed_pressure_may_be_zero_every_weekend() {
         (if is_weekend { 0.0 } else { 1.2 + 0.01 * (step % 11) as f64 }, 0.0)
     };
     let readings: Vec<_> = (0..13 * 7 * STEPS_PER_DAY).map(generate_reading).collect();
-    let is_declined_in_last_week = |min: f64| {
+    let is_declined = |min: f64| {
         let text = format!(
             r#"
             name = "test"
@@ -390,8 +413,10 @@ fn a_signed_pressure_may_be_zero_every_weekend() {
             actions = [{{ name = "setpoint", min = 60, max = 120 }}]
             "#
         );
-        list_declines(&Task::parse_toml(&text).unwrap(), None, &readings)[12 * 7 * STEPS_PER_DAY..].contains(&true)
+        let task = Task::parse_toml(&text).unwrap();
+        let proposal = import_profile(&task, &readings[..LOG_STEP_COUNT]).1;
+        list_declines(&task, "", (None, &proposal), &readings).contains(&true)
     };
-    assert!(!is_declined_in_last_week(0.0), "the control case with min = 0 fails");
-    assert!(!is_declined_in_last_week(-1.0), "a working sensor is declined");
+    assert!(!is_declined(0.0), "the control case with min = 0 fails");
+    assert!(!is_declined(-1.0), "a working sensor is declined");
 }

@@ -8,7 +8,6 @@
 mod constraints;
 mod grants;
 mod margin;
-mod metering;
 mod offsets;
 mod region;
 mod rewards;
@@ -121,6 +120,10 @@ impl Supervisor {
         self.deferred_constraints.get_or_insert_with(|| constraints.collect());
     }
 
+    pub fn record_rewards(&mut self, row: &Row) {
+        self.rewards.record_rewards(row);
+    }
+
     /// Returns the event that converts the accounts' levels to the reference of `calibration`, if they need one.
     pub fn follow_reference(&mut self, calibration: &Calibration, accounts: &Accounts) -> Option<Event> {
         self.rewards.baseline.follow_reference(calibration.reference.as_ref()?, accounts.reference_id)
@@ -173,11 +176,10 @@ impl Supervisor {
                     // Unusable rows may be charged, but must not move the level.
                     is_usable: row.problem.is_none() || previous.action.is_some(),
                     is_charged: !is_settled,
-                    level: accounts.loss.get_level(terms),
                 };
                 self.rewards.measure_reward(settings, reference, step)
             }
-            (reference, _) => self.rewards.discard_steps(reference.as_ref(), 1),
+            _ => vec![self.rewards.discard_step()],
         };
         self.previous = Some(PreviousStep {
             step_index: row.step_index,
@@ -204,11 +206,13 @@ impl Supervisor {
         let expected_changes: Vec<_> = (0..row.constraints.len()).map(predict_change).collect();
         let values =
             row.observation.iter().map(|value| (value, None)).chain(row.constraints.iter().zip(expected_changes));
-        for ((monitor, profile), (&value, expected_change)) in
-            self.sensors.iter_mut().zip(&calibration.sensors).zip(values)
+        for ((monitor, (profile, contract)), (&value, expected_change)) in
+            self.sensors.iter_mut().zip(calibration.sensors.iter().zip(&settings.sensor_contracts)).zip(values)
         {
             match profile {
-                Some(profile) => monitor.observe_value(profile, value.into(), expected_change, settings.steps_per_hour),
+                Some(profile) => {
+                    monitor.observe_value((profile, contract), value.into(), expected_change, settings.steps_per_hour)
+                }
                 None => *monitor = SensorMonitor::default(),
             }
         }

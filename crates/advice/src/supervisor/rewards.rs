@@ -1,21 +1,32 @@
 //! Turns live rewards into the events of the loss account.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
 
-use super::metering::{Measurement, PendingSteps};
 use crate::accounts::Event;
-use crate::calibration::{CostReference, IntervalState, Residual};
+use crate::calibration::{CostReference, Residual};
 use crate::settings::Settings;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(super) struct RewardTracker {
-    pending_steps: PendingSteps,
+    /// By step index.
+    unsettled_steps: BTreeMap<i64, UnsettledStep>,
+    settled_rewards: BTreeMap<i64, f32>,
     /// Of the latest consecutive steps, up to the cost reference's window.
     residuals: Vec<Residual>,
     pub baseline: BaselineStates,
+}
+
+/// A step whose reward a slow meter has yet to show.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct UnsettledStep {
+    /// As if the reward were 0, and the cost to which it is relative.
+    residual: Residual,
+    cost: f64,
+    is_charged: bool,
 }
 
 /// The observations of the latest baseline block, with the rewards that the reference `reference_id` predicts for them.
@@ -32,8 +43,6 @@ pub(super) struct RewardedStep<'a> {
     pub states: [&'a [f32]; 2],
     pub is_usable: bool,
     pub is_charged: bool,
-    /// The level of the loss account.
-    pub level: f64,
 }
 
 impl BaselineStates {
@@ -55,62 +64,64 @@ impl BaselineStates {
 }
 
 impl RewardTracker {
+    /// Any row of a step can settle rewards.
+    pub fn record_rewards(&mut self, row: &Row) {
+        self.settled_rewards.retain(|index, _| self.unsettled_steps.contains_key(index));
+        self.settled_rewards.extend(row.settled_rewards.iter().copied());
+    }
+
     pub fn measure_reward(&mut self, settings: &Settings, reference: &CostReference, step: RewardedStep) -> Vec<Event> {
-        /// A suspect 0 in the reward is a failed tag if it lowers the cost by more than this fraction. Equipment that
-        /// stops and leaves its load to another unit does not.
-        const MAX_SUSPECT_GAIN: f64 = 0.3;
         const MAX_STATE_COUNT: usize = 60;
-        let RewardedStep { row, states, is_usable, is_charged, level } = step;
-        let residual =
-            reference.compute_residual(states, if is_usable { row.previous_reward.into() } else { f64::NAN });
-        if !residual.relative_loss.is_finite() {
-            return self.discard_steps(Some(reference), 1);
+        let RewardedStep { row, states, is_usable, is_charged } = step;
+        let (residual, index) = (reference.compute_residual(states, 0.0), row.step_index - 1);
+        if !is_usable || !residual.relative_loss.is_finite() {
+            return [self.settle_steps(reference, row), vec![self.discard_step()]].concat();
         }
         let stride = settings.settling_step_count.div_ceil(MAX_STATE_COUNT) as i64;
         if !is_charged && row.step_index % stride == 0 {
             self.baseline.states.truncate(MAX_STATE_COUNT - 1);
             self.baseline.states.push_front((states[0].to_vec(), reference.predict_reward(states[0])));
         }
-        let is_gain_implausible = |Residual { relative_loss, bias_weight, .. }| {
-            bias_weight * level - relative_loss > MAX_SUSPECT_GAIN * bias_weight * (1.0 + level)
-        };
-        let step = Measurement { residual, step_count: 1, is_charged, has_suspect_zero: row.has_suspect_zero };
-        let meter = reference.meter.as_ref();
-        let is_updated = meter.is_none_or(|meter| !row.unchanged_meters.contains(&meter.name));
-        let interval = match meter.map(|meter| self.pending_steps.interval.advance_step(meter, is_updated)) {
-            // One blank reading must not pause a trial, which would then last until a whole interval has ended.
-            Some(IntervalState::Unknown(step_count)) => {
-                return Vec::from_iter(
-                    (step_count as f64 > settings.steps_per_hour).then_some(Event::UnknownRewards(1)),
-                );
-            }
-            Some(IntervalState::Pending) => {
-                self.pending_steps.steps.push(step);
-                return Vec::new();
-            }
-            Some(IntervalState::Complete(_)) | None => self.pending_steps.complete_interval(step),
-        };
-        // After a timeout, a large gain means a stalled meter. The fraction of a small predicted cost would not.
-        let may_be_stalled = !is_updated && meter.is_some_and(|meter| !meter.has_rests);
-        if may_be_stalled && is_gain_implausible(Residual { bias_weight: 1.0, ..interval.residual }) {
-            return self.discard_steps(Some(reference), interval.step_count);
-        }
-        let create_event = |_| match self.average_residual(interval.residual, reference.count_window_steps()) {
-            Some(residual) if !(interval.has_suspect_zero && is_gain_implausible(residual)) => {
-                Event::Reward { residual, interval_step_count: interval.step_count, is_charged: interval.is_charged }
-            }
-            _ => Event::UnknownRewards(1),
-        };
-        (0..interval.step_count).map(create_event).collect()
+        let cost = residual.relative_cost * reference.mean_cost;
+        self.unsettled_steps.insert(index, UnsettledStep { residual, cost, is_charged });
+        self.settled_rewards.remove(&index);
+        self.settled_rewards.extend(row.previous_reward.is_finite().then_some((index, row.previous_reward)));
+        self.settle_steps(reference, row)
     }
 
-    /// Discards the steps whose errors would only have cancelled with those of the `step_count` unknown ones.
-    pub fn discard_steps(&mut self, reference: Option<&CostReference>, step_count: usize) -> Vec<Event> {
-        self.pending_steps = PendingSteps::default();
-        if !reference.is_some_and(CostReference::has_stepwise_meter) {
-            self.residuals.clear();
+    /// The steps that one update of a meter settles count with their mean, since only their sum is measured.
+    fn settle_steps(&mut self, reference: &CostReference, row: &Row) -> Vec<Event> {
+        let rewards = std::mem::take(&mut self.settled_rewards);
+        let first_open_index = rewards.last_key_value().map_or(i64::MIN, |(index, _)| index + 1);
+        let open_indexes =
+            first_open_index.max(row.step_index + 1 - row.reward_delay_step_count as i64)..row.step_index;
+        let (mut events, mut residuals, mut is_charged) = (Vec::new(), Vec::new(), false);
+        for (index, step) in std::mem::take(&mut self.unsettled_steps) {
+            if let Some(&reward) = rewards.get(&index) {
+                let relative_loss = step.residual.relative_loss - f64::from(reward) / step.cost;
+                residuals.push(Residual { relative_loss, ..step.residual });
+                is_charged |= step.is_charged;
+            } else if open_indexes.contains(&index) {
+                self.unsettled_steps.insert(index, step);
+            } else {
+                events.push(self.discard_step());
+            }
         }
-        vec![Event::UnknownRewards(step_count)]
+        let interval_step_count = residuals.len();
+        for mean in residuals.first().iter().flat_map(|_| vec![Residual::compute_mean(&residuals); interval_step_count])
+        {
+            events.push(match self.average_residual(mean, reference.count_window_steps()) {
+                Some(residual) => Event::Reward { residual, interval_step_count, is_charged },
+                None => Event::UnknownRewards(1),
+            });
+        }
+        events
+    }
+
+    /// Also discards the steps whose errors would only have cancelled with that of the unknown one.
+    pub fn discard_step(&mut self) -> Event {
+        self.residuals.clear();
+        Event::UnknownRewards(1)
     }
 
     /// Returns the mean over `step_count` steps up to that of `residual`, if there are as many.

@@ -82,7 +82,7 @@ fn a_signed_disturbance_that_is_frozen_at_zero_returns_control_until_it_changes(
     let mut plant = UnconstrainedPlant::start_trial();
     plant.has_sensor_fault = true;
     for decision in &plant.run_days(3)[3..] {
-        assert_eq!(decision.reason.as_deref(), Some("outdoor is frozen at 0"));
+        assert!(decision.reason.as_ref().unwrap().starts_with("outdoor is frozen at 0;"), "{decision:?}");
     }
     plant.has_sensor_fault = false;
     assert!(count_status(&plant.run_days(5), Status::Ok) > STEPS_PER_DAY);

@@ -24,19 +24,17 @@ fn request_supply(plant: &mut Plant, advisor: &mut Advisor, seconds: i64, supply
 }
 
 #[test]
-#[ignore = "needs a step index that tolerates early rows"]
 fn a_ramp_holds_over_time_at_any_row_rate() {
     for interval_seconds in [1, 10, 60, 100, 300] {
         let ((mut plant, mut advisor), mut supply) = (create_ramped_plant(), INITIAL_SUPPLY);
         for seconds in (0..3600).step_by(interval_seconds) {
             supply = request_supply(&mut plant, &mut advisor, seconds, supply).unwrap();
-            assert_eq!(supply, INITIAL_SUPPLY - (1 + seconds / 300) as f64, "{interval_seconds} {seconds}");
+            assert_eq!(supply, INITIAL_SUPPLY - (1 + (seconds + 3) / 300) as f64, "{interval_seconds} {seconds}");
         }
     }
 }
 
 #[test]
-#[ignore = "needs a step index that tolerates early rows"]
 fn jitter_costs_no_ramp_step_and_early_rows_gain_none() {
     let jittered_times = (0..12).map(|step| 300 * step + [20, -20][step as usize % 2]).collect();
     let [early_times, repeated_times] = [240, 0].map(|interval| (0..15).map(|index| interval * index).collect());
@@ -147,7 +145,6 @@ fn encode_offset_policy(task: &Task) -> Vec<u8> {
 }
 
 #[test]
-#[ignore = "needs a step index that tolerates early rows"]
 fn an_offsets_absolute_ramp_holds_between_grid_times() {
     let task = Task::parse_toml(OFFSET_TASK).unwrap();
     let policy = encode_offset_policy(&task);
@@ -279,7 +276,6 @@ fn a_trial_pauses_and_books_no_saving_while_its_reward_has_failed_to_zero() {
 
 /// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
-#[should_panic(expected = "revision 0.001: Some(\"mean_load needs 71 earlier steps")]
 fn a_short_query_with_revised_readings_keeps_a_long_window() {
     let observation =
         r#"{ name = "mean_load", expression = "mean(load, 72)", min = 0, max = 2, role = "disturbance" },"#;

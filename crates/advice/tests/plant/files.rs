@@ -173,7 +173,7 @@ fn a_disk_that_is_mounted_late_keeps_a_frozen_sensor() {
         advisor.save_state().unwrap();
     });
     for decision in plant.run_steps(100, |row| advisor.decide_row(row)) {
-        assert_eq!(decision.reason.as_deref(), Some("flow is frozen at 45.5"));
+        assert!(decision.reason.as_ref().unwrap().starts_with("flow is frozen at 45.5;"), "{decision:?}");
     }
     plant.stuck_reading = None;
     assert_eq!(plant.run_steps(20, |row| advisor.decide_row(row))[19].status, Status::Ok);

@@ -194,12 +194,22 @@ fn fit_policy(logged_meter: Meter, seed: u64) -> (MeteredPlant, SitePolicy) {
 
 /// Returns the outcome for each of `extra_fuel_fractions`, by which the plant burns more while it follows advice.
 fn run_advice<const N: usize>(
-    [logged_meter, live_meter]: [Meter; 2],
+    meters: [Meter; 2],
     seed: u64,
     trial_text: Option<&str>,
     extra_fuel_fractions: [f64; N],
 ) -> [Outcome; N] {
-    let ((task, config), (plant, policy)) = (parse_files(), fit_policy(logged_meter, seed));
+    run_declared_advice(meters, seed, (trial_text, ""), extra_fuel_fractions)
+}
+
+fn run_declared_advice<const N: usize>(
+    [logged_meter, live_meter]: [Meter; 2],
+    seed: u64,
+    (trial_text, signals_text): (Option<&str>, &str),
+    extra_fuel_fractions: [f64; N],
+) -> [Outcome; N] {
+    let ((task, _), (plant, policy)) = (parse_files(), fit_policy(logged_meter, seed));
+    let config = toml::from_str(&format!("{signals_text}\n{CONFIG_TEXT}")).unwrap();
     let (policy_bytes, trial) = (policy.to_onnx(), trial_text.map(|text| toml::from_str(text).unwrap()));
     extra_fuel_fractions.map(|extra_fuel_fraction| {
         let mut reader = RowReader::new(&task, &config).unwrap();
@@ -242,9 +252,7 @@ fn a_meter_with_long_or_irregular_intervals_hides_no_loss() {
     }
 }
 
-/// Few readings fall into the settled half of a baseline block, so its level is noisy.
 #[test]
-#[should_panic(expected = "advice that saves was paused")]
 fn a_meter_that_is_read_every_four_hours_pauses_no_harmless_advice() {
     assert_loss_is_metered([Periodic(48); 2], 1);
 }
@@ -261,9 +269,17 @@ fn a_meter_whose_intervals_change_after_the_log_hides_no_loss() {
     for live_meter in [Jittered, Unaligned, Periodic(48)] {
         assert_loss_is_metered([Periodic(12), live_meter], 1);
     }
-    for live_meter in [Periodic(12), Stalling(6)] {
-        assert_loss_is_metered([Periodic(1), live_meter], 1);
-    }
+    assert_loss_is_metered([Periodic(1), Stalling(6)], 1);
+}
+
+/// Its contract makes such a meter frozen. The config's takes precedence over the one in the policy.
+#[test]
+fn a_meter_that_becomes_hourly_after_the_log_gets_advice_once_that_is_declared() {
+    let [harmful] = run_advice([Periodic(1), Periodic(12)], 1, None, [0.02]);
+    assert!(harmful.loss < 0.03, "{harmful:?}");
+    let contract = "signals.columns.fuel_meter = { interval_seconds = 3600, max_constant_seconds = 14400 }";
+    let [harmful, saving] = run_declared_advice([Periodic(1), Periodic(12)], 1, (None, contract), [0.02, 0.0]);
+    assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.9, "{harmful:?} {saving:?}");
 }
 
 #[test]
@@ -275,13 +291,12 @@ fn a_reset_a_blank_or_a_small_daily_meter_hides_no_loss() {
 
 #[test]
 fn the_rests_of_a_boiler_delay_no_measurement() {
-    let get_profile = |meter| {
-        let text = &fit_policy(meter, 1).1.metadata["pessimist.calibration"];
-        serde_json::from_str::<serde_json::Value>(text).unwrap()["reference"]["meter"].clone()
-    };
-    assert!(get_profile(Resting(1)).is_null());
-    let profile = get_profile(Resting(12));
-    assert!(profile["has_rests"] == true && profile["timeout_step_count"] == 24, "{profile}");
+    for (period, expected_seconds) in [(1, 300.0), (12, 3600.0)] {
+        let text = &fit_policy(Resting(period), 1).1.metadata["pessimist.calibration"];
+        let contract = &serde_json::from_str::<serde_json::Value>(text).unwrap()["signals"]["columns"]["fuel_meter"];
+        assert_eq!(contract["interval_seconds"], expected_seconds);
+        assert!(contract["max_constant_seconds"].as_f64().unwrap() > 5.0 * 3600.0, "{contract}");
+    }
 }
 
 #[test]
@@ -299,10 +314,10 @@ fn a_trial_continues_after_an_hourly_meter_starts_to_jitter() {
 }
 
 #[test]
-fn a_trial_pauses_while_blanks_leave_no_whole_interval() {
+fn blanks_between_the_updates_of_a_meter_hide_no_loss_from_a_trial() {
     let trial_text = Some("amplitude.supply_setpoint = 1.5");
-    let [outcome] = run_advice([Periodic(12), OftenBlank], 1, trial_text, [0.0]);
-    assert!(outcome.advised_fraction < 0.05, "{outcome:?}");
+    let [harmful, saving] = run_advice([Periodic(12), OftenBlank], 1, trial_text, [0.02, 0.0]);
+    assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.7, "{harmful:?} {saving:?}");
 }
 
 #[test]

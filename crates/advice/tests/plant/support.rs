@@ -78,7 +78,8 @@ pub fn open_advisor(reader: &RowReader, trial: Option<&TrialConfig>, path: &Path
 /// Returns `row` with a timestamp that is `step_count` steps later.
 pub fn shift_row(row: &Row, step_count: i64) -> Row {
     let timestamp = row.timestamp + jiff::SignedDuration::from_mins(5 * step_count);
-    Row { timestamp, step_index: row.step_index + step_count, ..row.clone() }
+    let settled_rewards = row.settled_rewards.iter().map(|&(index, reward)| (index + step_count, reward)).collect();
+    Row { timestamp, step_index: row.step_index + step_count, settled_rewards, ..row.clone() }
 }
 
 pub fn replace_constraint(row: &Row, value: f32) -> Row {

@@ -14,12 +14,12 @@ use certificates::{
     APPLICATION_NAME, APPLICATION_URI, create_client_certificate, read_server_certificate, trust_server_certificate,
 };
 use namespaces::check_namespaces;
-use node::{Node, ServerClock, TICKS_PER_SECOND, decode_value, encode_value};
+use node::{Node, ServerClock, TICKS_PER_SECOND, check_measurement, decode_value, encode_value};
 use opcua::client::{ClientBuilder, IdentityToken, Session};
 use opcua::crypto::{SecurityPolicy, X509};
 use opcua::types::{
     AttributeId, DataValue, EndpointDescription, MessageSecurityMode, NamespaceMap, NodeId, ReadValueId, ServerState,
-    StatusCode, SubStatusCode, TimestampsToReturn, VariableId, Variant, VariantScalarTypeId, WriteValue,
+    StatusCode, TimestampsToReturn, VariableId, Variant, VariantScalarTypeId, WriteValue,
 };
 use serde::Deserialize;
 use tokio_util::task::AbortOnDropHandle;
@@ -234,8 +234,8 @@ impl Connection for OpcUaConnection {
             let value = decode_value(data)?;
             // A value that may stay constant forever, such as a price or a setpoint, may also be entered by hand.
             let must_be_measured = are_sensors && point.max_age_seconds != Some(f64::INFINITY);
-            if must_be_measured && data.status().sub_code() == SubStatusCode::GoodLocalOverride {
-                return Err(format!("the status is {}, so the value is not measured", data.status()));
+            if must_be_measured {
+                check_measurement(data.status())?;
             }
             clock.check_age(data, point.max_age_seconds.unwrap_or(default_max_age)).map(|()| value)
         };

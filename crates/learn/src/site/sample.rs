@@ -38,7 +38,7 @@ pub fn sample_log(
         is_needed
     });
     windows.sort_by_key(|window| window.start_microseconds);
-    log.copy_segments(&windows).average_meter_intervals()
+    log.copy_segments(&windows)
 }
 
 /// Consecutive windows share one row, so that no transition is lost.

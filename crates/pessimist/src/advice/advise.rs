@@ -123,7 +123,6 @@ fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::R
         bail!("{} must not act: {problem}", plant.policy_path.display());
     }
     let policy = AdvicePolicy::load_file(&plant.policy_path, &plant.task)?;
-    reader.set_untrained_columns(policy.get_absent_columns());
     advisor.set_policy(Ok(policy));
     ensure!(!plant.log_paths.is_empty(), "give a LOG to replay, or --live to read standard input");
     let table = reader.read_files(&plant.log_paths)?;

@@ -4,10 +4,10 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use pessimist_safety::{Variation, measure_variation};
-use pessimist_task::{ImportReport, Task, import_log};
+use pessimist_task::{ImportReport, SignalKind, Signals, Task, import_log, insert_signals};
 use serde::Serialize;
 
-use super::{load_site_config, select_log_paths, write_estimated_constants};
+use super::{load_site_config, select_log_paths, update_config, write_estimated_constants};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -24,6 +24,9 @@ pub struct Arguments {
     /// First estimate the constants that the task derives from the log, and write them into the config
     #[arg(long, requires = "config")]
     write_constants: bool,
+    /// Confirm the signals' contracts by writing them into the config
+    #[arg(long, requires = "config")]
+    write_signals: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -32,6 +35,8 @@ pub struct Arguments {
 struct LogCheck<'a> {
     #[serde(flatten)]
     report: &'a ImportReport,
+    /// The contracts in force: the site's, else the task's, else those that the log proposes.
+    signals: Signals,
     /// One entry for each setpoint that the plant has.
     variation: Vec<Variation>,
     /// Why `variation` is empty although the import succeeded.
@@ -62,13 +67,27 @@ pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     };
     if let Some(report) = report {
         let variation_error = variation.as_ref().err().map(ToString::to_string);
-        let check = LogCheck { report, variation: variation.unwrap_or_default(), variation_error };
+        let mut signals = plant.signals.with_fallback(&task.signals).with_fallback(&report.proposed_signals);
+        for contract in signals.columns.values_mut().filter(|contract| contract.kind == Some(SignalKind::Sample)) {
+            contract.max_constant_seconds.get_or_insert(0.0);
+        }
+        if let Some(path) = arguments.config.as_ref().filter(|_| arguments.write_signals && result.is_ok()) {
+            // A feed need not have the log's phase.
+            let mut signals = Signals { grid_offset_seconds: plant.signals.grid_offset_seconds, ..signals.clone() };
+            signals.columns.retain(|name, contract| {
+                contract != task.signals.get_contract(name) || plant.signals.columns.contains_key(name)
+            });
+            update_config(path, |text| Ok(insert_signals(text, &signals)?))?;
+        }
+        let check = LogCheck { report, signals, variation: variation.unwrap_or_default(), variation_error };
         arguments.output.print_result(&check, || format_check(&check).expect("writing to a string succeeds"))?;
     }
     Ok(result.map(drop)?)
 }
 
-fn format_check(LogCheck { report, variation, variation_error }: &LogCheck) -> Result<String, std::fmt::Error> {
+fn format_check(
+    LogCheck { report, signals, variation, variation_error }: &LogCheck,
+) -> Result<String, std::fmt::Error> {
     let mut output = String::new();
     let ImportReport { transition_count, terminal_count, row_count, series_count, .. } = report;
     write!(output, "{transition_count} transitions ({terminal_count} terminal) from {row_count} rows")?;
@@ -116,6 +135,9 @@ fn format_check(LogCheck { report, variation, variation_error }: &LogCheck) -> R
     if !report.estimated_constants.is_empty() {
         let constants = report.estimated_constants.iter().map(|(name, value)| format!("{name} = {value}"));
         writeln!(output, "\nEstimated from the log: {}", constants.collect::<Vec<_>>().join(", "))?;
+    }
+    if !signals.is_empty() {
+        write!(output, "\nContracts, which --write-signals confirms:\n{}", signals.format_table())?;
     }
     if let Some(cause) = variation_error {
         writeln!(output, "\nThe variation of the setpoints cannot be measured: {cause}")?;

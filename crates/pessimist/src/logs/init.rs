@@ -4,7 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_task::{DraftFile, DraftOptions, Task, draft_files, strip_log_extensions};
+use pessimist_task::{
+    DraftFile, DraftOptions, Task, copy_site_config, draft_files, read_text_file, strip_log_extensions,
+};
 
 use super::write_estimated_constants;
 use crate::output::print_text;
@@ -37,6 +39,9 @@ pub struct Arguments {
     /// Write this task instead of drafting one from the export
     #[arg(long)]
     template: Option<Template>,
+    /// Copy this answered config for each EXPORT, which is then one site's log, to ID.toml beside it
+    #[arg(long, value_name = "SITE.toml", requires = "task", conflicts_with_all = ["output", "time_zone", "encoding"])]
+    like: Option<PathBuf>,
     /// Where to write task.toml and site.toml. The config for DIR/sites/ID.csv is DIR/sites/ID.toml, as `local` expects
     #[arg(long, value_name = "DIR", default_value = ".")]
     output: PathBuf,
@@ -67,7 +72,44 @@ fn format_log_path(export: &Path, config_path: &Path) -> anyhow::Result<String> 
     Ok(if path.is_empty() { "." } else { path }.into())
 }
 
+/// An export that does not fit gets no config, and does not stop the others.
+fn copy_configuration(task: &Task, source_path: &Path, exports: &[PathBuf]) -> anyhow::Result<()> {
+    let source_text = read_text_file(source_path).with_context(|| format!("cannot read {}", source_path.display()))?;
+    let (mut written_count, mut errors) = (0, Vec::new());
+    for export in exports.iter().filter(|path| path.extension().is_none_or(|extension| extension != "toml")) {
+        let name = export.file_name().unwrap_or_default().to_string_lossy();
+        let config_path = export.with_file_name(format!("{}.toml", strip_log_extensions(&name).unwrap_or(&name)));
+        if config_path.exists() {
+            continue;
+        }
+        match copy_site_config(task, &source_text, export, &name) {
+            Ok(text) => {
+                fs::write(&config_path, text).with_context(|| format!("cannot write {}", config_path.display()))?;
+                if has_estimates(task) {
+                    write_estimated_constants(task, &config_path, &[])?;
+                }
+                written_count += 1;
+            }
+            Err(cause) => errors.push(format!("{}: {cause}", export.display())),
+        }
+    }
+    print_text(&format!(
+        "Wrote {written_count} configs with the format, limits and constants of {}.",
+        source_path.display()
+    ))?;
+    ensure!(errors.is_empty(), "these exports need their own `pessimist init`:\n  {}", errors.join("\n  "));
+    Ok(())
+}
+
+fn has_estimates(task: &Task) -> bool {
+    task.inputs.iter().any(|input| input.estimate.is_some())
+        || task.constraints.iter().any(|constraint| constraint.soft_sensor.is_some())
+}
+
 pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
+    if let Some((source_path, task_path)) = arguments.like.as_ref().zip(arguments.task.as_ref()) {
+        return copy_configuration(&Task::load_file(task_path)?, source_path, &arguments.exports);
+    }
     let task_path = arguments.task.clone().unwrap_or(arguments.output.join("task.toml"));
     let config_path = select_config_path(arguments)?;
     ensure!(
@@ -102,10 +144,6 @@ pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
         lines.push(format!("Wrote {}.{request}", path.display()));
         lines.extend(questions.iter().map(|question| format!("- {question}")));
     }
-    let has_estimates = |task: &Task| {
-        task.inputs.iter().any(|input| input.estimate.is_some())
-            || task.constraints.iter().any(|constraint| constraint.soft_sensor.is_some())
-    };
     // The log cannot be read while a question about its tags, units or times is open.
     let lacks_estimates = match task.filter(has_estimates) {
         Some(task) if site_file.is_some() => !write_estimated_constants(&task, &config_path, &[])?,

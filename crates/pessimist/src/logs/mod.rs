@@ -46,15 +46,18 @@ fn write_estimated_constants(task: &Task, config_path: &Path, log_paths: &[PathB
     if constants.is_empty() {
         return Ok(false);
     }
+    update_config(config_path, |text| Ok(insert_constants(text, &constants)?))?;
+    Ok(true)
+}
+
+fn update_config(config_path: &Path, edit_text: impl Fn(&str) -> anyhow::Result<String>) -> anyhow::Result<()> {
     let replace_config = || -> anyhow::Result<()> {
         let path = config_path.canonicalize()?;
-        let text = insert_constants(&read_text_file(&path)?, &constants)?;
-        let metadata = path.metadata()?;
+        let (text, metadata) = (edit_text(&read_text_file(&path)?)?, path.metadata()?);
         write_atomically(&path, text.as_bytes(), metadata.mode())?;
         // Root must leave the file to the agent's account. Other users cannot change its owner.
         let _ = chown(&path, Some(metadata.uid()), Some(metadata.gid()));
         Ok(())
     };
-    replace_config().with_context(|| format!("cannot update {}", config_path.display()))?;
-    Ok(true)
+    replace_config().with_context(|| format!("cannot update {}", config_path.display()))
 }

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::builder::ValueParserFactory;
 use jiff::{Span, SpanRelativeTo};
 use pessimist_coordinator::NodeConfig;
 
@@ -59,4 +60,28 @@ impl NodeAddress {
             _ => Ipv6Addr::UNSPECIFIED.into(),
         }
     }
+}
+
+/// An argument must be reachable. The stored address of an existing member is taken as it is.
+impl ValueParserFactory for NodeAddress {
+    type Parser = fn(&str) -> anyhow::Result<Self>;
+
+    fn value_parser() -> Self::Parser {
+        |text| {
+            let node: Self = text.parse()?;
+            ensure!(
+                !node.host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_unspecified()),
+                "HOST is the address to which other machines connect, so it cannot be the wildcard {}",
+                node.host
+            );
+            Ok(node)
+        }
+    }
+}
+
+#[test]
+fn a_wildcard_is_no_address_of_a_replica() {
+    let parse_argument = NodeAddress::value_parser();
+    assert!(["a=0.0.0.0:7400", "a=[::]:7400"].into_iter().all(|text| parse_argument(text).is_err()));
+    assert!(["a=10.0.0.1:7400", "a=[::1]:7400", "a=host:7400"].into_iter().all(|text| parse_argument(text).is_ok()));
 }

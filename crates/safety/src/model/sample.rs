@@ -42,7 +42,7 @@ impl Sample {
     pub fn from_log(task: &Task, log: &Log) -> Result<Self, Error> {
         let shape = (task.observations.len(), task.actions.len());
         check_shape("the log", (log.observation_count, log.action_count), shape)?;
-        let log = log.copy_segments(&select_windows(log)).average_meter_intervals();
+        let log = log.copy_segments(&select_windows(log));
         if log.segments.is_empty() || ![&log.observations, &log.actions, &log.rewards].iter().all(|v| are_all_finite(v))
         {
             return Err(Error::Invalid("the log has no transition, or a non-finite value".into()));

@@ -1,9 +1,11 @@
 //! Finds an export's header and the role of each column without a task, by the names that historians use.
 
-use crate::read::csv::MAX_HEADER_LINE;
+use crate::read::csv::MAX_DATED_LINE_COUNT;
 use crate::read::layout::{TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, normalize_name};
+use crate::read::legend::{find_file_unit, read_legend, rename_value_column, strip_date_suffix};
 use crate::read::neighbors::{Neighbors, add_renamed_copies};
 use crate::read::number::is_number;
+use crate::read::sources::is_identity_name;
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
 use crate::read::unit_rows::find_unit_row_above;
 use crate::rows::normalize_column_name;
@@ -43,6 +45,10 @@ pub(super) struct ExportHeader {
     pub series: Option<usize>,
     pub tag: Option<usize>,
     pub unit: Option<usize>,
+    /// A wide layout's column that may say which source a row is from.
+    pub identity: Option<usize>,
+    /// By the tag that a legend gives a column, that column's name.
+    pub legend_names: Vec<(String, String)>,
     /// The value for `format.quality_column`.
     pub quality_name: Option<String>,
     pub values: Vec<TagColumns>,
@@ -57,9 +63,11 @@ pub(super) fn get_cell(row: &[String], column: usize) -> &str {
 }
 
 impl ExportHeader {
-    /// `rows` are the first rows of a table.
-    pub fn from_rows(rows: &[Vec<String>]) -> Option<Self> {
-        let candidates = (0..rows.len().min(MAX_HEADER_LINE as usize)).filter(|&index| !is_data_row(&rows[index]));
+    /// `rows` are the first rows of a table, and `stem` is its file's name.
+    pub fn from_rows(rows: &[Vec<String>], stem: &str) -> Option<Self> {
+        let mut dated_indexes = (0..rows.len()).filter(|&index| rows[index].iter().any(|cell| has_clock_time(cell)));
+        let end_index = dated_indexes.nth(MAX_DATED_LINE_COUNT).unwrap_or(rows.len());
+        let candidates = (0..end_index).filter(|&index| !is_data_row(&rows[index]));
         let rank_row = |&index: &usize| {
             let is_time_name =
                 |name: &String| TIME_NAMES.split_whitespace().any(|time| time == normalize_column_name(name));
@@ -72,10 +80,22 @@ impl ExportHeader {
         let unit_index = (row_index + 1..data_index)
             .rfind(is_unit_row)
             .or_else(|| find_unit_row_above(&rows[..row_index], rows[row_index].len(), true));
-        let units = unit_index.map(|index| rows[index].clone()).unwrap_or_default();
+        let (mut units, mut names) =
+            (unit_index.map(|index| rows[index].clone()).unwrap_or_default(), rows[row_index].clone());
+        units.resize(names.len(), String::new());
+        let mut legend_names = Vec::new();
+        for (column, entry) in read_legend(&rows[..row_index], &rows[row_index]).into_iter().enumerate() {
+            entry.unit.into_iter().for_each(|unit| units[column] = unit);
+            legend_names.extend(entry.tag.map(|tag| (tag.clone(), std::mem::replace(&mut names[column], tag))));
+        }
+        let has_tag_column =
+            names.iter().any(|name| TAG_NAMES.split_whitespace().any(|tag| tag == normalize_column_name(name)));
+        if !has_tag_column && let Some(column) = rename_value_column(&mut names, "value", strip_date_suffix(stem)) {
+            find_file_unit(&rows[..row_index]).into_iter().for_each(|unit| units[column] = unit);
+        }
         // Some exports omit the time at midnight.
         let data = rows[data_index..].iter().find(|row| row.iter().any(|cell| has_clock_time(cell)));
-        Self { row_index, names: rows[row_index].clone(), units, ..Self::default() }
+        Self { row_index, names, units, legend_names, ..Self::default() }
             .assign_roles(data.unwrap_or(&rows[data_index]))
     }
 
@@ -146,12 +166,24 @@ impl ExportHeader {
         }
         if let Some((tag, value)) = long_columns {
             let unit = columns().find(|&column| UNIT_COLUMN_NAMES.contains(&names[column].as_str()));
+            let is_unit = |&column: &usize| {
+                column != tag && (is_unit_cell(get_cell(data, column)) && get_cell(data, column).len() > 1)
+            };
+            let unit = unit.or_else(|| columns().find(is_unit));
             return Some(Self { tag: Some(tag), unit, values: vec![create_columns("", value, timestamp)], ..self });
         }
+        let is_identity = |&column: &usize| is_identity_name(&self.names[column]) && Some(column) != self.series;
+        // A number may be a reading, such as that of a "heat meter".
+        let is_label = |&column: &usize| {
+            !is_number(get_cell(data, column)) || names[column].ends_with("id") || names[column].contains("serial")
+        };
+        let identities: Vec<_> = columns().filter(is_identity).filter(is_label).collect();
+        self.identity = identities.first().copied();
         let timestamps = list_namesakes(self.timestamp);
         let keys: Vec<_> = list_named(TIME_NAMES)
             .chain(self.date)
             .chain(self.series)
+            .chain(identities)
             .chain([&timestamps[..], &qualities].concat())
             .chain(own_qualities.iter().map(|&(column, _)| column))
             .collect();

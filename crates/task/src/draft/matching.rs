@@ -43,7 +43,7 @@ pub(super) struct ColumnMatch<'a> {
 }
 
 /// Splits a name at separators, at digits and in camel case, into words in lower case.
-pub(super) fn split_words(name: &str) -> Vec<String> {
+pub(crate) fn split_words(name: &str) -> Vec<String> {
     let (mut text, mut previous) = (String::new(), ' ');
     for character in name.chars() {
         if previous.is_lowercase() && character.is_uppercase() || previous.is_numeric() != character.is_numeric() {

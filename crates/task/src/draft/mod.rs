@@ -3,6 +3,7 @@
 //! A draft states what the export shows. What it leaves open becomes a question, whose key gets a value that import
 //! refuses until the plant has answered.
 
+mod copy;
 mod header;
 pub(crate) mod matching;
 mod profile;
@@ -13,12 +14,13 @@ mod task_file;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+pub use copy::copy_site_config;
 use profile::ExportProfile;
 use survey::Survey;
 
 use crate::read::text::TextEncoding;
 use crate::settings::{UNANSWERED, find_time_zone};
-use crate::{ImportError, ImportErrorKind, Task};
+use crate::{ImportError, ImportErrorKind, Signals, Task};
 
 #[derive(Clone, Debug, Default)]
 pub struct DraftOptions {
@@ -73,6 +75,13 @@ pub fn insert_constants(config_text: &str, constants: &BTreeMap<String, f64>) ->
         table[name] = toml_edit::Item::Value(toml_edit::Value::from(value).decorated(" ", comment));
     }
     Ok(document.to_string())
+}
+
+/// Returns the text of a site's config with `signals` as its `[signals]`. Other tables and their comments are kept.
+pub fn insert_signals(config_text: &str, signals: &Signals) -> Result<String, toml_edit::TomlError> {
+    let mut document: toml_edit::DocumentMut = config_text.parse()?;
+    document.remove("signals");
+    Ok(format!("{}\n\n{}", document.to_string().trim_end(), signals.format_table()))
 }
 
 impl DraftFile {

@@ -11,7 +11,7 @@ use crate::format::{DateOrder, DecimalMark};
 use crate::read::layout::normalize_name;
 use crate::read::number::{Readings, parse_boolean};
 use crate::read::numeric_time::{detect_unit, parse_numeric_timestamp};
-use crate::read::timestamp::{Instant, SLASHED_DATE, TimestampParser, find_date_order};
+use crate::read::timestamp::{Instant, SLASHED_DATE, TimestampError, TimestampParser, find_date_order};
 use crate::settings::DEFAULT_TOLERANCE_FRACTION;
 use crate::units::{StatedUnit, is_known_unit, is_unit_suffix, strip_unit};
 use crate::{ImportError, ImportErrorKind};
@@ -32,6 +32,8 @@ pub(super) struct TagProfile {
     intervals: Vec<f64>,
     /// The Unix time of each sampled reading.
     seconds: Vec<f64>,
+    /// The name of its column, if a legend gives the tag.
+    legend_name: Option<String>,
     /// Whether it counts up.
     pub is_meter: bool,
 }
@@ -100,13 +102,24 @@ impl<'a> ExportProfile<'a> {
             if name_counts.get(&normalize_name(&profile.name)).is_some_and(|&count| count > 1) {
                 profile.name.clone_from(&tag.name);
             }
-            Some(profile)
+            Some(TagProfile { legend_name: survey.legend_names.get(&tag.name).cloned(), ..profile })
         };
         let tags: Vec<_> = survey.tags.iter().filter_map(profile_tag).collect();
         let Some(usual_step) = propose_step(&tags) else {
             let example = times.clone().next().map(|time| format!("; its first timestamp is {}", quote_cell(time)));
-            let message =
-                format!("the export has no numeric tag with two readable timestamps{}", example.unwrap_or_default());
+            let is_zone_ambiguous = times
+                .clone()
+                .next()
+                .is_some_and(|time| matches!(parser.parse_text(time), Err(TimestampError::AmbiguousZone)));
+            let hint = if is_zone_ambiguous {
+                ", whose zone abbreviation is ambiguous; pass --time-zone, which becomes format.time_zone"
+            } else {
+                ""
+            };
+            let message = format!(
+                "the export has no numeric tag with two readable timestamps{}{hint}",
+                example.unwrap_or_default()
+            );
             return Err(ImportError::new(ImportErrorKind::NoTransitions, message));
         };
         Ok(Self {
@@ -177,7 +190,7 @@ impl TagProfile {
             .filter(|_| has_brackets && !has_setpoint_qualifier(&tag.name))
             .unwrap_or(&tag.name)
             .into();
-        Some(Self { name, unit, values, intervals, seconds, is_meter })
+        Some(Self { name, unit, values, intervals, seconds, legend_name: None, is_meter })
     }
 
     pub fn get_range(&self) -> (f64, f64) {
@@ -225,8 +238,9 @@ impl TagProfile {
 
     pub fn describe_values(&self) -> String {
         let (min, max) = self.get_range();
-        format!("{} to {} {}", min as f32, max as f32, self.unit.as_deref().unwrap_or_default().escape_debug())
-            .trim_end()
-            .into()
+        let values =
+            format!("{} to {} {}", min as f32, max as f32, self.unit.as_deref().unwrap_or_default().escape_debug());
+        let column = self.legend_name.as_ref().map(|name| format!(" in {}", quote_cell(name))).unwrap_or_default();
+        format!("{}{column}", values.trim_end())
     }
 }

@@ -145,6 +145,17 @@ fn draft_syntax(file: &mut DraftFile, export: &ExportProfile, options: &DraftOpt
             &format!("Is the decimal mark \".\" or \",\"? {} fits both.", quote_cell(number)),
         );
     }
+    if let Some((column, counts)) = &export.survey.sources {
+        let sources: Vec<_> = counts.iter().filter(|&(_, &count)| count >= 4).map(|(source, _)| source).collect();
+        if sources.len() > 1 {
+            file.push_question(format!(
+                "select: The column {} has several sources. Which of {} is this plant's? Delete the line if one replaced another.",
+                quote_text(column),
+                quote_list(sources.into_iter().take(MAX_CANDIDATE_COUNT))
+            ));
+            file.push_line(format!("select = {{ {} = {} }}", quote_key(column), quote_text(UNANSWERED)));
+        }
+    }
     for (key, name) in &export.survey.column_settings {
         file.push_text_key(key, name);
         if *key == "quality_column" {

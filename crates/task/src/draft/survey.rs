@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use super::header::{ExportHeader, get_cell};
 use crate::files::LogFiles;
 use crate::read::arrays::convert_to_text;
-use crate::read::container::{Content, visit_documents};
-use crate::read::csv::MAX_HEADER_LINE;
+use crate::read::container::{Content, DocumentName, visit_documents};
+use crate::read::csv::{MAX_DATED_LINE_COUNT, MAX_HEADER_LINE};
 use crate::read::parquet::ParquetFile;
 use crate::read::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding, has_invalid_bytes};
 use crate::read::time_spelling::DateJoiner;
+use crate::read::timestamp::has_clock_time;
 use crate::{ImportError, ImportErrorKind};
 
 const MAX_SAMPLE_COUNT: usize = 1024;
@@ -54,6 +55,10 @@ pub(super) struct Survey {
     /// The values of keys such as `tag_column` under `[format]`.
     pub column_settings: BTreeMap<&'static str, String>,
     pub qualities: Vec<String>,
+    /// The name of a column that may say which source a row is from, and the row count of each source.
+    pub sources: Option<(String, BTreeMap<String, usize>)>,
+    /// By the tag that a legend gives a column, that column's name.
+    pub legend_names: HashMap<String, String>,
     pub tags: Vec<TagSample>,
     /// The names of the wide layouts' value columns, empty ones included.
     pub column_names: BTreeSet<String>,
@@ -71,10 +76,10 @@ impl Survey {
         for path in &files.paths {
             visit_documents(path, &mut |name, content| {
                 let result = match content {
-                    Ok(Content::Text(input)) => survey.read_text(input, &name.path, encoding, None),
-                    Ok(Content::Sheet(input)) => survey.read_text(input, &name.path, encoding, Some(b',')),
+                    Ok(Content::Text(input)) => survey.read_text(input, name, encoding, None),
+                    Ok(Content::Sheet(input)) => survey.read_text(input, name, encoding, Some(b',')),
                     Ok(Content::Parquet(file)) => {
-                        ParquetFile::open_file(file, &name.path).and_then(|file| survey.read_parquet(file, &name.path))
+                        ParquetFile::open_file(file, &name.path).and_then(|file| survey.read_parquet(file, name))
                     }
                     Err(cause) => Err(ImportError::from_unreadable_file(&name.path, cause)),
                 };
@@ -91,25 +96,28 @@ impl Survey {
     fn read_text(
         &mut self,
         input: impl Read,
-        name: &str,
+        DocumentName { path: name, stem }: &DocumentName,
         encoding: TextEncoding,
         delimiter: Option<u8>,
     ) -> Result<(), ImportError> {
         let create_error = |cause| ImportError::from_unreadable_file(name, cause);
         let mut lines = LineReader::new(BufReader::new(input), encoding).map_err(create_error)?;
         let (mut first_lines, mut byte_count) = (Vec::new(), 0);
-        while lines.line < 2 * MAX_HEADER_LINE
+        let mut dated_count = 0;
+        while lines.line < MAX_HEADER_LINE + 100
+            && dated_count < 2 * MAX_DATED_LINE_COUNT
             && byte_count <= MAX_LINE_BYTES
             && lines.read_line().map_err(create_error)?
         {
             byte_count += lines.text.len();
+            dated_count += usize::from(has_clock_time(&lines.text));
             first_lines.push(lines.text.clone());
         }
         let mut record = Record::new(delimiter.unwrap_or_else(|| detect_delimiter(&first_lines)));
         self.has_other_delimiter |= record.delimiter != b',';
         let split_line = |line: &String| if record.split_text(line) { record.list_names() } else { Vec::new() };
         let rows: Vec<_> = first_lines.iter().map(split_line).collect();
-        let header = self.find_header(&rows, name)?;
+        let header = self.find_header(&rows, name, stem)?;
         for row in &rows[header.row_index + 1..] {
             self.add_row(&header, |column| get_cell(row, column), name)?;
         }
@@ -121,7 +129,11 @@ impl Survey {
         Ok(())
     }
 
-    fn read_parquet(&mut self, file: ParquetFile, name: &str) -> Result<(), ImportError> {
+    fn read_parquet(
+        &mut self,
+        file: ParquetFile,
+        DocumentName { path: name, stem }: &DocumentName,
+    ) -> Result<(), ImportError> {
         let (names, units) = (file.list_names(), file.list_units());
         // Formatting a number costs far more than reading it, so a large file contributes the start of each batch.
         let max_row_count = (1 << 28) / file.count_rows().max(1) + 64;
@@ -135,7 +147,9 @@ impl Survey {
                 let row: Vec<_> = cells.map(String::from).collect();
                 let header = match &mut header {
                     Some(header) => header,
-                    None => header.insert(self.find_header(&[names.clone(), units.clone(), row.clone()], name)?),
+                    None => {
+                        header.insert(self.find_header(&[names.clone(), units.clone(), row.clone()], name, stem)?)
+                    }
                 };
                 self.add_row(header, |column| &row[column], name)?;
             }
@@ -143,8 +157,8 @@ impl Survey {
         Ok(())
     }
 
-    fn find_header(&mut self, rows: &[Vec<String>], name: &str) -> Result<ExportHeader, ImportError> {
-        let Some(header) = ExportHeader::from_rows(rows) else {
+    fn find_header(&mut self, rows: &[Vec<String>], name: &str, stem: &str) -> Result<ExportHeader, ImportError> {
+        let Some(header) = ExportHeader::from_rows(rows, stem) else {
             let is_utf_16 = rows.iter().flatten().any(|cell| cell.contains('\0'));
             let hint = if is_utf_16 { "; if it is UTF-16 text, pass --encoding utf-16le" } else { "" };
             return Err(ImportError::from_unreadable_file(
@@ -156,6 +170,7 @@ impl Survey {
         self.timestamp_names.extend(get_name(header.timestamp).filter(|name| !self.timestamp_names.contains(name)));
         self.series_name = self.series_name.take().or(get_name(header.series));
         self.column_names.extend(header.values.iter().map(|columns| columns.name.clone()));
+        self.legend_names.extend(header.legend_names.iter().cloned());
         let first_values = header.values.first();
         for (key, column) in [
             ("date_column", header.date),
@@ -176,7 +191,18 @@ impl Survey {
         file_name: &str,
     ) -> Result<(), ImportError> {
         let get_optional = |column: Option<usize>| column.map_or("", &get_text);
-        let (series, date) = (get_optional(header.series), get_optional(header.date));
+        let (series, date) = (get_optional(header.series.or(header.identity)), get_optional(header.date));
+        if let Some(column) = header.identity.filter(|_| header.series.is_none() && !series.is_empty()) {
+            let (_, counts) = self.sources.get_or_insert_with(|| (header.names[column].clone(), BTreeMap::new()));
+            if let Some(count) = counts.get_mut(series) {
+                *count += 1;
+            } else if counts.len() < MAX_QUALITY_COUNT {
+                counts.insert(series.into(), 1);
+            }
+        }
+        // A column with a new cell in each row names no source.
+        let is_row_id = self.sources.as_ref().is_some_and(|(_, counts)| counts.len() == MAX_QUALITY_COUNT);
+        let series = if is_row_id && header.series.is_none() { "" } else { series };
         for columns in &header.values {
             let (time, value, quality) =
                 (get_text(columns.timestamp), get_text(columns.value), get_optional(columns.quality));

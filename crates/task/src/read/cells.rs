@@ -178,7 +178,7 @@ impl<'a> CellDecoder<'a> {
         self.resolve_unit(cell_unit.or(name_unit), line, rows)
     }
 
-    fn resolve_unit(&self, unit: Option<StatedUnit>, line: u64, rows: &mut RawRows) -> Option<Conversion> {
+    pub fn resolve_unit(&self, unit: Option<StatedUnit>, line: u64, rows: &mut RawRows) -> Option<Conversion> {
         let unit = unit?;
         self.convert_unit(unit, line, rows).unwrap_or_else(|cause| {
             self.add_error(ImportErrorKind::UnexpectedUnit, line, &cause, rows);
@@ -228,7 +228,7 @@ impl<'a> CellDecoder<'a> {
             _ if conversion == tag.conversion => {}
             None if !is_certain => {
                 return Err(format!(
-                    "is in {symbol} if that part of its name is a unit, but {task_unit} is expected; set \
+                    "is in {symbol} if that letter or word is a unit, but {task_unit} is expected; set \
                      format.columns.{name}.unit"
                 ));
             }

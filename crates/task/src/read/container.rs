@@ -41,9 +41,16 @@ pub(crate) fn visit_documents(path: &Path, visit: Visitor) {
     unpack_file(path, false, visit);
 }
 
-/// Like [`visit_documents`], but a stream ends without an error where it fails to decode, so its text may be wrong.
+/// Like [`visit_documents`], but a stream ends without an error where it fails to decode, so its text may be wrong,
+/// and a workbook has its hidden cells.
 pub(super) fn visit_decodable_documents(path: &Path, visit: Visitor) {
     unpack_file(path, true, visit);
+}
+
+/// Returns true for a gzip, zip or Parquet file, whose damage can hide any row.
+pub(super) fn is_encoded(path: &Path) -> bool {
+    let magic = File::open(path).and_then(read_magic).unwrap_or_default();
+    [&b"\x1f\x8b"[..], b"PK\x03\x04", b"PAR1"].iter().any(|prefix| magic.starts_with(prefix))
 }
 
 fn unpack_file(path: &Path, ignores_errors: bool, visit: Visitor) {
@@ -166,7 +173,7 @@ impl<'a> Unpacker<'a> {
         let mut archive = zip::ZipArchive::new(BufReader::new(file.try_clone()?))?;
         if archive.index_for_name("[Content_Types].xml").is_some() {
             self.check_workbook_size(&mut archive)?;
-            return visit_sheets(archive, name, visit);
+            return visit_sheets(archive, name, self.ignores_errors, visit);
         }
         if archive.offset() > 0 {
             visit(

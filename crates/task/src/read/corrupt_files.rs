@@ -15,6 +15,8 @@ use crate::table::Table;
 pub(super) struct CorruptFiles<'a> {
     /// The files that hold an unreadable document.
     pub paths: BTreeSet<&'a PathBuf>,
+    /// Those of them that are damaged, and not merely empty, hidden or unrelated.
+    pub corrupt_paths: BTreeSet<&'a PathBuf>,
     /// The paths of the documents that were read, which may share an archive with an unreadable one.
     pub intact_documents: HashSet<String>,
 }
@@ -25,8 +27,10 @@ impl CorruptFiles<'_> {
     pub fn add_lost_updates(&self, all_paths: &[PathBuf], settings: &Settings, rows: &mut RawRows) {
         let dialects = LazyCell::new(|| Dialect::detect_all(all_paths, visit_decodable_documents, settings));
         for path in &self.paths {
+            let mut has_rows = false;
             visit_decodable_documents(path, &mut |name, content| {
                 if self.intact_documents.contains(&name.path) {
+                    has_rows = true;
                     return;
                 }
                 let Ok(source) = Source::open_document(name, content, settings) else { return };
@@ -35,9 +39,13 @@ impl CorruptFiles<'_> {
                 decoded_rows.table = Table::new_sparse(&settings.schema);
                 decoded_rows.tag_spellings.clone_from(&rows.tag_spellings);
                 if read_source(source, name, dialects.get(&name.path), settings, &mut decoded_rows).is_ok() {
+                    has_rows |= decoded_rows.table.count_rows() + decoded_rows.report.skipped_rows.other_tag > 0;
                     rows.add_lost_updates(list_updates(&decoded_rows, settings));
                 }
             });
+            if !has_rows && self.corrupt_paths.contains(path) {
+                rows.undecodable_files.push(path.display().to_string());
+            }
         }
     }
 }

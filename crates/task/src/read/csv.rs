@@ -7,7 +7,9 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
 
-use super::layout::{Layout, LayoutError};
+use super::container::DocumentName;
+use super::layout::{ColumnName, Layout, LayoutError, normalize_name};
+use super::legend::{find_file_unit, read_legend};
 use super::lost_updates::DamagedRow;
 use super::number::is_number;
 use super::row_lengths::{RowLength, RowLengths};
@@ -19,7 +21,12 @@ use crate::settings::Settings;
 use crate::units::{is_unit_cell, resembles_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, RECORDED_LOG_PREAMBLE};
 
-pub(crate) const MAX_HEADER_LINE: u64 = 100;
+/// A legend may have a line for each of thousands of tags.
+pub(crate) const MAX_HEADER_LINE: u64 = 10_000;
+/// The header must precede this many lines with a time, which are rows of another table.
+pub(crate) const MAX_DATED_LINE_COUNT: usize = 100;
+/// A line without an end is cut if its last field is shorter than those of this many lines before it.
+const MIN_LONGER_FIELD_COUNT: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum TextKind {
@@ -35,6 +42,8 @@ pub(crate) struct CsvSource<'a> {
     record: Record,
     kind: TextKind,
     label: FileLabel,
+    /// The file's name without extensions.
+    stem: String,
     settings: &'a Settings,
     format: &'a LogFormat,
     pub layout: Arc<Layout>,
@@ -48,18 +57,20 @@ pub(crate) struct CsvSource<'a> {
     /// Whether the layout's units are from above its header, so that a row below it takes precedence.
     has_preamble_units: bool,
     row_lengths: RowLengths,
+    /// The number of rows so far, and the shortest of their last fields.
+    last_fields: (usize, usize),
     has_ended: bool,
 }
 
 impl<'a> CsvSource<'a> {
     pub fn open_file(
         mut input: impl Read + 'a,
-        name: &str,
+        name: &DocumentName,
         kind: TextKind,
         settings: &'a Settings,
     ) -> Result<Source<'a>, ImportError> {
         let label =
-            FileLabel { name: name.into(), position_noun: if kind == TextKind::Sheet { "row" } else { "line" } };
+            FileLabel { name: name.path.clone(), position_noun: if kind == TextKind::Sheet { "row" } else { "line" } };
         let mut start = Vec::new();
         (&mut input).take(64).read_to_end(&mut start).map_err(|cause| label.create_read_error(cause))?;
         let is_recorded = start.starts_with(RECORDED_LOG_PREAMBLE.as_bytes());
@@ -70,7 +81,7 @@ impl<'a> CsvSource<'a> {
         };
         let input = BufReader::new(Cursor::new(start).chain(input));
         let lines = LineReader::new(input, encoding).map_err(|cause| label.create_read_error(cause))?;
-        let source = Self::read_header(lines, kind, &label, settings, format)?;
+        let source = Self::read_header(lines, kind, (&label, &name.stem), settings, format)?;
         Ok(Source {
             label,
             is_recorded,
@@ -83,28 +94,33 @@ impl<'a> CsvSource<'a> {
     pub fn read_header(
         mut lines: LineReader<'a>,
         kind: TextKind,
-        label: &FileLabel,
+        (label, stem): (&FileLabel, &str),
         settings: &'a Settings,
         format: &'a LogFormat,
     ) -> Result<Self, ImportError> {
         let (mut best_error, mut byte_count, mut preamble) = (None::<LayoutError>, 0, Vec::new());
+        let mut dated_count = 0;
         while lines.read_line().map_err(|cause| label.create_read_error(cause))? {
             byte_count += lines.text.len();
-            if lines.line > MAX_HEADER_LINE || byte_count > MAX_LINE_BYTES {
-                let cause = format!("none of the first {MAX_HEADER_LINE} lines and 1 MiB is a header");
+            dated_count += usize::from(has_clock_time(&lines.text));
+            if lines.line > MAX_HEADER_LINE || dated_count > MAX_DATED_LINE_COUNT || byte_count > MAX_LINE_BYTES {
+                let cause = match byte_count > MAX_LINE_BYTES {
+                    true => "no line in the first 1 MiB is a header".into(),
+                    false => format!("none of the first {} lines is a header", lines.line - 1),
+                };
                 return Err(match best_error {
                     Some(error) if error.match_count > 0 => error.explain_error(label),
                     Some(error) => error.explain_error(label).append_message(&format!("; {cause}")),
                     None => label.create_read_error(cause),
                 });
             }
-            let mut result = parse_header(&lines, settings, format);
+            let mut result = parse_header(&lines, (stem, &preamble), settings, format);
             // A spreadsheet's header cell may have its unit on a second line.
             if lines.text.matches('"').count() % 2 == 1 && result.is_err() && kind == TextKind::File {
                 for delimiter in DELIMITERS {
                     let mut record = Record::new(delimiter);
                     if !record.split_text(&lines.text) && lines.join_quoted_lines(&mut record, 2).unwrap_or(false) {
-                        result = parse_header(&lines, settings, format);
+                        result = parse_header(&lines, (stem, &preamble), settings, format);
                     }
                 }
             }
@@ -115,6 +131,8 @@ impl<'a> CsvSource<'a> {
                         record,
                         kind,
                         label: label.clone(),
+                        stem: stem.into(),
+                        last_fields: (0, usize::MAX),
                         settings,
                         format,
                         layout: Arc::new(layout),
@@ -128,6 +146,7 @@ impl<'a> CsvSource<'a> {
                     };
                     let mut rows = source.read_preamble_units();
                     source.read_short_unit_row(&rows)?;
+                    source.read_file_unit(&rows);
                     rows.retain(|row| *row != source.layout.units);
                     source.ignored_preamble = rows;
                     return Ok(source);
@@ -180,6 +199,18 @@ impl<'a> CsvSource<'a> {
         Ok(())
     }
 
+    /// Applies a line such as `Unit: kW` above the header, if the file has only one tag.
+    fn read_file_unit(&mut self, rows: &[Vec<String>]) {
+        let [column] = self.layout.list_value_columns()[..] else { return };
+        let is_narrow = self.layout.names.iter().filter(|name| !name.is_empty()).count() <= 4;
+        if let Some(unit) = find_file_unit(rows)
+            .filter(|_| self.layout.units.is_empty() && is_narrow && self.layout.groups[0].tag.is_none())
+        {
+            let units = (0..=column).map(|other| if other == column { unit.clone() } else { String::new() }).collect();
+            (self.layout, self.has_preamble_units) = (Arc::new(Layout { units, ..Layout::clone(&self.layout) }), true);
+        }
+    }
+
     fn has_unit_row_below(&mut self) -> std::io::Result<bool> {
         let line = if self.kind == TextKind::Stream { None } else { self.lines.peek_line(0)? };
         self.record.split_text(line.unwrap_or_default());
@@ -222,18 +253,18 @@ impl<'a> CsvSource<'a> {
         if 2 * number_count > self.record.count_cells() && !self.settings.tags.iter().any(|tag| is_number(&tag.tag)) {
             return false;
         }
-        if self.record.list_cells().eq(self.layout.names.iter()) {
+        if self.record.list_cells().eq(self.layout.names.iter()) && self.layout.legend_tags.is_empty() {
             (self.unusable_header_line, self.has_rows) = (None, false);
             return true;
         }
-        let header = parse_header(&self.lines, self.settings, self.format);
+        let header = parse_header(&self.lines, (&self.stem, &self.preamble), self.settings, self.format);
         if header.is_err() && self.has_rows && self.preamble.len() < MAX_HEADER_LINE as usize {
             self.preamble.push(self.lines.text.clone());
         }
         match header {
             Ok((mut layout, record)) => {
                 // A header that is repeated on each page need not repeat the units.
-                if layout.names == self.layout.names {
+                if layout.names == self.layout.names && layout.units.is_empty() {
                     layout.units.clone_from(&self.layout.units);
                 }
                 (self.layout, self.record, self.row_lengths) = (Arc::new(layout), record, RowLengths::default());
@@ -242,6 +273,20 @@ impl<'a> CsvSource<'a> {
                 true
             }
             Err(_) if self.read_unit_row() => true,
+            // A page's header need not repeat the legend that names its columns.
+            Err(_)
+                if self.record.count_cells() == self.layout.names.len()
+                    && self.layout.legend_tags.iter().any(Option::is_some)
+                    && self
+                        .record
+                        .list_cells()
+                        .zip(&self.layout.names)
+                        .zip(&self.layout.legend_tags)
+                        .all(|((cell, name), tag)| cell == name || tag.is_some())
+                    && self.preamble.len() <= 1 =>
+            {
+                true
+            }
             Err(error) if self.has_rows && error.match_count > 0 && !self.record.list_cells().any(is_number) => {
                 self.unusable_header_line = Some(self.lines.line);
                 true
@@ -287,12 +332,41 @@ impl<'a> CsvSource<'a> {
         } else {
             let length = RowLength::classify_record(&self.record, &self.layout);
             let is_cut = length.is_some_and(|length| self.row_lengths.record_row(length, later_rows));
+            if length.is_some() && last_used_column + 1 == cell_count && self.is_last_field_cut() {
+                return Err(SkipCause::Damaged(
+                    "the file ends within its last field; if it is complete, set format.terminates_lines = false"
+                        .into(),
+                ));
+            }
             match last_used_column < cell_count {
                 true if !is_cut => Ok(()),
                 true => Err(SkipCause::Damaged("it has fewer fields than the header".into())),
                 false => Err(SkipCause::Truncated),
             }
         }
+    }
+
+    /// Must be called for each row whose last field is used.
+    fn is_last_field_cut(&mut self) -> bool {
+        let (length, (row_count, min_length)) =
+            (self.record.get_cell(self.record.count_cells() - 1).len(), self.last_fields);
+        self.last_fields = (row_count + 1, min_length.min(length));
+        let is_shortest = row_count >= MIN_LONGER_FIELD_COUNT && length < min_length;
+        !self.lines.is_terminated && self.kind == TextKind::File && self.format.terminates_lines.unwrap_or(is_shortest)
+    }
+
+    /// Returns the layout with what the current record, which is the first below the header, adds to it.
+    fn inspect_first_record(&self) -> Result<Option<Layout>, String> {
+        let (mut layout, get_cell) = (Layout::clone(&self.layout), |column| trim_cell(self.record.get_cell(column)));
+        if layout.list_value_columns().into_iter().any(|column| is_number(get_cell(column)))
+            || resembles_timestamp(get_cell(layout.groups[0].timestamp))
+        {
+            layout.add_unit_candidates(|column| !is_number(get_cell(column)) && !has_clock_time(get_cell(column)));
+        } else {
+            layout.select_labelled_columns(get_cell, self.settings)?;
+        }
+        let has_changed = layout.unit_candidates != self.layout.unit_candidates || layout.names != self.layout.names;
+        Ok(has_changed.then_some(layout))
     }
 
     /// Skips the current record. `is_closed` is false if it ends before a cell that could not be read.
@@ -308,9 +382,13 @@ impl<'a> CsvSource<'a> {
 
     fn read_batch(&mut self) -> std::io::Result<Batch> {
         let max_row_count = if self.kind == TextKind::Stream { 1 } else { BATCH_ROW_COUNT };
-        let (mut batch, used_columns) = (Batch::new(self.layout.clone()), self.layout.list_used_columns());
-        let create_builder = |_| StringBuilder::with_capacity(max_row_count, 16 * max_row_count);
-        let mut builders: Vec<_> = used_columns.iter().map(create_builder).collect();
+        let mut batch = Batch::new(self.layout.clone());
+        let create_builders = |layout: &Layout| {
+            let columns = layout.list_read_columns().into_iter();
+            columns.map(|column| (column, StringBuilder::with_capacity(max_row_count, 16 * max_row_count))).collect()
+        };
+        let mut builders: Vec<_> = create_builders(&self.layout);
+        let mut last_used_column = self.layout.list_used_columns().into_iter().max().unwrap_or(0);
         let mut byte_count = 0;
         while batch.count_rows() < max_row_count && byte_count < 16 * MAX_LINE_BYTES {
             if !self.lines.read_line()? {
@@ -336,38 +414,45 @@ impl<'a> CsvSource<'a> {
                 || self.kind == TextKind::File
                     && self.lines.join_quoted_lines(&mut self.record, self.layout.names.len())?;
             byte_count += self.lines.text.len();
+            if is_closed && self.record.list_cells().all(str::is_empty) {
+                continue;
+            }
+            if is_closed && !self.has_rows && batch.lines.is_empty() {
+                let create_error =
+                    |cause| std::io::Error::other(format!("in {} {line}, {cause}", self.label.position_noun));
+                if let Some(layout) = self.inspect_first_record().map_err(create_error)? {
+                    (builders, last_used_column) =
+                        (create_builders(&layout), layout.list_used_columns().into_iter().max().unwrap_or(0));
+                    self.layout = Arc::new(layout);
+                    batch.layout = self.layout.clone();
+                }
+            }
             if !is_closed {
                 self.skip_damaged_row(line, SkipCause::Damaged("a quote is not closed".into()), false, &mut batch);
-            } else if self.record.list_cells().all(str::is_empty) {
-                continue;
-            } else if !self.has_rows
-                && let Some(name) = self.layout.find_merged_name(|column| trim_cell(self.record.get_cell(column)))
-            {
-                return Err(std::io::Error::other(format!(
-                    "{name:?} spans several statistics in {} {line}; move that name to the column to read, such as the average",
-                    self.label.position_noun
-                )));
             } else if self.read_layout_change() {
                 batch.skipped_rows.push((line, SkipCause::Header));
-                if !batch.lines.is_empty() || batch.layout.names != self.layout.names {
+                if !batch.lines.is_empty()
+                    || batch.layout.names != self.layout.names
+                    || batch.layout.list_read_columns() != self.layout.list_read_columns()
+                {
                     break;
                 }
                 // Units that apply to no row must cause no error.
                 batch.layout = self.layout.clone();
             } else if let later_rows = self.peek_row_lengths()?
-                && let Err(cause) = self.check_record(used_columns[used_columns.len() - 1], &later_rows)
+                && let Err(cause) = self.check_record(last_used_column, &later_rows)
             {
                 self.skip_damaged_row(line, cause, true, &mut batch);
             } else {
-                for (builder, &column) in builders.iter_mut().zip(&used_columns) {
-                    builder.append_value(self.record.get_cell(column));
+                for (column, builder) in &mut builders {
+                    builder.append_value(self.record.get_cell(*column));
                 }
                 batch.lines.push(line);
                 (self.has_rows, self.has_preamble_units) = (true, false);
             }
         }
-        let columns = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef);
-        batch.columns = used_columns.into_iter().zip(columns).collect();
+        batch.columns =
+            builders.iter_mut().map(|(column, builder)| (*column, Arc::new(builder.finish()) as ArrayRef)).collect();
         Ok(batch)
     }
 }
@@ -382,14 +467,37 @@ impl Iterator for CsvSource<'_> {
     }
 }
 
-/// Tries the current line as a header with each delimiter.
-fn parse_header(lines: &LineReader, settings: &Settings, format: &LogFormat) -> Result<(Layout, Record), LayoutError> {
+/// Tries the current line as a header with each delimiter. `preamble` has the lines above it, and `stem` the file's name.
+fn parse_header(
+    lines: &LineReader,
+    (stem, preamble): (&str, &[String]),
+    settings: &Settings,
+    format: &LogFormat,
+) -> Result<(Layout, Record), LayoutError> {
     let mut best_error = None;
     let is_candidate = |&delimiter: &u8| delimiter == b',' || lines.text.contains(char::from(delimiter));
     for mut record in DELIMITERS.into_iter().filter(is_candidate).map(Record::new) {
-        let names = if record.split_text(&lines.text) { record.list_names() } else { Vec::new() };
-        match Layout::from_header(names, lines.line, settings, format) {
-            Ok(layout) => return Ok((layout, record)),
+        let mut names = if record.split_text(&lines.text) { record.list_names() } else { Vec::new() };
+        let is_named = |name: &str, tag: &String| ColumnName::new(name).rank_match(tag, &normalize_name(tag)).is_some();
+        let has_timestamp = !preamble.is_empty()
+            && names.iter().any(|name| settings.timestamp_tags.iter().any(|tag| is_named(name, tag)));
+        let mut legend_record = Record::new(record.delimiter);
+        let split_line =
+            |text: &String| if legend_record.split_text(text) { legend_record.list_names() } else { Vec::new() };
+        let legend =
+            read_legend(&preamble.iter().filter(|_| has_timestamp).map(split_line).collect::<Vec<_>>(), &names);
+        for (name, entry) in names.iter_mut().zip(&legend) {
+            let is_configured = |tag: &&String| settings.tags.iter().any(|other| is_named(tag, &other.tag));
+            name.clone_from(entry.tag.as_ref().filter(is_configured).unwrap_or(&name.clone()));
+        }
+        match Layout::from_file_header(names, lines.line, stem, settings, format) {
+            Ok(mut layout) => {
+                if legend.iter().any(|entry| entry.unit.is_some()) {
+                    layout.units = legend.iter().map(|entry| entry.unit.clone().unwrap_or_default()).collect();
+                }
+                layout.legend_tags = legend.into_iter().map(|entry| entry.tag).collect();
+                return Ok((layout, record));
+            }
             Err(error) => best_error = Some(error.select_closer(best_error)),
         }
     }

@@ -1,7 +1,7 @@
 //! Appends the batches of one file to the table.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -28,11 +28,14 @@ use crate::error::quote_cell;
 use crate::schema::{INVALID, MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::check_working_memory;
-use crate::units::{Conversion, StatedUnit};
+use crate::units::{Conversion, StatedUnit, is_known_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, WarningKind};
 
 /// An index into [`Settings::tags`], and the conversion from the unit that this file states for the tag.
 type FileTag = (usize, Option<Conversion>);
+
+/// A column of text, and the unit that each of its cells states, if any.
+type UnitColumn<'a> = (&'a arrow_array::StringArray, HashMap<&'a str, StatedUnit<'a>>);
 
 /// The configured tag that a name in a long layout matches.
 #[derive(Clone, Copy)]
@@ -141,6 +144,12 @@ impl<'a> FileReader<'a> {
                 let unit = layout.units.get(column).map_or("", String::as_str);
                 self.conversions[tag_index] =
                     self.register_tag(tag_index, &layout.names[column], unit, layout.line, rows);
+                layout
+                    .legend_tags
+                    .get(column)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|tag| self.check_legend(tag_index, tag, layout.line, rows));
             }
         }
         // A tag that is not ASCII cannot match a name that was decoded wrongly.
@@ -153,6 +162,24 @@ impl<'a> FileReader<'a> {
         if let (Some(tag), None, "") = (self.settings.series_tags.last(), layout.series, &*self.default_series) {
             rows.report.add_warning(WarningKind::AbsentColumn, self.settings.task.columns.series.as_deref(), || {
                 format!("{}: the column {tag:?} is missing, so all rows form one series", self.label.name)
+            });
+        }
+    }
+
+    /// A column's number must stand for the same `legend_tag` in every file.
+    fn check_legend(&self, tag_index: usize, legend_tag: &str, line: u64, rows: &mut RawRows) {
+        let (tag, location) = (&self.settings.tags[tag_index], self.label.describe_line(line));
+        let (first_tag, first_location) =
+            rows.legend_tags[tag_index].get_or_insert_with(|| (legend_tag.into(), location.clone()));
+        if normalize_name(first_tag) != normalize_name(legend_tag) {
+            let name = &self.settings.schema.fields[tag.field_index].name;
+            let [legend_tag, first_tag] = [legend_tag, first_tag].map(quote_cell);
+            rows.report.add_error(ImportErrorKind::MissingColumn, Some(name), || {
+                format!(
+                    "{location}: the legend says that {:?} is {legend_tag}, but {first_tag} at {first_location}; give \
+                     the legend's tag as format.columns.{name}",
+                    tag.tag
+                )
             });
         }
     }
@@ -224,6 +251,7 @@ impl<'a> FileReader<'a> {
         for group in &batch.layout.groups {
             let records = self.list_records(batch, group, rows)?;
             self.append_records(batch, group, &records, rows)?;
+            self.record_sources(batch, group, &records, rows)?;
             if let Some(control) = &batch.layout.control {
                 let is_policy_row = control.mark_policy_rows(batch, &self.label)?;
                 for record in records.iter().filter(|record| is_policy_row[record.index]) {
@@ -244,6 +272,34 @@ impl<'a> FileReader<'a> {
                 period
                     .get_or_insert_with(|| FilePeriod::new(&self.label.name))
                     .add_timestamps(&rows.table.timestamps[start_row..]);
+            }
+        }
+        Ok(())
+    }
+
+    fn record_sources(
+        &self,
+        batch: &Batch,
+        group: &ColumnGroup,
+        records: &[Record],
+        rows: &mut RawRows,
+    ) -> Result<(), ImportError> {
+        for &column in batch.layout.identity_columns.iter().filter(|&&column| Some(column) != group.tag) {
+            let sources = batch.cast_to_text(column, &self.label)?;
+            for value in &group.values {
+                let cells = Cells::new(batch, value.column, &self.label)?;
+                let mut readings = HashMap::<_, Vec<_>>::new();
+                for record in records.iter().filter(|record| cells.is_number(record.index)) {
+                    let tag_index =
+                        record.tag.map(|tag| tag.0).or(value.tag_index).expect("the header or the row names the tag");
+                    let reading =
+                        record.instant.find_earliest_time().map(|time| (get_cell(&sources, record.index), time));
+                    readings.entry((record.series_index, tag_index)).or_default().extend(reading);
+                }
+                for ((series_index, tag_index), readings) in readings {
+                    let key = (batch.layout.names[column].clone(), series_index, tag_index);
+                    rows.source_steps.record_readings(key, readings.into_iter(), self.settings);
+                }
             }
         }
         Ok(())
@@ -271,6 +327,7 @@ impl<'a> FileReader<'a> {
     /// `start_row` is the table's first row from this file.
     pub fn record_year_evidence(&self, start_row: usize, rows: &mut RawRows) {
         let dates = &self.timestamp_parser.two_digit_year_dates;
+        rows.year_evidence.has_points |= self.timestamp_parser.has_date_with_points();
         rows.year_evidence.record_file(&self.label.name, dates, &rows.table.timestamps[start_row..]);
     }
 
@@ -289,7 +346,8 @@ impl<'a> FileReader<'a> {
 
     /// A held value changed at one of the two times of `repeated`, so it is unknown between them and known afterwards.
     fn keep_only_held_values(&self, repeated: &RepeatedRow, rows: &mut RawRows) {
-        let (row, mut later_table, mut has_held_value) = (repeated.row, rows.table.extract_row(repeated.row), false);
+        let (row, mut later_table, mut has_held_value) =
+            (repeated.row, rows.table.extract_rows(repeated.row..repeated.row + 1), false);
         later_table.timestamps[0] = repeated.later;
         for (index, field) in self.settings.schema.get_logged_fields() {
             let is_held = self.settings.fields[index].hold_microseconds > 0
@@ -340,8 +398,15 @@ impl<'a> FileReader<'a> {
         let (mut records, mut previous_series) = (Vec::with_capacity(batch.lines.len()), None);
         let instants = self.timestamp_parser.parse_column(batch, group, &self.label)?;
         let mut skipped_indexes = Vec::new();
+        let cast_selection = |(column, cell)| Ok((batch.cast_to_text(column, &self.label)?, cell));
+        let selection = group.selection.iter().map(|(column, cell)| (*column, cell)).map(cast_selection);
+        let selection = selection.collect::<Result<Vec<_>, ImportError>>()?;
         for (index, &instant) in instants.iter().enumerate() {
             let line = batch.lines[index];
+            if !selection.iter().all(|(cells, cell)| cell.matches_text(get_cell(cells, index))) {
+                rows.report.skipped_rows.other_tag += usize::from(batch.layout.groups.len() == 1);
+                continue;
+            }
             let time = instant.ok().and_then(Instant::find_earliest_time);
             let tag = tags
                 .as_ref()
@@ -556,6 +621,33 @@ impl<'a> FileReader<'a> {
         };
     }
 
+    /// Returns each column of text that states units for the column `value_column`, with the unit of each such cell.
+    /// In a long layout, a description such as `Outdoor (°F)` states one too.
+    fn find_stated_units<'b>(&self, batch: &'b Batch, value_column: usize, is_long: bool) -> Vec<UnitColumn<'b>> {
+        /// A column with more distinct cells in a batch holds no units.
+        const MAX_DISTINCT_COUNT: usize = 256;
+        let candidates = batch.layout.unit_candidates.iter().filter(|pair| pair[0] == value_column);
+        let find_units = |&[_, column]: &[usize; 2]| {
+            let (cells, mut distinct_cells, mut previous) = (batch.find_text(column)?, HashSet::new(), "");
+            for cell in (0..batch.lines.len()).map(|index| get_cell(cells, index)) {
+                if std::mem::replace(&mut previous, cell) != cell && distinct_cells.len() < MAX_DISTINCT_COUNT {
+                    distinct_cells.insert(cell);
+                }
+            }
+            let find_unit = |cell: &'b str| {
+                let is_known = |unit: &StatedUnit| unit.is_certain && is_known_unit(unit.symbol);
+                let in_brackets =
+                    || StatedUnit::from_name(cell, None).filter(|_| is_long && cell.ends_with([']', ')']));
+                let unit = StatedUnit::from_cell(cell).filter(is_known).or_else(in_brackets).filter(is_known)?;
+                // A single letter may be a status or a zone.
+                Some((cell, StatedUnit { is_certain: unit.symbol.len() > 1 || unit.symbol == "%", ..unit }))
+            };
+            let units: HashMap<_, _> = distinct_cells.into_iter().filter_map(find_unit).collect();
+            (!units.is_empty()).then_some((cells, units))
+        };
+        candidates.filter_map(find_units).collect()
+    }
+
     fn append_records(
         &mut self,
         batch: &Batch,
@@ -576,7 +668,11 @@ impl<'a> FileReader<'a> {
             let Some(first_record) = records.first() else { break };
             let decoder = self.create_decoder(get_tag(first_record));
             let slot = decoder.field.slot;
-            let is_uniform = group.tag.is_none() && group.quality.is_none() && value_column.unit.is_none();
+            let stated_units = self.find_stated_units(batch, value_column.column, group.tag.is_some());
+            let is_uniform = group.tag.is_none()
+                && group.quality.is_none()
+                && value_column.unit.is_none()
+                && stated_units.is_empty();
             let uses_all_cells = is_uniform && records.len() == batch.lines.len();
             decoded_values.clear();
             let values = if let Some(values) = uses_all_cells.then(|| decoder.find_clean_values(&cells, rows)).flatten()
@@ -596,6 +692,12 @@ impl<'a> FileReader<'a> {
                     {
                         let resolve_unit = || self.create_decoder(tag).resolve_header_unit("", unit, line, rows);
                         tag.1 = *conversions.entry((tag.0, unit)).or_insert_with(resolve_unit);
+                    }
+                    for (cells, units) in &stated_units {
+                        if let Some(unit) = units.get(get_cell(cells, index)) {
+                            let resolve_unit = || self.create_decoder(tag).resolve_unit(Some(*unit), line, rows);
+                            tag.1 = conversions.entry((tag.0, unit.symbol)).or_insert_with(resolve_unit).or(tag.1);
+                        }
                     }
                     let decode_cell = || self.create_decoder(tag).decode_cell(&cells, index, line, rows);
                     decoded_values.push(record.has_good_quality.then(decode_cell).unwrap_or(INVALID));

@@ -3,12 +3,15 @@
 use unicode_normalization::UnicodeNormalization;
 
 use super::control_status::ControlColumns;
+use super::legend::{rename_value_column, strip_date_suffix};
 use super::neighbors::{Neighbors, add_renamed_copies};
 use super::source::FileLabel;
-use super::statistic_labels::Statistic;
+use super::sources::is_identity_name;
+use super::statistic_labels::is_reading_first;
 use super::tag_spellings::is_setpoint_of_tag;
 use super::text::has_invalid_bytes;
 use crate::error::quote_cell;
+use crate::format::Marker;
 use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::units::{StatedUnit, is_known_unit, strip_unit};
@@ -21,6 +24,9 @@ pub(crate) const UNIT_COLUMN_NAMES: [&str; 8] =
 pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
 pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
 
+/// Bounds the columns that are read only to check the rows' sources, or to find their units.
+const MAX_EXTRA_COLUMN_COUNT: usize = 8;
+
 /// Indexes of a file's columns.
 #[derive(Clone)]
 pub(crate) struct Layout {
@@ -31,6 +37,12 @@ pub(crate) struct Layout {
     pub line: u64,
     pub series: Option<usize>,
     pub control: Option<ControlColumns>,
+    /// For each column, the tag that a legend gives it. Empty without a legend.
+    pub legend_tags: Vec<Option<String>>,
+    /// The other columns that may say which source a row is from.
+    pub identity_columns: Vec<usize>,
+    /// The other columns of text that may state the unit of a value, each after that value's column.
+    pub unit_candidates: Vec<[usize; 2]>,
     /// One group, unless the tags have their own time or quality columns.
     pub groups: Vec<ColumnGroup>,
 }
@@ -44,6 +56,8 @@ pub(crate) struct ColumnGroup {
     /// In a long layout, the column that names each row's tag.
     pub tag: Option<usize>,
     pub values: Vec<ValueColumn>,
+    /// Only the rows that have these cells in these columns are read.
+    pub selection: Vec<(usize, Marker)>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,6 +99,31 @@ pub(crate) fn describe_missing_column(tag: &str, setting: &str) -> String {
 }
 
 impl Layout {
+    /// Like [`Self::from_header`], but a file whose name is a tag may have it in a column with the name `value`.
+    pub fn from_file_header(
+        names: Vec<String>,
+        line: u64,
+        stem: &str,
+        settings: &Settings,
+        format: &LogFormat,
+    ) -> Result<Self, LayoutError> {
+        Self::from_header(names, line, settings, format).or_else(|error| {
+            let (mut names, value_name) = (error.names.clone(), format.value_column.as_deref().unwrap_or("value"));
+            let is_tag = |stem: &&str| {
+                settings
+                    .tags
+                    .iter()
+                    .any(|tag| ColumnName::new(stem).rank_match(&tag.tag, &normalize_name(&tag.tag)).is_some())
+            };
+            let stem =
+                [stem, strip_date_suffix(stem)].into_iter().find(is_tag).filter(|_| !format.series_from_file_name);
+            match stem.and_then(|stem| rename_value_column(&mut names, value_name, stem)) {
+                Some(_) => Self::from_header(names, line, settings, format).map_err(|_| error),
+                None => Err(error),
+            }
+        })
+    }
+
     /// Needs the timestamp and at least one value, since another file may hold the other columns.
     pub fn from_header(
         names: Vec<String>,
@@ -131,16 +170,21 @@ impl Layout {
         let [tag_name, value_name] = [(&format.tag_column, "tag"), (&format.value_column, "value")]
             .map(|(name, default_name)| name.as_deref().unwrap_or(default_name));
         let mut tag_column = None;
-        if values.is_empty() {
+        // A long layout may have more values in columns of their own, such as a thermostat's setpoint.
+        let has_attributes = format.tag_column.is_some()
+            && [tag_name, value_name].iter().all(|name| !header.find_columns(name).is_empty());
+        if values.is_empty() || has_attributes {
             match (header.find_unique_column(tag_name), header.find_unique_column(value_name)) {
                 (Some(tag), Some(column)) => {
                     tag_column = Some(tag);
                     let unit = header.find_suffixed_column("", &UNIT_COLUMN_NAMES);
-                    values.push(ValueColumn { column, tag_index: None, unit });
+                    values.retain(|value| value.column != column);
+                    values.insert(0, ValueColumn { column, tag_index: None, unit });
                 }
                 (Some(_), None) => header.add_missing_column(value_name, "value_column"),
                 (None, value) if value.is_some() || format.tag_column.is_some() => {
                     header.add_missing_column(tag_name, "tag_column");
+                    header.problems.push("A file with one tag needs that tag as its name".into());
                 }
                 _ => {}
             }
@@ -180,9 +224,17 @@ impl Layout {
             let date = date_neighbors.find_column(value.column);
             let quality = quality_neighbors.find_column(value.column).or_else(|| find_own_quality(&header, value));
             let value = ValueColumn { unit: value.unit.filter(|&unit| Some(unit) != series), ..*value };
-            match groups.iter_mut().find(|group| (group.timestamp, group.quality) == (timestamp, quality)) {
+            let own_selection = value.tag_index.iter().flat_map(|&index| &settings.tags[index].select);
+            let find_cell =
+                |(name, cell): (&String, &Marker)| Some((*header.find_columns(name).first()?, cell.clone()));
+            let selection: Vec<_> = format.select.iter().chain(own_selection).filter_map(find_cell).collect();
+            let tag = tag_column.filter(|_| value.tag_index.is_none());
+            let is_same = |group: &&mut ColumnGroup| {
+                (group.timestamp, group.quality, group.tag, &group.selection) == (timestamp, quality, tag, &selection)
+            };
+            match groups.iter_mut().find(is_same) {
                 Some(group) => group.values.push(value),
-                None => groups.push(ColumnGroup { timestamp, date, quality, tag: tag_column, values: vec![value] }),
+                None => groups.push(ColumnGroup { timestamp, date, quality, tag, values: vec![value], selection }),
             }
         }
         if lacks_timestamp {
@@ -191,7 +243,28 @@ impl Layout {
         }
         if header.problems.is_empty() && !groups.is_empty() {
             let control = ControlColumns::from_header(&names, &values, settings);
-            return Ok(Self { names, units: Vec::new(), line, series, control, groups });
+            let (legend_tags, identity_columns, unit_candidates) = Default::default();
+            let mut layout = Self {
+                names,
+                units: Vec::new(),
+                line,
+                series,
+                control,
+                legend_tags,
+                identity_columns,
+                unit_candidates,
+                groups,
+            };
+            let used_columns = layout.list_used_columns();
+            let is_identity =
+                |column: &usize| !used_columns.contains(column) && is_identity_name(&layout.names[*column]);
+            let attribute_tags = tag_column.filter(|_| layout.groups.len() > 1);
+            layout.identity_columns = (0..layout.names.len())
+                .filter(is_identity)
+                .take(MAX_EXTRA_COLUMN_COUNT)
+                .chain(attribute_tags)
+                .collect();
+            return Ok(layout);
         }
         let found_fields: Vec<_> =
             values.iter().filter_map(|value| Some(settings.tags[value.tag_index?].field_index)).collect();
@@ -218,19 +291,51 @@ impl Layout {
         cell.map(String::as_str).or(name_unit.map(|unit| unit.symbol)).unwrap_or("")
     }
 
-    /// Returns the name of a value column that is an extreme, and only the first of several under that name.
-    /// `get_label` returns a column's cell in the row below the header.
-    pub fn find_merged_name<'a>(&self, get_label: impl Fn(usize) -> &'a str) -> Option<&str> {
-        let is_merged = |&column: &usize| {
-            let find_statistic = |column: usize| Statistic::parse_label(get_label(column));
+    /// Moves each value column whose name spans several to the one with its tag's `label`. `get_label` returns a
+    /// column's cell in the row below the header. Fails if a tag needs that key.
+    pub fn select_labelled_columns<'a>(
+        &mut self,
+        get_label: impl Fn(usize) -> &'a str,
+        settings: &Settings,
+    ) -> Result<(), String> {
+        for value in self.groups.iter_mut().flat_map(|group| &mut group.values) {
             let is_unnamed =
                 |&other: &usize| self.names.get(other).is_none_or(String::is_empty) && !get_label(other).is_empty();
-            // `min` is also a unit, so only another statistic shows that the row holds labels.
-            find_statistic(column).filter(|&first| first != Statistic::Average).is_some_and(|first| {
-                (column + 1..).take_while(is_unnamed).filter_map(find_statistic).any(|other| other != first)
-            })
-        };
-        self.list_value_columns().into_iter().find(is_merged).map(|column| self.names[column].as_str())
+            let columns = [value.column].into_iter().chain((value.column + 1..).take_while(is_unnamed));
+            let (labels, name): (Vec<_>, _) = (columns.map(&get_label).collect(), self.names[value.column].clone());
+            let Some(tag) = value.tag_index.map(|index| &settings.tags[index]).filter(|_| labels.len() > 1) else {
+                continue;
+            };
+            match tag.label.as_ref().map(|label| labels.iter().position(|other| other.eq_ignore_ascii_case(label))) {
+                None if is_reading_first(&labels) => {}
+                Some(Some(offset)) => {
+                    value.column += offset;
+                    self.names.resize(self.names.len().max(value.column + labels.len() - offset), String::new());
+                    self.names[value.column] = name;
+                }
+                _ => {
+                    let column = &settings.schema.fields[tag.field_index].name;
+                    return Err(format!(
+                        "{name:?} spans several statistics, {labels:?}; give the one to read as format.columns.{column}.label"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the unused columns that `is_text` selects, if they follow a value, or if the rows have only one.
+    pub fn add_unit_candidates(&mut self, is_text: impl Fn(usize) -> bool) {
+        self.unit_candidates.clear();
+        let used_columns = self.list_used_columns();
+        let values: Vec<_> = self.groups.iter().flat_map(|group| &group.values).collect();
+        for value in values.iter().filter(|value| value.unit.is_none()) {
+            let is_alone = value.tag_index.is_none() || values.len() == 1 && self.names.len() <= MAX_EXTRA_COLUMN_COUNT;
+            let columns =
+                if is_alone { 0..self.names.len() } else { value.column + 1..self.names.len().min(value.column + 2) };
+            let columns = columns.filter(|column| !used_columns.contains(column) && is_text(*column));
+            self.unit_candidates.extend(columns.take(MAX_EXTRA_COLUMN_COUNT).map(|column| [value.column, column]));
+        }
     }
 
     pub fn list_value_columns(&self) -> Vec<usize> {
@@ -238,11 +343,21 @@ impl Layout {
     }
 
     /// Returns every column that import reads, in ascending order.
+    pub fn list_read_columns(&self) -> Vec<usize> {
+        let mut columns =
+            [self.list_used_columns(), self.identity_columns.clone(), self.unit_candidates.concat()].concat();
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    /// Returns the columns without which a row is unusable, in ascending order.
     pub fn list_used_columns(&self) -> Vec<usize> {
         let mut columns = self.list_value_columns();
         for group in &self.groups {
             columns.extend([Some(group.timestamp), group.date, group.quality, group.tag, self.series].iter().flatten());
             columns.extend(group.values.iter().filter_map(|value| value.unit));
+            columns.extend(group.selection.iter().map(|(column, _)| column));
         }
         columns.extend(self.control.iter().flat_map(ControlColumns::list_columns));
         columns.sort_unstable();

@@ -27,16 +27,6 @@ pub(crate) struct LiveRow {
     pub later_timestamp: Option<i64>,
     /// Whether other lines may hold more values of the same step.
     pub is_partial: bool,
-    /// The sum over one step up to the newest reward, if the row was assembled from lines with their own times.
-    pub prorated_sum: Option<f64>,
-}
-
-impl LiveRow {
-    /// Omits the setpoints, which a source may complete after it has first sent the row.
-    pub fn list_reading_bits(&self, settings: &Settings) -> Vec<u64> {
-        let sensors = settings.schema.get_logged_fields().filter(|(_, field)| settings.is_sensor(field));
-        sensors.map(|(_, field)| self.table.get_value(0, field.slot).to_bits()).collect()
-    }
 }
 
 pub(crate) struct LiveReader<'a> {
@@ -84,7 +74,7 @@ impl<'a> LiveReader<'a> {
                 log_periods,
             });
         }
-        let source = CsvSource::read_header(lines, TextKind::Stream, &label, settings, format)?;
+        let source = CsvSource::read_header(lines, TextKind::Stream, (&label, ""), settings, format)?;
         let mut reader = create_reader(source.get_delimiter());
         reader.set_layout(&source.layout, &mut rows);
         if source.layout.groups[0].tag.is_none() {
@@ -126,6 +116,14 @@ impl<'a> LiveReader<'a> {
         if reader.detect_timestamp_unit(batch, timestamp_sample)? {
             [rows.zoned_period, rows.local_period] = log_periods.clone();
         }
+        if let Some(number) =
+            timestamp_sample.find_ambiguous_number(settings.task.step_seconds).filter(|_| !batch.lines.is_empty())
+        {
+            let message = format!(
+                "standard input: the timestamp {number} may be seconds or spreadsheet days; set format.timestamp_unit"
+            );
+            return Err(ImportError::new(ImportErrorKind::AmbiguousTime, message));
+        }
         // Each line is judged by itself.
         for usage in &mut rows.unit_usages {
             [usage.stated_mean, usage.unitless_mean] = [RunningMean::default(); 2];
@@ -142,11 +140,10 @@ impl<'a> LiveReader<'a> {
             return Err(ImportError::combine_errors(errors));
         }
         let copy_row = |row: usize| LiveRow {
-            table: rows.table.extract_row(row),
+            table: rows.table.extract_rows(row..row + 1),
             series: rows.series_names[rows.series_indexes[row] as usize].clone(),
             later_timestamp: reader.repeated_rows.iter().find(|repeated| repeated.row == row).map(|row| row.later),
             is_partial: batch.layout.has_partial_rows(),
-            prorated_sum: None,
         };
         let mut live_rows: Vec<_> = (0..rows.table.count_rows()).map(copy_row).collect();
         live_rows.sort_by_key(|row| row.table.timestamps[0]);

@@ -16,6 +16,7 @@ mod file_reader;
 mod gzip;
 mod header_zone;
 pub(crate) mod layout;
+pub(crate) mod legend;
 mod live;
 mod live_series;
 mod lost_updates;
@@ -26,6 +27,7 @@ pub(crate) mod parquet;
 mod raw_rows;
 mod row_lengths;
 mod source;
+pub(crate) mod sources;
 mod statistic_labels;
 mod swapped_dates;
 pub(crate) mod tag_spellings;
@@ -37,7 +39,7 @@ mod workbook;
 mod year_order;
 
 use ambiguity::{FilePeriod, Purpose, UnitUsage, check_ambiguities};
-use container::{DocumentName, visit_documents};
+use container::{DocumentName, is_encoded, visit_documents};
 use corrupt_files::CorruptFiles;
 use dialect::Dialect;
 use file_reader::FileReader;
@@ -50,11 +52,11 @@ pub(crate) use source::MAX_ROW_COUNT;
 use source::Source;
 use tag_spellings::TagSpellings;
 
-use crate::ImportError;
 use crate::files::{LogFiles, list_log_files};
 use crate::report::join_messages;
 use crate::settings::Settings;
 use crate::table::Table;
+use crate::{ImportError, ImportErrorKind};
 
 /// `is_required` says for each field whether some file must have it. Fails only if no file is readable, or the
 /// memory is full.
@@ -89,6 +91,12 @@ pub(crate) fn read_files(
                     }
                     Err(error) => {
                         corrupt_files.paths.insert(path);
+                        if error.kind == ImportErrorKind::UnreadableFile
+                            && name.path == path.display().to_string()
+                            && is_encoded(path)
+                        {
+                            corrupt_files.corrupt_paths.insert(path);
+                        }
                         errors.push(error);
                     }
                 }
@@ -123,10 +131,15 @@ pub(crate) fn read_files(
     if let Some(dates) = rows.swap_evidence.find_swapped_date_across_sheets() {
         swapped_dates::report_swapped_date(&rows.origins.describe_files(), dates, &mut rows.report);
     }
+    if settings.format.date_order.is_none() {
+        rows.swap_evidence.check_single_date(&rows.origins.describe_files(), &mut rows.report);
+        rows.year_evidence.check_single_date(&mut rows.report);
+    }
     // With steps of over a day, the same day of each month is an ordinary log.
     if settings.task.step_seconds <= 86_400.0 {
         rows.year_evidence.check_period(&mut rows.report);
     }
+    rows.source_steps.check_sources(settings, &mut rows.report);
     rows.join_live_series(settings);
     rows.summarize_problems();
     check_ambiguities(&mut rows, settings, purpose);

@@ -76,6 +76,12 @@ impl StreamSample {
         self.0.len() >= Self::MAX_LENGTH
     }
 
+    /// Returns the only number so far, if it is both a second of an episode's first day and a spreadsheet's date.
+    pub fn find_ambiguous_number(&self, step_seconds: f64) -> Option<f64> {
+        let [number] = self.0[..] else { return None };
+        (may_be_days(number, step_seconds) && number.fract() == 0.0).then_some(number)
+    }
+
     /// Adds `numbers`, and returns the unit of the sample if its magnitude does not give it.
     pub fn detect_unit(
         &mut self,
@@ -89,10 +95,7 @@ impl StreamSample {
             }
         }
         let first = *self.0.first()?;
-        // A stream starts at a date more often than in the middle of an episode's first day.
-        // But few dates are a multiple of the step, as an episode's seconds are.
-        let is_on_grid = self.0.iter().all(|number| number % step_seconds == 0.0);
-        if !is_on_grid && may_be_days(first, step_seconds) && self.0.iter().all(|number| (number - first).abs() < 1.0) {
+        if may_be_days(first, step_seconds) && self.0.iter().all(|number| (number - first).abs() < 1.0) {
             return Some(SpreadsheetDays);
         }
         detect_unit(self.0.clone(), step_seconds, tolerance_seconds)

@@ -18,11 +18,14 @@ use crate::settings::Settings;
 pub(crate) struct ParquetFile {
     name: String,
     builder: ParquetRecordBatchReaderBuilder<File>,
+    /// `format.int96_is_utc`.
+    is_int96_utc: Option<bool>,
 }
 
 impl ParquetFile {
     pub fn open_file(file: File, name: &str) -> Result<Self, ImportError> {
-        Ok(Self { name: name.into(), builder: call_decoder(name, || ParquetRecordBatchReaderBuilder::try_new(file))? })
+        let builder = call_decoder(name, || ParquetRecordBatchReaderBuilder::try_new(file))?;
+        Ok(Self { name: name.into(), builder, is_int96_utc: None })
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -39,13 +42,32 @@ impl ParquetFile {
         metadata.map(|keys| keys.get("unit").or(keys.get("units")).cloned().unwrap_or_default()).collect()
     }
 
-    pub(super) fn select_columns(self, settings: &Settings) -> Result<Source<'static>, ImportError> {
+    pub(super) fn select_columns(mut self, stem: &str, settings: &Settings) -> Result<Source<'static>, ImportError> {
         let label = FileLabel { name: self.name.clone(), position_noun: "row" };
         label.check_row_count(self.count_rows())?;
-        let layout = Layout::from_header(self.list_names(), 0, settings, &settings.format);
-        let layout =
-            Arc::new(Layout { units: self.list_units(), ..layout.map_err(|error| error.explain_error(&label))? });
-        let (used_columns, mut row_count) = (layout.list_used_columns(), 0);
+        let layout = Layout::from_file_header(self.list_names(), 0, stem, settings, &settings.format);
+        let mut layout = Layout { units: self.list_units(), ..layout.map_err(|error| error.explain_error(&label))? };
+        let columns = self.builder.parquet_schema().root_schema().get_fields();
+        let has_type =
+            |column: usize, kind| columns[column].is_primitive() && columns[column].get_physical_type() == kind;
+        layout.add_unit_candidates(|column| has_type(column, Type::BYTE_ARRAY));
+        layout.identity_columns.retain(|&column| columns[column].is_primitive());
+        let has_int96_times = layout.groups.iter().any(|group| has_type(group.timestamp, Type::INT96));
+        self.is_int96_utc = settings.format.int96_is_utc.filter(|_| has_int96_times);
+        if has_int96_times
+            && self.is_int96_utc.is_none()
+            && settings.time_zone != jiff::tz::TimeZone::UTC
+            && !self.states_int96_zone()
+        {
+            let message = format!(
+                "{}: its INT96 timestamps may be UTC or local, and its writer does not say which; set \
+                 format.int96_is_utc to true or false",
+                label.name
+            );
+            return Err(ImportError::new(crate::ImportErrorKind::AmbiguousTime, message));
+        }
+        let layout = Arc::new(layout);
+        let (used_columns, mut row_count) = (layout.list_read_columns(), 0);
         let batches = self.read_columns(used_columns.clone())?.map(move |columns| {
             let columns = columns?;
             let first_line = row_count + 1;
@@ -61,8 +83,8 @@ impl ParquetFile {
         self,
         columns: Vec<usize>,
     ) -> Result<impl Iterator<Item = Result<Vec<ArrayRef>, ImportError>>, ImportError> {
-        let has_utc_int96 = self.has_utc_int96();
-        let Self { name, builder } = self;
+        let has_utc_int96 = self.is_int96_utc.unwrap_or_else(|| self.has_utc_int96());
+        let Self { name, builder, .. } = self;
         let projection = ProjectionMask::roots(builder.parquet_schema(), columns);
         let mut reader =
             call_decoder(&name, || builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT).build())?;
@@ -74,8 +96,16 @@ impl ParquetFile {
         Ok(std::iter::from_fn(move || call_decoder(&name, &mut read_batch).transpose()))
     }
 
-    /// INT96 timestamps have no zone. Spark and Hive, which write through parquet-mr, store UTC in them, whereas
-    /// Impala and pyarrow store the local time.
+    /// Impala stores the local time in INT96. pyarrow stores UTC for a column with a zone, which only its schema shows.
+    fn states_int96_zone(&self) -> bool {
+        let metadata = self.builder.metadata().file_metadata();
+        let has_schema = metadata
+            .key_value_metadata()
+            .is_some_and(|entries| entries.iter().any(|entry| entry.key == "ARROW:schema"));
+        has_schema || self.has_utc_int96() || metadata.created_by().is_some_and(|writer| writer.starts_with("impala"))
+    }
+
+    /// INT96 timestamps have no zone. Spark and Hive, which write through parquet-mr, store UTC in them.
     fn has_utc_int96(&self) -> bool {
         let writer = self.builder.metadata().file_metadata().created_by().unwrap_or_default();
         let has_int96 =

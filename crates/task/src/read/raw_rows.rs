@@ -8,6 +8,7 @@ use super::ambiguity::{FilePeriod, UnitUsage};
 use super::layout::describe_missing_column;
 use super::lost_updates::LostUpdate;
 use super::source::{FileLabel, SkipCause};
+use super::sources::SourceSteps;
 use super::swapped_dates::SwapEvidence;
 use super::tag_spellings::TagSpellings;
 use super::year_order::YearEvidence;
@@ -97,6 +98,11 @@ pub(crate) struct RawRows {
     pub lost_updates: Vec<LostUpdate>,
     /// Whether a readable file has a header but no row. It may stand for any period without a change.
     pub has_empty_file: bool,
+    /// The corrupt files of which no row can be decoded.
+    pub undecodable_files: Vec<String>,
+    pub(super) source_steps: SourceSteps,
+    /// For each of [`Settings::tags`], the tag that a legend gives its column, and where.
+    pub(super) legend_tags: Vec<Option<(String, String)>>,
     /// That of the sheets which show no swap by themselves.
     pub(super) swap_evidence: SwapEvidence,
     pub(super) year_evidence: YearEvidence,
@@ -134,6 +140,9 @@ impl RawRows {
             policy_times: Vec::new(),
             lost_updates: Vec::new(),
             has_empty_file: false,
+            undecodable_files: Vec::new(),
+            source_steps: SourceSteps::default(),
+            legend_tags: vec![None; settings.tags.len()],
             swap_evidence: SwapEvidence::default(),
             year_evidence: YearEvidence::default(),
             is_present: vec![false; settings.fields.len()],

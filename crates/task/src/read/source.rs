@@ -165,9 +165,9 @@ impl<'a> Source<'a> {
         settings: &'a Settings,
     ) -> Result<Self, ImportError> {
         match content.map_err(|cause| ImportError::from_unreadable_file(&name.path, cause))? {
-            Content::Text(input) => CsvSource::open_file(input, &name.path, TextKind::File, settings),
-            Content::Sheet(input) => CsvSource::open_file(input, &name.path, TextKind::Sheet, settings),
-            Content::Parquet(file) => ParquetFile::open_file(file, &name.path)?.select_columns(settings),
+            Content::Text(input) => CsvSource::open_file(input, name, TextKind::File, settings),
+            Content::Sheet(input) => CsvSource::open_file(input, name, TextKind::Sheet, settings),
+            Content::Parquet(file) => ParquetFile::open_file(file, &name.path)?.select_columns(&name.stem, settings),
         }
     }
 

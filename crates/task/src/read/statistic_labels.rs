@@ -1,7 +1,7 @@
 //! The labels of the columns that an export writes under one name, such as `Min`, `Avg` and `Max`.
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Statistic {
+enum Statistic {
     Minimum,
     Average,
     Maximum,
@@ -27,10 +27,33 @@ const STEMS: [(Statistic, &str); 3] = [
     ),
 ];
 
+/// The first words of a label that says that its column has the reading itself.
+const VALUE_WORDS: [&str; 13] = [
+    "value", "actual", "pv", "ist", "istwert", "wert", "messwert", "værdi", "värde", "verdi", "arvo", "valeur", "valor",
+];
+
+/// Returns true if the first of the `labels` under one name is evidently the reading, or its average.
+pub(super) fn is_reading_first(labels: &[&str]) -> bool {
+    let (first, others) = (labels[0].to_lowercase(), &labels[1..]);
+    let has_statistic = |statistic| others.iter().any(|label| Statistic::parse_label(label) == Some(statistic));
+    // `min` is also a unit, so only a label of another kind shows that the row holds labels.
+    let is_remark = |label: &&str| ["status", "quality", "unit", &first].contains(&label.to_lowercase().as_str());
+    first.is_empty()
+        || others.iter().all(is_remark)
+        || match Statistic::parse_label(&first) {
+            Some(statistic) => statistic == Statistic::Average,
+            None if has_statistic(Statistic::Minimum) && has_statistic(Statistic::Maximum) => true,
+            None => {
+                crate::units::is_unit_cell(labels[0])
+                    || VALUE_WORDS.contains(&first.split([' ', '[', '(']).next().unwrap_or_default())
+            }
+        }
+}
+
 impl Statistic {
     /// Reads the first word of `label` that names a statistic. A unit, as in `Value [min]` or `l/min`, names none,
     /// nor does an interval, as in `Minute average` or `15 min avg`.
-    pub fn parse_label(label: &str) -> Option<Self> {
+    fn parse_label(label: &str) -> Option<Self> {
         let label = label.to_lowercase();
         let text = label.split(['[', '(']).find(|text| !text.is_empty())?;
         let words: Vec<_> = text.split([' ', '_', '-', '.']).filter(|word| !word.is_empty()).collect();

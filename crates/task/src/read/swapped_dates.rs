@@ -66,6 +66,19 @@ impl SwapEvidence {
         (self.converted_dates.len() >= min_converted_count && is_filled).then_some(dates)
     }
 
+    /// A log of one date cell has the same bytes as a swapped one of another day.
+    pub fn check_single_date(&self, name: &str, report: &mut ImportReport) {
+        let is_single = self.converted_dates.len() == 1 && self.text_dates.is_empty() && self.other_dates.is_empty();
+        if let Some([date, swapped]) = self.find_asymmetric_date().filter(|_| is_single) {
+            report.add_error(ImportErrorKind::AmbiguousTime, None, || {
+                format!(
+                    "{name}: its only date is {date}, or {swapped} if a spreadsheet with another date order has saved \
+                     it; if {date} is right, set format.date_order to confirm that"
+                )
+            });
+        }
+    }
+
     /// Returns the last date that a swap would change, and its swapped reading.
     fn find_asymmetric_date(&self) -> Option<[Date; 2]> {
         let date = self.converted_dates.iter().rfind(|date| date.day() != date.month()).filter(|_| !self.is_refuted)?;

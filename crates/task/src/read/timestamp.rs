@@ -104,6 +104,10 @@ impl TimestampParser {
         self.header_zone = names.find_map(|name| HeaderZone::parse_name(name, self.declared_names.contains(name)));
     }
 
+    pub fn has_date_with_points(&self) -> bool {
+        self.pattern.starts_with("%d.")
+    }
+
     pub fn has_two_digit_year(&self) -> bool {
         self.pattern.contains("/%y") || self.pattern.contains(".%y")
     }

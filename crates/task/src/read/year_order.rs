@@ -19,6 +19,8 @@ pub(super) struct YearEvidence {
     two_digit_dates: BTreeSet<Date>,
     /// The first and the last date of each other file.
     other_dates: BTreeSet<Date>,
+    /// Whether such a date has points, which no year-first format uses.
+    pub has_points: bool,
 }
 
 /// Returns the first and the last UTC date of `timestamps`.
@@ -36,6 +38,10 @@ pub(super) fn report_leading_year(file_name: &str, cause: &str, report: &mut Imp
     });
 }
 
+fn swap_day_and_year(date: &Date) -> Option<Date> {
+    Date::new(2000 + i16::from(date.day()), date.month(), (date.year() % 100) as i8).ok()
+}
+
 impl YearEvidence {
     pub fn record_file(&mut self, name: &str, two_digit_dates: &BTreeSet<Date>, timestamps: &[i64]) {
         if two_digit_dates.is_empty() {
@@ -46,12 +52,26 @@ impl YearEvidence {
         }
     }
 
+    /// A log of one date is the same text in both orders.
+    pub fn check_single_date(&self, report: &mut ImportReport) {
+        let is_single = self.two_digit_dates.len() == 1 && self.other_dates.is_empty() && !self.has_points;
+        let Some((name, date)) = self.file_name.as_ref().zip(self.two_digit_dates.first().filter(|_| is_single)) else {
+            return;
+        };
+        if let Some(swapped) = swap_day_and_year(date).filter(|swapped| swapped != date) {
+            report.add_error(ImportErrorKind::AmbiguousTime, None, || {
+                format!(
+                    "{name}: its only date is {date}, or {swapped} if the year comes first; set format.date_order to \
+                     \"day_first\", or format.timestamp_format, for example to \"%y/%m/%d %H:%M\""
+                )
+            });
+        }
+    }
+
     /// Refuses the log if reading the year first shortens its period by a year or more. That reading spreads ordinary
-    /// dates over one year for each day of the month. A log of one date has no period, and stays day-first.
+    /// dates over one year for each day of the month.
     pub fn check_period(&self, report: &mut ImportReport) {
-        let swap_date =
-            |date: &Date| Date::new(2000 + i16::from(date.day()), date.month(), (date.year() % 100) as i8).ok();
-        let swapped_dates: Option<BTreeSet<_>> = self.two_digit_dates.iter().map(swap_date).collect();
+        let swapped_dates: Option<BTreeSet<_>> = self.two_digit_dates.iter().map(swap_day_and_year).collect();
         let (Some(name), Some(swapped_dates)) = (&self.file_name, swapped_dates) else { return };
         let [day_count, swapped_day_count] = [&self.two_digit_dates, &swapped_dates].map(|dates| {
             let dates: BTreeSet<Date> = dates | &self.other_dates;

@@ -1,363 +1,247 @@
-//! Joins the lines of a live stream into rows, where a line holds only some of a step's values.
+//! Decides when a live stream's rows are answered, where a line holds only some of a step's values. The values
+//! themselves are the resampler's concern.
 
 use std::collections::HashMap;
 
-use super::summands::Summands;
-use crate::align::{HeldValues, find_grid_time};
-use crate::held_rows::{aggregate_present_rewards, has_own_value};
 use crate::read::LiveRow;
-use crate::schema::{Field, MISSING, Slot};
+use crate::resample::Grid;
+use crate::schema::{Field, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
 
-pub(super) enum Assembled {
-    Row(LiveRow),
-    /// More values of a row that has been returned, which it was not expected to have.
-    LateValues(LiveRow),
-    /// The held values at a time between two rows.
-    Sample(LiveRow),
+/// What to do with a series, in order.
+pub(super) enum Action {
+    Insert(Box<Table>),
+    Answer(i64),
+    /// Looks for a violation at a time between two answers.
+    Check(i64),
 }
 
+/// The lines of a series within the tolerance of one time.
 struct OpenRow {
-    /// Holds exactly one row.
-    table: Table,
-    is_returned: bool,
-    held_values: HeldValues,
-    /// Where values are held, the times and the rewards of the lines since the latest returned row.
-    pending_rewards: Vec<(i64, f32)>,
-    /// A summand that followed the latest returned row under that row's time.
-    late_reward: Option<(i64, f32)>,
-    summands: Summands,
-    returned_timestamp: Option<i64>,
-    /// The feed's time at the latest line that was no update, and at the first update a step or more after it.
-    periodic_timestamp: Option<i64>,
-    overdue_timestamp: Option<i64>,
+    time: i64,
+    /// For each field, the time of its line in this row.
+    line_times: Vec<Option<i64>>,
+    is_answered: bool,
+    /// The time of the latest sensor that no answer or check has seen.
+    unchecked_time: Option<i64>,
     /// For each field, whether the row is incomplete without it.
     is_expected: Vec<bool>,
     /// For each setpoint and the reward, whether the latest row with sensors lacked it.
     was_missing: Vec<bool>,
+    /// For each field, whether it has had a value.
+    has_value: Vec<bool>,
     /// For each field, whether its latest value came under the timestamp of a step's sensors.
     is_synchronous: Vec<bool>,
-    /// The time of the latest line with a sensor, and of the latest with each field.
-    sensor_timestamp: i64,
-    line_timestamps: Vec<i64>,
-    /// The time of the first line of the newest sample: the lines within the tolerance, with one value for each field.
-    sample_timestamp: i64,
+    /// The latest cell with an answer, and the latest with one at a sample's own time.
+    answered_index: i64,
+    sampled_index: i64,
 }
 
-pub(super) struct Assembler<'a> {
-    settings: &'a Settings,
-    is_needed: Vec<bool>,
-    /// The shortest hold time of the required fields that a decision depends on.
-    needed_hold_microseconds: i64,
+#[derive(Default)]
+pub(super) struct Assembler {
     open_rows: HashMap<String, OpenRow>,
 }
 
-impl<'a> Assembler<'a> {
-    /// `is_needed` says for each field whether a decision depends on it.
-    pub fn new(settings: &'a Settings, is_needed: &[bool]) -> Self {
-        let holds = list_needed_fields(is_needed, settings).map(|(index, _)| settings.fields[index].hold_microseconds);
-        let needed_hold_microseconds = holds.min().unwrap_or(0);
-        Self { settings, is_needed: is_needed.into(), needed_hold_microseconds, open_rows: HashMap::new() }
+/// The settings that an [`Assembler`] applies.
+#[derive(Clone, Copy)]
+pub(super) struct Rules<'a> {
+    pub settings: &'a Settings,
+    pub grid: Grid,
+    /// For each field, whether a decision depends on it.
+    pub is_needed: &'a [bool],
+    /// The shortest hold of the required fields among those.
+    pub needed_hold_microseconds: i64,
+}
+
+impl Rules<'_> {
+    /// Returns true for a setpoint or the reward, which describe the step that a row ends.
+    fn is_outcome(&self, field: &Field) -> bool {
+        field.slot == Slot::Reward || !self.settings.is_sensor(field)
     }
 
-    pub fn set_needed_fields(&mut self, is_needed: &[bool]) {
-        *self = Self { open_rows: std::mem::take(&mut self.open_rows), ..Self::new(self.settings, is_needed) };
+    fn is_held(&self, index: usize) -> bool {
+        self.settings.fields[index].hold_microseconds > 0
     }
 
-    /// A row is returned once it has the values that the previous one had, or else when a later time arrives. Sensors
+    /// Returns true if a row with the fields that `has_field` selects is answered at its own time. Any other only
+    /// updates the values that later steps hold.
+    fn is_step(&self, has_field: impl Fn(usize) -> bool) -> bool {
+        let fields = || self.settings.schema.get_logged_fields();
+        if !self.settings.holds_values() {
+            // Import never reads a withheld column, so nothing has required its timestamps to be those of the steps.
+            return fields().any(|(index, field)| has_field(index) && !field.is_withheld);
+        }
+        let find_sampled_field = |is_selected: &dyn Fn(usize, &Field) -> bool| {
+            let fields = fields().filter(|&(index, field)| !self.is_held(index) && !field.is_optional);
+            let fields = fields.filter(|&(index, field)| field.slot != Slot::Terminal && is_selected(index, field));
+            fields.map(|(index, _)| has_field(index)).max()
+        };
+        // A feed may lack a sensor that no decision needs, and a setpoint can be stamped later than the sensors.
+        (find_sampled_field(&|index, field| self.is_needed[index] && !self.is_outcome(field)))
+            .or_else(|| find_sampled_field(&|_, field| !self.is_outcome(field)))
+            .or_else(|| find_sampled_field(&|_, field| field.slot != Slot::Reward))
+            .or_else(|| find_sampled_field(&|_, _| true))
+            .unwrap_or(false)
+    }
+}
+
+impl Assembler {
+    /// A row is answered once it has the values that the previous one had, or else when a later time arrives. Sensors
     /// that are stored on change always need the later time, since only that shows that they did not change.
     ///
-    /// As in import, the rows are at the multiples of the step if every required column is held, and otherwise at the
-    /// times of those that are not. While those are not sent and no decision needs them, the multiples apply too.
-    pub fn push_line(&mut self, line: LiveRow) -> Vec<Assembled> {
+    /// A cell without a row of its own is answered at its time on the grid, if every needed column is held.
+    pub fn push_line(&mut self, line: LiveRow, rules: Rules) -> Vec<Action> {
+        let (Rules { settings, grid, .. }, time) = (rules, line.table.timestamps[0]);
         if !line.is_partial {
-            return vec![Assembled::Row(line)];
+            return vec![Action::Insert(line.table.into()), Action::Answer(time)];
         }
-        let Self { settings, ref is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
-        let open = self.open_rows.entry(line.series.clone()).or_insert_with(|| OpenRow {
-            table: line.table.clone(),
-            is_returned: false,
-            held_values: HeldValues::new(settings),
-            pending_rewards: Vec::new(),
-            late_reward: None,
-            summands: Summands::default(),
-            returned_timestamp: None,
-            periodic_timestamp: None,
-            overdue_timestamp: None,
-            is_expected: is_needed.to_vec(),
-            was_missing: vec![false; is_needed.len()],
-            is_synchronous: vec![false; is_needed.len()],
-            sensor_timestamp: i64::MIN,
-            line_timestamps: vec![i64::MIN; is_needed.len()],
-            sample_timestamp: line.table.timestamps[0],
-        });
-        let (open_time, timestamp) = (open.table.timestamps[0], line.table.timestamps[0]);
-        let last_time = timestamp - settings.tolerance_microseconds - 1;
-        let shortest_hold = settings.find_shortest_hold_microseconds();
-        if shortest_hold > 0 {
-            let mut rows = open.list_held_rows(last_time, shortest_hold, &line.series, settings);
-            rows.extend(open.finish_sample(&line, settings));
-            open.record_line(&line.table, settings);
-            // Tags report with different delays, but a time from before the held values means that the clock was set back.
-            if timestamp > open_time || timestamp < open_time - shortest_hold {
-                open.table.timestamps[0] = timestamp;
-            }
-            return rows;
-        }
-        let interrupts_step = !open.is_returned
-            && (timestamp < open_time || !spans_step(open_time, timestamp, settings))
-            && (timestamp - open_time).abs() > settings.tolerance_microseconds
-            && !has_only_withheld_values(&open.table, settings);
-        if interrupts_step && !settings.holds_values() && has_only_withheld_values(&line.table, settings) {
-            return vec![Assembled::Sample(line)];
-        }
-        let is_update = open.is_update(&line.table, is_needed, settings);
-        let is_clock_reset = needed_hold > 0 && open.overdue_timestamp.is_some() && timestamp < open_time - needed_hold;
-        if timestamp < open_time - settings.tolerance_microseconds && is_update && !is_clock_reset {
-            open.record_line(&line.table, settings);
-            return Vec::new();
-        }
-
         let fields = || settings.schema.get_logged_fields();
-        let mut rows = Vec::new();
-        if (timestamp - open_time).abs() > settings.tolerance_microseconds {
-            if !has_only_withheld_values(&open.table, settings) {
-                open.update_expected_fields(is_needed, settings);
-            }
-            rows.extend(open.return_row(&line.series, is_needed, settings));
-            if needed_hold > 0 && open.has_only_held_values(timestamp, is_needed, settings) {
-                rows.extend(open.list_held_rows(last_time, needed_hold, &line.series, settings));
-            }
-            (open.table, open.is_returned) = (line.table.clone(), false);
+        let mut has_field = vec![false; settings.fields.len()];
+        fields().for_each(|(index, field)| has_field[index] = !line.table.get_value(0, field.slot).is_nan());
+        let open = self.open_rows.entry(line.series).or_insert_with(|| OpenRow::new(time, rules));
+        let (mut actions, is_other_time) = (Vec::new(), (time - open.time).abs() > grid.tolerance);
+        let is_update = !rules.is_step(|index| has_field[index]);
+        // Tags report with different delays, but a time from before the held values means that the clock was set back.
+        let hold = rules.needed_hold_microseconds;
+        let is_clock_reset = hold > 0
+            && time < open.time - hold
+            && fields().any(|(index, _)| has_field[index] && settings.fields[index].hold_microseconds == hold);
+        if is_other_time && is_update && !settings.holds_values() && has_field.contains(&true) {
+            return vec![Action::Insert(line.table.into()), Action::Check(time)];
         }
-        if !is_update {
-            (open.periodic_timestamp, open.overdue_timestamp) = (Some(timestamp.max(open_time)), None);
-        } else if open.periodic_timestamp.is_none_or(|time| spans_step(time, timestamp, settings)) {
-            open.overdue_timestamp.get_or_insert(timestamp);
+        let is_late = is_other_time && is_update && time < open.time && !is_clock_reset && settings.holds_values();
+        if is_other_time && !is_late {
+            open.close_row(time - grid.tolerance - 1, rules, &mut actions);
+            if time < open.time {
+                [open.answered_index, open.sampled_index] = [grid.find_index(time) - 1; 2];
+            }
+            (open.time, open.is_answered) = (time, false);
+            open.line_times.fill(None);
+        } else if (has_field.iter().zip(&open.line_times))
+            .any(|(&has, other)| has && other.is_some_and(|other| other < time))
+        {
+            actions.extend(open.unchecked_time.take().map(Action::Check));
         }
-        rows.extend(open.finish_sample(&line, settings));
-        open.table.overwrite_values(0, &line.table, &settings.schema);
-        open.record_line(&line.table, settings);
+        for (index, field) in fields().filter(|&(index, _)| has_field[index]) {
+            open.has_value[index] = true;
+            if !is_late {
+                open.line_times[index] = Some(time);
+                open.unchecked_time = open.unchecked_time.max(Some(time).filter(|_| !rules.is_outcome(field)));
+            }
+        }
+        actions.push(Action::Insert(line.table.into()));
         let is_complete = fields().filter(|(_, field)| field.slot != Slot::Terminal).all(|(index, field)| {
-            let is_held = settings.fields[index].hold_microseconds > 0 && !is_outcome(field, settings);
-            let may_change = is_held && open.held_values.has_value(index);
-            !(open.is_expected[index] || may_change) || !open.table.get_value(0, field.slot).is_nan()
+            let may_change = rules.is_held(index) && !rules.is_outcome(field) && open.has_value[index];
+            let is_sent_first = settings.declared_signals.get_contract(&field.name).is_sent_first == Some(true);
+            !(open.is_expected[index] || may_change) || open.line_times[index].is_some() || is_sent_first
         });
-        if open.is_returned {
-            rows.push(Assembled::LateValues(line));
-        } else if is_complete {
-            rows.extend(open.return_row(&line.series, is_needed, settings));
+        if is_complete {
+            open.answer_own_time(rules, &mut actions);
         }
-        rows
+        actions
     }
 
-    /// Returns the rows that are still open at the end of the stream.
-    pub fn finish_rows(&mut self) -> Vec<Assembled> {
-        let Self { settings, ref is_needed, needed_hold_microseconds: needed_hold, .. } = *self;
+    /// Returns the actions for the rows that are still open at the end of the stream, by series.
+    pub fn finish_rows(&mut self, rules: Rules) -> Vec<(String, Action)> {
         let mut open_rows: Vec<_> = self.open_rows.drain().collect();
         open_rows.sort_by(|first, second| first.0.cmp(&second.0));
         let finish_row = |(series, mut open): (String, OpenRow)| {
-            let timestamp = open.table.timestamps[0];
-            let hold = match settings.find_shortest_hold_microseconds() {
-                0 if needed_hold > 0 && open.has_only_held_values(timestamp, is_needed, settings) => needed_hold,
-                0 => return open.return_row(&series, is_needed, settings).into_iter().collect(),
-                shortest_hold => shortest_hold,
-            };
-            open.list_held_rows(timestamp + settings.tolerance_microseconds, hold, &series, settings)
+            let mut actions = Vec::new();
+            open.close_row(open.time + rules.grid.tolerance, rules, &mut actions);
+            actions.into_iter().map(move |action| (series.clone(), action))
         };
         open_rows.into_iter().flat_map(finish_row).collect()
     }
 }
 
-/// Returns the required fields that a decision depends on.
-fn list_needed_fields<'a>(is_needed: &'a [bool], settings: &'a Settings) -> impl Iterator<Item = (usize, &'a Field)> {
-    settings.schema.get_logged_fields().filter(|&(index, field)| is_needed[index] && !field.is_optional)
-}
-
-/// Import never reads such a column, so nothing has required its timestamps to be those of the steps.
-fn has_only_withheld_values(table: &Table, settings: &Settings) -> bool {
-    let fields = settings.schema.get_logged_fields().filter(|(_, field)| !table.get_value(0, field.slot).is_nan());
-    fields.map(|(_, field)| field.is_withheld).min().unwrap_or(false)
-}
-
-fn spans_step(first_time: i64, second_time: i64, settings: &Settings) -> bool {
-    first_time.abs_diff(second_time) >= settings.step_microseconds.abs_diff(settings.tolerance_microseconds)
-}
-
-/// Returns true for a setpoint or the reward, which describe the step that a row ends.
-fn is_outcome(field: &Field, settings: &Settings) -> bool {
-    field.slot == Slot::Reward || !settings.is_sensor(field)
-}
-
 impl OpenRow {
-    /// Returns true if the only row of `table` is no step, but updates the values that later steps hold.
-    fn is_update(&self, table: &Table, is_needed: &[bool], settings: &Settings) -> bool {
-        // A setpoint can be stamped later than the sensors that give the steps their times.
-        let has_sensor = |is_selected: &dyn Fn(usize) -> bool| {
-            let fields = settings.schema.get_logged_fields().filter(|&(index, field)| {
-                is_selected(index)
-                    && settings.fields[index].hold_microseconds == 0
-                    && !field.is_optional
-                    && !is_outcome(field, settings)
-            });
-            fields.map(|(_, field)| !table.get_value(0, field.slot).is_nan()).max()
-        };
-        // A feed may lack a sensor that no decision needs, such as a meter.
-        let is_reporting = |index: usize| !spans_step(self.line_timestamps[index], table.timestamps[0], settings);
-        let is_step = || {
-            let has_sensor = has_sensor(&|index| is_needed[index]).or_else(|| has_sensor(&is_reporting));
-            has_sensor.unwrap_or_else(|| has_own_value(table, 0, settings))
-        };
-        settings.holds_values() && !is_step() && !table.is_terminal(0)
-    }
-
-    /// Returns true if each needed field has had a value, and at `timestamp` the columns that are not held are overdue
-    /// by a step. A gap in the whole feed does not count.
-    fn has_only_held_values(&self, timestamp: i64, is_needed: &[bool], settings: &Settings) -> bool {
-        self.overdue_timestamp.is_some_and(|time| spans_step(time, timestamp, settings))
-            && list_needed_fields(is_needed, settings).all(|(index, _)| self.held_values.has_value(index))
-    }
-
-    /// Makes the next row wait for the values of the open one, whose lines have ended.
-    fn update_expected_fields(&mut self, is_needed: &[bool], settings: &Settings) {
-        // A reward or a setpoint at a time of its own says nothing about the lines of a step.
-        let has_sensor = self.sensor_timestamp >= self.table.timestamps[0] - settings.tolerance_microseconds;
-        let is_step = has_sensor && !self.is_update(&self.table, is_needed, settings);
-        for (index, field) in settings.schema.get_logged_fields() {
-            let is_held = settings.fields[index].hold_microseconds > 0 && field.slot != Slot::Reward;
-            let is_present = !self.table.get_value(0, field.slot).is_nan();
-            if is_present {
-                self.is_synchronous[index] = is_step && self.line_timestamps[index] <= self.sensor_timestamp;
-            }
-            if !is_step {
-                // The first row need not wait for a setpoint that is held already.
-                let is_known = is_held && self.returned_timestamp.is_none() && self.held_values.has_value(index);
-                self.is_expected[index] &= !is_known;
-                continue;
-            }
-            let is_required = is_needed[index] && !field.is_optional;
-            if !is_outcome(field, settings) {
-                self.is_expected[index] = is_present || is_required;
-                continue;
-            }
-            // A held setpoint that is later than the sensors has changed since, as it does after the advice.
-            let is_present = is_present && !(is_held && self.line_timestamps[index] > self.sensor_timestamp);
-            // Waiting for a value that is logged only in some steps would delay the others' advice.
-            let is_regular = !std::mem::replace(&mut self.was_missing[index], !is_present);
-            let is_summand = field.slot == Slot::Reward && settings.format.is_reward_summed();
-            // A setpoint with a ramp that is sent on change may follow the sensors of any step.
-            let may_change = is_held && is_needed[index] && self.is_synchronous[index];
-            self.is_expected[index] =
-                is_present && (is_regular || is_needed[index] || is_summand) || is_required && !is_held || may_change;
+    fn new(time: i64, rules: Rules) -> Self {
+        let (flags, previous_index) = (vec![false; rules.is_needed.len()], rules.grid.find_index(time) - 1);
+        Self {
+            time,
+            line_times: vec![None; flags.len()],
+            is_answered: false,
+            unchecked_time: None,
+            is_expected: rules.is_needed.to_vec(),
+            was_missing: flags.clone(),
+            has_value: flags.clone(),
+            is_synchronous: flags,
+            answered_index: previous_index,
+            sampled_index: previous_index,
         }
     }
 
-    /// Returns the sample that `line` ends, unless a row has shown it. Call it before [`Self::record_line`].
-    fn finish_sample(&mut self, line: &LiveRow, settings: &Settings) -> Option<Assembled> {
-        let (start, timestamp) = (self.sample_timestamp, line.table.timestamps[0]);
-        let is_overwritten = settings.schema.get_logged_fields().any(|(index, field)| {
-            (start..timestamp).contains(&self.line_timestamps[index]) && !line.table.get_value(0, field.slot).is_nan()
-        });
-        if !settings.holds_values() || (timestamp - start).abs() <= settings.tolerance_microseconds && !is_overwritten {
-            return None;
-        }
-        self.sample_timestamp = timestamp;
-        let mut table = Table::new(&settings.schema);
-        table.push_row(start);
-        self.held_values.fill_live_row(&mut table, 0, settings);
-        let is_shown = self.returned_timestamp? >= start - settings.tolerance_microseconds;
-        let sample =
-            LiveRow { table, series: line.series.clone(), later_timestamp: None, is_partial: true, prorated_sum: None };
-        (!is_shown).then_some(Assembled::Sample(sample))
+    fn is_step(&self, rules: Rules) -> bool {
+        rules.is_step(|index| self.line_times[index].is_some())
     }
 
-    fn record_line(&mut self, line: &Table, settings: &Settings) {
-        for (index, field) in settings.schema.get_logged_fields() {
-            if !line.get_value(0, field.slot).is_nan() {
-                self.line_timestamps[index] = line.timestamps[0];
-                if !is_outcome(field, settings) {
-                    self.sensor_timestamp = line.timestamps[0];
-                }
-            }
+    fn answer_own_time(&mut self, rules: Rules, actions: &mut Vec<Action>) {
+        if self.is_step(rules) && !std::mem::replace(&mut self.is_answered, true) {
+            actions.push(Action::Answer(self.time));
+            [self.answered_index, self.sampled_index] = [rules.grid.find_index(self.time); 2];
+            self.unchecked_time = None;
         }
-        if !settings.holds_values() {
+    }
+
+    /// Ends the row, since no other line has a time until `last_time`.
+    fn close_row(&mut self, last_time: i64, rules: Rules, actions: &mut Vec<Action>) {
+        let Rules { settings, grid, needed_hold_microseconds: hold, .. } = rules;
+        self.update_expected_fields(rules);
+        self.answer_own_time(rules, actions);
+        actions.extend(self.unchecked_time.take().filter(|_| settings.holds_values()).map(Action::Check));
+        let is_all_held = settings.find_shortest_hold_microseconds() > 0;
+        let lacks_value =
+            |(index, field): (usize, &Field)| rules.is_needed[index] && !field.is_optional && !self.has_value[index];
+        if hold == 0 || self.is_answered || !is_all_held && settings.schema.get_logged_fields().any(lacks_value) {
             return;
         }
-        self.held_values.record_row(line, 0, settings);
-        if settings.format.is_reward_summed() {
-            self.summands.record_reward(line.timestamps[0], line.rewards[0], settings);
-        }
-        let is_late = self.is_returned
-            && (line.timestamps[0] - self.table.timestamps[0]).abs() <= settings.tolerance_microseconds;
-        if settings.format.reward_aggregation.is_some() && !line.rewards[0].is_nan() && !is_late {
-            let earliest_time = line.timestamps[0] - settings.step_microseconds - settings.tolerance_microseconds;
-            self.pending_rewards.retain(|&(timestamp, _)| timestamp >= earliest_time);
-            self.pending_rewards.push((line.timestamps[0], line.rewards[0]));
-        } else if settings.format.is_reward_summed() && !line.rewards[0].is_nan() {
-            self.late_reward = Some((line.timestamps[0], line.rewards[0]));
+        let first_index = if is_all_held { grid.find_next_index(self.time) } else { grid.find_index(self.time) };
+        for index in first_index.max(self.answered_index + 1).. {
+            let time = grid.get_time(index);
+            // A sampled column may still start the cell's step, unless it has missed the previous cell too.
+            let is_due = is_all_held
+                || index < grid.find_index(last_time + grid.tolerance + 1)
+                || self.sampled_index < index - 1;
+            if time > last_time.min(self.time + hold + grid.tolerance) || !is_due {
+                break;
+            }
+            actions.push(Action::Answer(time));
+            self.answered_index = index;
         }
     }
 
-    /// Returns the open row, unless it has been returned or is no step.
-    fn return_row(&mut self, series: &str, is_needed: &[bool], settings: &Settings) -> Option<Assembled> {
-        if self.is_returned || self.is_update(&self.table, is_needed, settings) {
-            return None;
-        }
-        if has_only_withheld_values(&self.table, settings) {
-            let (table, series) = (self.table.clone(), series.into());
-            return Some(Assembled::Sample(LiveRow {
-                table,
-                series,
-                later_timestamp: None,
-                is_partial: true,
-                prorated_sum: None,
-            }));
-        }
-        self.is_returned = true;
-        Some(self.complete_row(self.table.clone(), series, settings))
-    }
-
-    /// Adds the held values and the pending rewards to the only row of `table`.
-    fn complete_row(&mut self, mut table: Table, series: &str, settings: &Settings) -> Assembled {
-        if settings.holds_values() {
-            self.held_values.fill_live_row(&mut table, 0, settings);
-            let earliest_time = table.timestamps[0] - settings.step_microseconds - settings.tolerance_microseconds;
-            // No row waits for a summand that only some rows have, so the next row of its step takes it.
-            let late_reward =
-                self.late_reward.take().filter(|&(time, _)| !spans_step(time, table.timestamps[0], settings));
-            self.pending_rewards.extend(late_reward);
-            let rewards = self.pending_rewards.drain(..).filter(|&(timestamp, _)| timestamp >= earliest_time);
-            let reward = aggregate_present_rewards(&rewards.map(|(_, reward)| reward).collect::<Vec<_>>(), settings);
-            let has_predecessor = self.returned_timestamp.replace(table.timestamps[0]) >= Some(earliest_time);
-            // After a gap, some of the step's summands may be missing.
-            if settings.format.is_reward_summed() && !has_predecessor {
-                table.set_value(0, Slot::Reward, MISSING);
-            } else if let Some(reward) = reward {
-                table.set_value(0, Slot::Reward, reward);
+    /// Makes the next row wait for the values of this one, whose lines have ended.
+    fn update_expected_fields(&mut self, rules: Rules) {
+        let fields = || rules.settings.schema.get_logged_fields();
+        let sensor_time = fields()
+            .filter(|(_, field)| !rules.is_outcome(field))
+            .filter_map(|(index, _)| self.line_times[index])
+            .max();
+        // A reward or a setpoint at a time of its own says nothing about the lines of a step.
+        let is_step = sensor_time.is_some() && self.is_step(rules);
+        for (index, field) in fields() {
+            let (line_time, is_needed) = (self.line_times[index], rules.is_needed[index]);
+            let is_held = rules.is_held(index) && field.slot != Slot::Reward;
+            if line_time.is_some() {
+                self.is_synchronous[index] = is_step && line_time <= sensor_time;
+            }
+            let is_required = is_needed && !field.is_optional;
+            if !is_step {
+                // A row need not wait for a setpoint that has its own times.
+                self.is_expected[index] &= !(is_held && line_time.is_some() && rules.is_outcome(field));
+            } else if !rules.is_outcome(field) {
+                self.is_expected[index] = line_time.is_some() || is_required;
+            } else {
+                // A held setpoint that is later than the sensors has changed since, as it does after the advice.
+                let is_present = line_time.is_some() && !(is_held && line_time > sensor_time);
+                // Waiting for a value that is logged only in some steps would delay the others' advice.
+                let is_regular = !std::mem::replace(&mut self.was_missing[index], !is_present);
+                // A setpoint with a ramp that is sent on change may follow the sensors of any step.
+                let may_change = is_held && is_needed && self.is_synchronous[index];
+                self.is_expected[index] =
+                    is_present && (is_regular || is_needed) || is_required && !is_held || may_change;
             }
         }
-        let prorated_sum = self.summands.prorate_sum(settings);
-        Assembled::Row(LiveRow { table, series: series.into(), later_timestamp: None, is_partial: true, prorated_sum })
-    }
-
-    /// Returns a row for each multiple of the step from the newest line to `last_time`, until a value expires.
-    fn list_held_rows(
-        &mut self,
-        last_time: i64,
-        hold_microseconds: i64,
-        series: &str,
-        settings: &Settings,
-    ) -> Vec<Assembled> {
-        let timestamp = self.table.timestamps[0];
-        let expiry = timestamp + hold_microseconds + settings.tolerance_microseconds;
-        let grid_times =
-            (find_grid_time(timestamp, settings)..=last_time.min(expiry)).step_by(settings.step_microseconds as usize);
-        let create_held_row = |grid_time| {
-            let mut table = Table::new(&settings.schema);
-            table.push_row(grid_time);
-            self.complete_row(table, series, settings)
-        };
-        grid_times.map(create_held_row).collect()
     }
 }

@@ -1,39 +1,34 @@
 //! A plant's rows with their expressions evaluated, from files, a stream or pushed values. Unlike import, this drops
 //! no row: it says what is wrong with each.
 
+mod answer;
 mod assembler;
-mod frozen;
 mod history;
-mod meter_interpolation;
-mod poll;
-mod recent_rows;
 mod repeated_times;
-mod summands;
-mod zero_runs;
+mod series;
+mod stream;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::io::BufRead;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use assembler::{Assembled, Assembler};
-use frozen::{Frozen, FrozenDetector};
+use answer::Answerer;
+use history::History;
 pub use history::SensorHistory;
-use history::{Chain, History};
 use jiff::Timestamp;
-use repeated_times::RepeatedTimeResolver;
 
 use crate::align::{AlignedRows, align_rows};
-use crate::derive::{derive_fields, derive_rows, derive_running};
+use crate::contracts::{Contracts, Frozen, Monitor, settle_rewards};
+use crate::derive::{derive_fields, derive_running};
 use crate::files::LogFiles;
-use crate::meter_updates::list_meter_fields;
 use crate::read::ambiguity::{Purpose, check_ambiguities};
-use crate::read::{LiveReader, LiveRow, find_live_series, read_files, read_log_conventions};
+use crate::read::{find_live_series, read_files, read_log_conventions};
 use crate::report::convert_timestamp;
 use crate::schema::{Field, INVALID, OUT_OF_RANGE, Slot};
+use crate::sensors::propose_signals;
 use crate::settings::Settings;
 use crate::table::Table;
-use crate::{ImportError, ImportReport, PlantAction, PlantConfig, Task};
+use crate::{ImportError, ImportReport, PlantAction, PlantConfig, SignalContract, Signals, Task};
 
 /// One step of one series, in the task's units and order. A value that is unusable or absent is NaN.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -52,13 +47,12 @@ pub struct Row {
     pub previous_action_bases: Vec<f32>,
     /// NaN in a live row if the reward reads the next row.
     pub reward: f32,
+    /// NaN in a live row until it is settled.
     pub previous_reward: f32,
     /// The index and the reward of each earlier step whose reward became known with this row.
     pub settled_rewards: Vec<(i64, f32)>,
     /// How many steps after its own a reward may be settled.
     pub reward_delay_step_count: usize,
-    /// The names of the reward's meters whose reading equals that of one step earlier.
-    pub unchanged_meters: Vec<String>,
     /// False also if the task's `running` cannot be evaluated.
     pub is_running: bool,
     /// Why a required observation, or `running`, is unusable, or which sensor or meter is frozen.
@@ -70,8 +64,6 @@ pub struct Row {
     /// The first sample since the previous row in which the running plant violated a constraint. Only rows that are
     /// assembled from held values have one.
     pub earlier_violation: Option<Box<Row>>,
-    /// Whether the previous reward, or one of its inputs, is an unusual 0, as a failed tag gives. Only in live rows.
-    pub has_suspect_zero: bool,
     /// For each observation, whether the plant lacks it. If not, NaN is a missing or bad reading.
     pub is_observation_absent: Vec<bool>,
     pub is_action_absent: Vec<bool>,
@@ -111,8 +103,8 @@ pub struct RowReader {
     settings: Arc<Settings>,
     /// For each field, whether a decision depends on it.
     is_needed: Vec<bool>,
-    /// For each field, how many earlier rows it depends on.
-    history_step_counts: Vec<usize>,
+    /// The shortest hold of the required fields among those.
+    needed_hold_microseconds: i64,
     /// Of the pushed values, or of the newest stream.
     history: Arc<Mutex<History>>,
 }
@@ -123,6 +115,7 @@ pub struct RowTable<'a> {
     rows: AlignedRows,
     /// The rows and the absent fields as the policy reads them, if it lacks a column that the files have.
     policy_rows: Option<(Table, Vec<bool>)>,
+    contracts: Contracts,
     frozen_states: Vec<Option<Frozen>>,
     pub report: ImportReport,
 }
@@ -144,7 +137,9 @@ impl RowTable<'_> {
         let chain = self.rows.find_chain(index);
         let policy_rows = self.policy_rows.as_ref().map(|(table, is_absent)| DerivedRows { table, is_absent });
         let (rows, series) = (DerivedRows { table, is_absent }, &series_names[chain.series_index]);
-        let row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series);
+        let mut row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series, &self.contracts);
+        row.settled_rewards
+            .extend(row.previous_reward.is_finite().then_some((row.step_index - 1, row.previous_reward)));
         self.reader.add_frozen_problem(row, self.frozen_states[index])
     }
 }
@@ -178,12 +173,14 @@ impl RowReader {
             Slot::Action(index) => settings.actions[index].limits.has_ramp(),
             Slot::Reward | Slot::Terminal => false,
         });
-        let history_step_counts = settings.schema.count_history_steps();
+        let needed_fields =
+            settings.schema.get_logged_fields().filter(|&(index, field)| is_needed[index] && !field.is_optional);
+        let needed_hold_microseconds = needed_fields.map(|(index, _)| settings.fields[index].hold_microseconds).min();
         Self {
-            history: Arc::new(Mutex::new(History::new(&settings, SensorHistory::default()))),
+            history: Arc::new(Mutex::new(History::new(&settings))),
+            needed_hold_microseconds: needed_hold_microseconds.unwrap_or(0),
             settings: Arc::new(settings),
             is_needed,
-            history_step_counts,
         }
     }
 
@@ -243,6 +240,36 @@ impl RowReader {
         history.update_absent_fields(&self.settings);
     }
 
+    /// Applies `proposal` ([`crate::Log::signals`]) to later rows, where the site has stored and declared no contract.
+    pub fn set_proposed_signals(&self, proposal: &Signals) {
+        let stored = &self.settings.stored_signals;
+        let mut proposal = proposal.clone();
+        proposal.columns.retain(|name, _| stored.get_contract(name).kind.is_none());
+        self.lock_history().set_proposal(stored.with_fallback(&proposal), &self.settings);
+    }
+
+    /// Names a key that is only proposed, although it would hide a failed sensor if it were wrong.
+    pub fn find_unconfirmed_key(&self) -> Option<String> {
+        crate::contracts::find_unconfirmed_key(&self.lock_history().proposal, &self.settings)
+    }
+
+    /// Returns the declared contract of each observation and then each constraint that depends on one column. It has
+    /// `max_constant_seconds` only if a person has changed the proposed one.
+    pub fn list_declared_contracts(&self) -> Vec<SignalContract> {
+        let (Settings { schema, task, declared_signals, .. }, history) = (&*self.settings, self.lock_history());
+        let find_contract = |slot: Slot| {
+            let is_needed = schema.mark_dependencies(|other| other == slot);
+            let mut fields = schema.get_logged_fields().filter(|&(index, _)| is_needed[index]);
+            let (_, field) = fields.next().filter(|_| fields.next().is_none())?;
+            let mut contract = declared_signals.get_contract(&field.name).clone();
+            let proposed_seconds = history.proposal.get_contract(&field.name).max_constant_seconds;
+            contract.max_constant_seconds.take_if(|seconds| *seconds == proposed_seconds.unwrap_or(0.0));
+            Some(contract)
+        };
+        let slots = (0..task.observations.len()).map(Slot::Observation).chain(schema.constraint_slots.iter().copied());
+        slots.map(|slot| find_contract(slot).unwrap_or_default()).collect()
+    }
+
     /// Returns why `value`, in the plant's unit, is no reading of `tag`. An unused tag has no bounds.
     pub fn check_reading(&self, tag: &str, value: f64) -> Result<(), String> {
         self.settings.find_tag_fields(tag).try_for_each(|(field, settings)| {
@@ -299,98 +326,47 @@ impl RowReader {
     /// Reads log files or directories. They may lack the columns that only training needs, but must have a row.
     pub fn read_files(&self, paths: &[impl AsRef<Path>]) -> Result<RowTable<'_>, ImportError> {
         let settings = &self.settings;
-        let mut rows = align_rows(
-            read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed, Purpose::Advice)?,
-            settings,
-        )?;
-        let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
+        let (proposal, is_untrained) = {
+            let history = self.lock_history();
+            (history.proposal.clone(), history.is_untrained.clone())
+        };
+        let rows = read_files(LogFiles::from_paths(paths)?, settings, &self.is_needed, Purpose::Advice)?;
+        let mut rows = align_rows(rows, &proposal, settings)?;
         derive_running(&mut rows, settings);
-        let is_untrained = self.lock_history().is_untrained.clone();
-        let new_detector = FrozenDetector::new(settings, BTreeMap::new());
-        for chains in rows.chains.chunk_by(|first, second| first.series_index == second.series_index) {
-            let mut detector = new_detector.clone();
-            let series_rows = chains.iter().flat_map(|chain| chain.rows.clone());
-            frozen_states
-                .extend(series_rows.map(|row| detector.push_row(&mut rows.table, row, &is_untrained, settings)));
+        propose_signals(&mut rows, settings);
+        let (contracts, all_series) = (Contracts::new(settings, &rows.proposal), rows.list_series_chains());
+        let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
+        for chains in &all_series {
+            let mut monitor = Monitor::new(&contracts, BTreeMap::new(), settings);
+            for row in chains.iter().cloned().flatten() {
+                let rows_in_series = (chains[0].start, row);
+                frozen_states.push(monitor.check_step(
+                    &contracts,
+                    &mut rows.table,
+                    rows_in_series,
+                    &is_untrained,
+                    settings,
+                ));
+            }
         }
+        let derive_table = |table: &mut Table, is_absent: &[bool]| {
+            for chains in &all_series {
+                chains.iter().for_each(|chain| derive_fields(table, chain.clone(), settings, is_absent));
+                settle_rewards(table, chains, &contracts, is_absent, settings);
+            }
+        };
         let is_absent = settings.schema.mark_absent_fields(|index| rows.is_absent[index] || is_untrained[index]);
-        let policy_rows = (is_absent != rows.is_absent).then(|| {
-            let mut table = rows.table.clone();
-            rows.chains.iter().for_each(|chain| derive_fields(&mut table, chain.rows.clone(), settings, &is_absent));
-            (table, is_absent)
-        });
-        derive_rows(&mut rows, settings);
+        let mut policy_rows = (is_absent != rows.is_absent).then(|| (rows.table.clone(), is_absent));
+        policy_rows.iter_mut().for_each(|(table, is_absent)| derive_table(table, is_absent));
+        derive_table(&mut rows.table, &rows.is_absent);
+        rows.report.proposed_signals = std::mem::take(&mut rows.proposal);
         let report = std::mem::take(&mut rows.report).check_errors()?;
         if rows.table.count_rows() == 0 {
             let cause = report.warnings.first().map_or("it is empty", |warning| &warning.message);
             let message = format!("{} has no usable row among {}: {cause}", rows.log_name, report.row_count);
             return Err(ImportError::new(crate::ImportErrorKind::NoTransitions, message));
         }
-        Ok(RowTable { reader: self, rows, policy_rows, frozen_states, report })
-    }
-
-    /// Returns each row of CSV or JSON Lines as soon as it is complete, or why a line is unreadable. As in
-    /// [`Self::push_values`], the setpoints and the reward that a row arrives with are those of the previous step.
-    pub fn follow_stream<'a>(
-        &'a self,
-        input: impl BufRead + 'a,
-    ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
-        self.follow_stream_with_limits(input, || None)
-    }
-
-    /// Like [`Self::follow_stream`], but calls `reload_limits` when a line has arrived, and continues with the result
-    /// of [`Self::replace_limits`] that it returns, if any.
-    pub fn follow_stream_with_limits<'a>(
-        &'a self,
-        input: impl BufRead + 'a,
-        mut reload_limits: impl FnMut() -> Option<Self> + 'a,
-    ) -> Result<impl Iterator<Item = Result<Row, String>>, ImportError> {
-        let settings = &self.settings;
-        self.lock_history().clear_rows(settings);
-        let (mut resolver, mut assembler) =
-            (RepeatedTimeResolver::default(), Assembler::new(settings, &self.is_needed));
-        let mut lines = Some(LiveReader::open_stream(input, settings, &self.is_needed)?);
-        let (mut reader, mut pending, mut violations) = (self.clone(), VecDeque::new(), HashMap::new());
-        Ok(std::iter::from_fn(move || {
-            loop {
-                while let Some(assembled) = pending.pop_front() {
-                    if let Some(row) = reader.push_assembled(assembled, &mut violations) {
-                        return Some(Ok(row));
-                    }
-                }
-                let line = lines.as_mut()?.read_line(|| {
-                    if let Some(new_reader) = reload_limits() {
-                        assembler.set_needed_fields(&new_reader.is_needed);
-                        reader = new_reader;
-                    }
-                    reader.settings.clone()
-                });
-                match line {
-                    Some(Ok(mut rows)) => {
-                        rows.iter_mut().for_each(|row| resolver.resolve_line(row, Timestamp::now(), settings));
-                        pending.extend(rows.into_iter().flat_map(|row| assembler.push_line(row)));
-                    }
-                    Some(Err(cause)) => return Some(Err(cause)),
-                    None => (lines, pending) = (None, assembler.finish_rows().into()),
-                }
-            }
-        }))
-    }
-
-    /// `violations` holds, by series, the first violation since the latest row.
-    fn push_assembled(&self, assembled: Assembled, violations: &mut HashMap<String, Box<Row>>) -> Option<Row> {
-        match assembled {
-            Assembled::Row(row) => {
-                return Some(Row { earlier_violation: violations.remove(&row.series), ..self.push_live_row(&row) });
-            }
-            Assembled::Sample(sample) => {
-                if !violations.contains_key(&sample.series) {
-                    violations.extend(self.find_held_violation(sample).map(|row| (row.series.clone(), Box::new(row))));
-                }
-            }
-            Assembled::LateValues(line) => self.lock_history().add_late_values(&line, &self.settings),
-        }
-        None
+        Ok(RowTable { reader: self, rows, policy_rows, contracts, frozen_states, report })
     }
 
     fn add_frozen_problem(&self, row: Row, frozen: Option<Frozen>) -> Row {
@@ -410,10 +386,30 @@ impl RowReader {
     ///
     /// A sample is taken before its step's decision, so its setpoints and reward are those of the previous step.
     pub fn push_values(&mut self, timestamp: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
-        self.push_live_row(&self.decode_values(timestamp.as_microsecond(), series, values))
+        self.insert_sample(series, &self.decode_values(timestamp.as_microsecond(), values));
+        self.access_series(series, |answerer| answerer.answer_time(timestamp.as_microsecond()))
     }
 
-    fn decode_values(&self, microseconds: i64, series: &str, values: &[(&str, f64)]) -> LiveRow {
+    /// Like [`Self::push_values`] for a sample during the step from `step_start`, but stores nothing.
+    pub fn evaluate_poll(&self, step_start: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
+        let sample = self.decode_values(step_start.as_microsecond(), values);
+        self.lock_history().record_fields(&sample, &self.settings);
+        self.access_series(series, |answerer| answerer.evaluate_sample(step_start.as_microsecond(), sample))
+    }
+
+    fn insert_sample(&self, series: &str, sample: &Table) {
+        self.lock_history().record_fields(sample, &self.settings);
+        self.access_series(series, |answerer| answerer.series.insert_sample(sample, &answerer.context));
+    }
+
+    fn access_series<T>(&self, name: &str, access: impl FnOnce(&mut Answerer) -> T) -> T {
+        let mut history = self.lock_history();
+        let (series, context, is_absent_for_policy) =
+            history.open_series(name, &self.settings, self.needed_hold_microseconds);
+        access(&mut Answerer { reader: self, name, series, context, is_absent_for_policy })
+    }
+
+    fn decode_values(&self, microseconds: i64, values: &[(&str, f64)]) -> Table {
         let mut table = Table::new(&self.settings.schema);
         table.push_row(microseconds);
         for &(tag, value) in values {
@@ -424,29 +420,10 @@ impl RowReader {
                 table.set_value(0, field.slot, value);
             }
         }
-        LiveRow { table, series: series.into(), later_timestamp: None, is_partial: false, prorated_sum: None }
+        table
     }
 
-    fn push_live_row(&self, row: &LiveRow) -> Row {
-        let mut history = self.lock_history();
-        if let Some(original) = history.find_original(row, &self.settings) {
-            return original.clone();
-        }
-        let Chain { table, policy_table, frozen, has_suspect_zero, interpolated_reward } =
-            history.derive_chain(row, &self.settings);
-        let policy_rows =
-            policy_table.as_ref().map(|table| DerivedRows { table, is_absent: &history.is_absent_for_policy });
-        let rows = DerivedRows { table: &table, is_absent: &history.is_absent };
-        let mut result = self.build_row(rows, policy_rows, table.count_rows() - 1, 0, &row.series);
-        result.previous_reward = interpolated_reward.unwrap_or(result.previous_reward);
-        result.settle_previous_reward();
-        history.set_implicit_ramp_origins(&mut result, &self.settings);
-        let result = self.add_frozen_problem(Row { has_suspect_zero, ..result }, frozen);
-        history.record_result(row, &result, &self.settings);
-        result
-    }
-
-    /// The rows from `chain_start` to `row` are one step apart. `policy_rows` are the same rows without the untrained
+    /// The rows from `chain_start` to `row` are consecutive steps. `policy_rows` are the same rows without the untrained
     /// columns, if there are any.
     fn build_row(
         &self,
@@ -455,22 +432,18 @@ impl RowReader {
         row: usize,
         chain_start: usize,
         series: &str,
+        contracts: &Contracts,
     ) -> Row {
         let table = plant_rows.table;
         let schema = &self.settings.schema;
-        let is_unchanged = |field: &&Field| {
-            row > chain_start && table.get_value(row, field.slot) == table.get_value(row - 1, field.slot)
-        };
         let mut result = Row {
             timestamp: convert_timestamp(table.timestamps[row]),
             series: series.into(),
-            step_index: (table.timestamps[row] + self.settings.tolerance_microseconds)
-                .div_euclid(self.settings.step_microseconds),
-            reward_delay_step_count: 1,
+            step_index: contracts.grid.find_step_index(table.timestamps[row]),
+            reward_delay_step_count: contracts.count_delay_steps(),
             observation: Vec::with_capacity(table.observation_count),
             action_bases: vec![0.0; table.action_count],
             previous_action_bases: vec![0.0; table.action_count],
-            unchanged_meters: list_meter_fields(schema).filter(is_unchanged).map(|field| field.name.clone()).collect(),
             is_running: true,
             ..Row::default()
         };
@@ -489,7 +462,7 @@ impl RowReader {
             let value = replace_marker(stored_value);
             let get_previous_value =
                 || if row > chain_start { replace_marker(table.get_value(row - 1, field.slot)) } else { f32::NAN };
-            let explain_marker = || match self.history_step_counts[index] {
+            let explain_marker = || match self.settings.history_step_counts[index] {
                 count if stored_value.is_nan() && row < chain_start + count => {
                     format!("{} needs {count} earlier steps", field.name)
                 }
@@ -540,14 +513,6 @@ impl RowReader {
                 }
             }
         }
-        result.settle_previous_reward();
         result
-    }
-}
-
-impl Row {
-    fn settle_previous_reward(&mut self) {
-        let entry = (self.step_index - 1, self.previous_reward);
-        self.settled_rewards = self.previous_reward.is_finite().then_some(entry).into_iter().collect();
     }
 }

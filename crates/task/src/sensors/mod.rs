@@ -1,52 +1,109 @@
 //! Summarizes each column for the report, and marks the values that are probably not real as invalid.
 
 mod faults;
-pub(crate) mod frozen;
 mod statistics;
 
+pub(crate) use faults::is_switched_off_during;
 use faults::{Fault, FaultFinder};
-pub(crate) use faults::{JUMP_FACTOR, MAX_OUTAGE_FRACTION, METER_JUMP_FACTOR};
-use frozen::FROZEN_ROW_COUNT;
-use statistics::{Statistics, compute_statistics};
+use statistics::compute_statistics;
+pub(crate) use statistics::{Run, Statistics};
 
 use crate::align::AlignedRows;
+use crate::contracts::{Contracts, FROZEN_STEP_COUNT, propose_contracts};
 use crate::error::quote_cell;
 use crate::report::convert_timestamp;
 use crate::schema::{Field, INVALID, Slot};
 use crate::settings::Settings;
-use crate::{ColumnReport, WarningKind};
+use crate::{ColumnReport, SignalKind, Signals, WarningKind};
 
 /// A setpoint that changes on fewer of the steps says little about other settings.
 const RARE_CHANGE_FRACTION: f64 = 0.001;
 
-/// Inspects the fields that the site has and `is_selected` selects. Returns the index and the report of each.
-pub(crate) fn inspect_columns(
+/// The index and the report of each field.
+type ColumnReports = Vec<(usize, ColumnReport)>;
+
+/// Returns the index and the statistics of each field that the site has, and that is or is not derived.
+fn summarize_columns(rows: &AlignedRows, is_derived: bool, settings: &Settings) -> Vec<(usize, Statistics)> {
+    let fields = settings.schema.fields.iter().enumerate();
+    let fields = fields.filter(|&(index, field)| !rows.is_absent[index] && field.expression.is_some() == is_derived);
+    let columns: Vec<_> =
+        fields.clone().map(|(index, field)| (field.slot, settings.fields[index].conversion.offset)).collect();
+    fields.map(|(index, _)| index).zip(compute_statistics(rows, &columns)).collect()
+}
+
+/// Completes `rows.proposal`, and returns the statistics of the logged fields with the outages of each.
+pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Vec<(usize, Statistics, Option<Fault>)> {
+    let (fields, signals) = (&settings.schema.fields, settings.declared_signals.with_fallback(&rows.proposal));
+    let find_outages = |(field_index, statistics): (usize, Statistics)| {
+        let rests_at_zero =
+            signals.get_contract(&fields[field_index].name).rests_at.iter().flatten().any(|&value| value == 0.0);
+        let can_fail = settings.is_sensor(&fields[field_index]) && statistics.is_measurement() && !rests_at_zero;
+        let finder = FaultFinder { rows, settings, field_index, statistics: &statistics };
+        let outages = can_fail.then(|| finder.find_outages()).flatten();
+        (field_index, statistics, outages)
+    };
+    let columns: Vec<_> = summarize_columns(rows, false, settings).into_iter().map(find_outages).collect();
+    let sensors = columns.iter().filter(|(index, ..)| settings.is_sensor(&fields[*index]));
+    let sensors: Vec<_> = sensors
+        .map(|(index, statistics, outages)| {
+            (*index, statistics, outages.as_ref().is_some_and(|fault| fault.is_dropped))
+        })
+        .collect();
+    let mut contracts = propose_contracts(rows, &sensors, settings);
+    // A stored contract applies as a whole, so that a later fault cannot add a rest to it.
+    contracts.retain(|(name, _)| rows.proposal.get_contract(name).kind.is_none());
+    rows.proposal =
+        rows.proposal.with_fallback(&Signals { columns: contracts.into_iter().collect(), ..Signals::default() });
+    columns
+}
+
+/// Applies the contracts to the fields that are read from the log, and drops outages and spikes.
+pub(crate) fn inspect_logged_columns(rows: &mut AlignedRows, settings: &Settings) -> (ColumnReports, Contracts) {
+    let columns = propose_signals(rows, settings);
+    let (contracts, signals) =
+        (Contracts::new(settings, &rows.proposal), settings.declared_signals.with_fallback(&rows.proposal));
+    // A rest condition reads the other columns as they were logged, so all faults are found before any is applied.
+    let find_faults = |(field_index, statistics, outages): (usize, Statistics, Option<Fault>)| {
+        let finder = FaultFinder { rows, settings, field_index, statistics: &statistics };
+        let contract = contracts.sensors.iter().find(|contract| contract.field_index == field_index);
+        let mut faults = contract.map_or(Vec::new(), |contract| finder.find_contract_faults(contract));
+        let kind = signals.get_contract(&settings.schema.fields[field_index].name).kind;
+        faults.extend(outages.filter(|_| kind != Some(SignalKind::Counter)));
+        (field_index, statistics, faults)
+    };
+    let columns: Vec<_> = columns.into_iter().map(find_faults).collect();
+    let reports = columns
+        .into_iter()
+        .map(|(index, statistics, faults)| report_column(rows, index, &statistics, faults, settings));
+    (reports.collect(), contracts)
+}
+
+pub(crate) fn inspect_derived_columns(rows: &mut AlignedRows, settings: &Settings) -> ColumnReports {
+    let columns = summarize_columns(rows, true, settings);
+    columns.iter().map(|(index, statistics)| report_column(rows, *index, statistics, Vec::new(), settings)).collect()
+}
+
+fn report_column(
     rows: &mut AlignedRows,
+    field_index: usize,
+    statistics: &Statistics,
+    mut faults: Vec<Fault>,
     settings: &Settings,
-    is_selected: impl Fn(&Field) -> bool,
-) -> Vec<(usize, ColumnReport)> {
-    let fields = &settings.schema.fields;
-    let indexes: Vec<_> =
-        (0..fields.len()).filter(|&index| !rows.is_absent[index] && is_selected(&fields[index])).collect();
-    let get_column = |&index: &usize| (fields[index].slot, settings.fields[index].conversion.offset);
-    let all_statistics = compute_statistics(rows, &indexes.iter().map(get_column).collect::<Vec<_>>());
-    let mut reports = Vec::new();
-    for (field_index, statistics) in indexes.into_iter().zip(&all_statistics) {
-        let field = &fields[field_index];
-        check_variation(rows, settings, field, statistics);
-        let mut report = statistics.create_report(&field.name);
-        if !settings.fields[field_index].keeps_suspect_values {
-            let faults = FaultFinder { rows, settings, field_index, statistics }.find_faults();
-            faults.iter().for_each(|fault| apply_fault(rows, field, fault));
-            if faults.iter().any(|fault| fault.is_dropped) {
-                let invalid_count = report.invalid_count;
-                report = compute_statistics(rows, &[get_column(&field_index)])[0].create_report(&field.name);
-                report.suspect_count = report.invalid_count - invalid_count;
-            }
-        }
-        reports.push((field_index, report));
+) -> (usize, ColumnReport) {
+    let (field, field_settings) = (&settings.schema.fields[field_index], &settings.fields[field_index]);
+    check_variation(rows, settings, field, statistics);
+    if field.slot == Slot::Reward && statistics.is_measurement() {
+        faults.extend(FaultFinder { rows, settings, field_index, statistics }.find_reward_spikes());
     }
-    reports
+    faults.retain(|_| !field_settings.keeps_suspect_values);
+    faults.iter().for_each(|fault| apply_fault(rows, field, fault));
+    let mut report = statistics.create_report(&field.name);
+    if faults.iter().any(|fault| fault.is_dropped) {
+        let (invalid_count, column) = (report.invalid_count, (field.slot, field_settings.conversion.offset));
+        report = compute_statistics(rows, &[column])[0].create_report(&field.name);
+        report.suspect_count = report.invalid_count - invalid_count;
+    }
+    (field_index, report)
 }
 
 fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
@@ -63,7 +120,14 @@ fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
             rows.report.frozen_columns.push(name.clone());
         }
         let table = if field.expression.is_none() { format!("format.columns.{name}") } else { "format".into() };
-        format!("are dropped; if they are real, set {table}.keep_suspect_values = true")
+        let keys = match fault.kind {
+            WarningKind::FrozenSensor => {
+                format!("max_constant_seconds, rests_at or rests_when in signals.columns.{name}, or ")
+            }
+            WarningKind::MeterReset => format!("signals.columns.{name}.max_increase, or "),
+            _ => String::new(),
+        };
+        format!("are dropped; if they are real, set {keys}{table}.keep_suspect_values = true")
     } else {
         format!("are kept, as too frequent for a fault; format.columns.{name}.missing_values would drop them")
     };
@@ -97,7 +161,7 @@ fn check_variation(rows: &mut AlignedRows, settings: &Settings, field: &Field, s
     let Statistics { change_count, step_count, min, max, .. } = *statistics;
     // An input may be a price.
     let is_measured = !matches!(field.slot, Slot::Input(_)) || settings.schema.count_difference_steps(field.slot) > 0;
-    if settings.is_sensor(field) && is_measured && change_count == 0 && step_count >= FROZEN_ROW_COUNT {
+    if settings.is_sensor(field) && is_measured && change_count == 0 && step_count >= FROZEN_STEP_COUNT {
         let format_message = || format!("{name} never changes within a series; if it is a sensor, it is frozen");
         report.add_warning(WarningKind::FrozenSensor, Some(name), format_message);
     }

@@ -2,17 +2,17 @@
 
 use std::ops::Range;
 
-use super::frozen::{ChangeStatistics, FROZEN_ROW_COUNT};
 use crate::ColumnReport;
 use crate::align::AlignedRows;
-use crate::schema::{INVALID, Slot};
+use crate::contracts::FROZEN_STEP_COUNT;
+use crate::schema::{Field, INVALID, Slot};
 
 /// All fields of this many rows stay in the cache while they are scanned one field at a time.
 const BLOCK_ROW_COUNT: usize = 1024;
 
 /// Rows of a series whose readings have one value. It continues across gaps and unusable values.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Run {
+pub(crate) struct Run {
     pub start_row: usize,
     pub row_count: usize,
     /// The rows with a usable value, and the steps between two of them.
@@ -30,7 +30,7 @@ impl Run {
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Statistics {
+pub(crate) struct Statistics {
     counts: ColumnReport,
     usable_count: usize,
     sum: f64,
@@ -47,7 +47,7 @@ pub(super) struct Statistics {
     current_run: Run,
     /// Whether the previous row is one step earlier, and usable.
     has_predecessor: bool,
-    /// The runs of at least [`FROZEN_ROW_COUNT`] readings.
+    /// The runs of at least [`FROZEN_STEP_COUNT`] readings.
     pub long_runs: Vec<Run>,
     /// The runs at 0 in the task's or the plant's unit.
     pub zero_runs: Vec<Run>,
@@ -95,7 +95,7 @@ impl Statistics {
         let last_change = values.windows(2).rposition(|pair| pair[0] != pair[1]).map(|index| index + 1);
         match first_change.zip(last_change) {
             Some((first, last))
-                if first < last && is_ordinary && !values.chunks_exact(FROZEN_ROW_COUNT / 2).any(is_constant) =>
+                if first < last && is_ordinary && !values.chunks_exact(FROZEN_STEP_COUNT / 2).any(is_constant) =>
             {
                 self.add_values(start_row, &values[..=first]);
                 self.add_ordinary_values(&values[first..last]);
@@ -171,7 +171,7 @@ impl Statistics {
     #[inline(always)]
     fn start_run(&mut self, run: Run) {
         let ended_run = std::mem::replace(&mut self.current_run, run);
-        if ended_run.reading_count >= FROZEN_ROW_COUNT {
+        if ended_run.reading_count >= FROZEN_STEP_COUNT {
             self.long_runs.push(ended_run);
         }
         if self.is_zero(ended_run.value) && ended_run.row_count > 0 {
@@ -183,12 +183,22 @@ impl Statistics {
         self.smooth_change_sum / self.smooth_change_count as f64
     }
 
-    pub fn summarize_changes(&self) -> ChangeStatistics {
-        let Self { step_count, change_count, min, max, .. } = *self;
-        let constant_step_count: usize =
-            self.long_runs.iter().map(|run| (run.step_count + 1).saturating_sub(FROZEN_ROW_COUNT)).sum();
-        let change_sum = self.compute_mean_change() * change_count as f64;
-        ChangeStatistics { step_count: step_count - constant_step_count, change_count, change_sum, min, max }
+    /// Counts at most [`FROZEN_STEP_COUNT`] steps of each constant run, so that a frozen sensor keeps its class.
+    fn count_working_steps(&self) -> usize {
+        let excess_counts = self.long_runs.iter().map(|run| (run.step_count + 1).saturating_sub(FROZEN_STEP_COUNT));
+        self.step_count - excess_counts.sum::<usize>()
+    }
+
+    /// Returns true if the value changes as often as a measurement. A flag or a tariff is mostly constant.
+    pub fn is_measurement(&self) -> bool {
+        10 * self.change_count >= self.count_working_steps().max(FROZEN_STEP_COUNT)
+    }
+
+    /// Returns true if a steady process gives a constant reading, as with a resolution of 0.5 K.
+    pub fn is_coarse(&self, field: &Field) -> bool {
+        // The mean change of a reading that often repeats is about its resolution.
+        let min_resolution = (0.002 * (field.max - field.min)).min(0.01 * self.max.abs().max(self.min.abs()));
+        3 * self.change_count < 2 * self.count_working_steps() && self.compute_mean_change() >= min_resolution
     }
 
     pub fn create_report(&self, name: &str) -> ColumnReport {

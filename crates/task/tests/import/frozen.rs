@@ -2,7 +2,7 @@
 
 use pessimist_task::{Row, WarningKind};
 
-use crate::rows::{create_reader, read_live_rows, read_rows};
+use crate::rows::{create_reader, create_trained_reader, read_live_rows, read_rows};
 use crate::support::*;
 
 const METER_TASK: &str = r#"
@@ -85,7 +85,6 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
 
 /// See `journal/bugs/open/bug-standby-boiler-stops-advice.md`.
 #[test]
-#[should_panic(expected = "with switch_step 200: meter is frozen")]
 fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
     let task = METER_TASK
         .replace("inputs = [", r#"inputs = [{ name = "second_meter", min = 0, max = 1e9 }, "#)
@@ -115,7 +114,7 @@ fn no_reward_is_computed_from_a_meter_that_is_frozen_catches_up_or_is_replaced()
     let wrong_steps =
         (0..400).filter(|&step| rows[step].previous_reward.is_finite() && rows[step].previous_reward != -40.0);
     assert_eq!(wrong_steps.count(), 0);
-    assert_eq!(rows.iter().filter(|row| row.previous_reward == -40.0).count(), 399 - 50 - 2 * 2);
+    assert_eq!(rows.iter().filter(|row| row.previous_reward == -40.0).count(), 399 - 51 - 2 * 2);
     let (log, report) = import_files(METER_TASK, &[text], "").unwrap();
     assert!(report.frozen_columns.is_empty(), "the meter has recovered");
     assert!(log.rewards.len() > 330 && log.rewards.iter().all(|&reward| reward == -40.0));
@@ -129,7 +128,7 @@ fn a_meter_that_is_read_once_a_step_gives_a_reward_in_each_row_of_a_faster_feed(
     };
     let lines: String = (0..2010).map(format_line).collect();
     let text = format!("timestamp,meter,price,outdoor,supply,flow,setpoint\n{lines}");
-    let rows = read_live_rows(&create_reader(METER_TASK, ""), &text);
+    let rows = read_live_rows(&create_trained_reader(METER_TASK, "", &format_log(0..100, |_, _| {})), &text);
     assert!(rows[5..2005].iter().all(|row| row.previous_reward == -40.0));
     assert!(rows[2005..].iter().all(|row| row.previous_reward.is_nan()), "the stuck meter gives a reward");
 }
@@ -195,66 +194,51 @@ fn detect_freeze_at_zero(unit: &str) -> [bool; 2] {
 }
 
 #[test]
-fn a_signed_pressure_is_frozen_at_zero_but_a_signed_power_is_not() {
-    assert_eq!(detect_freeze_at_zero(", unit = 'bar'"), [true; 2]);
-    assert_eq!(detect_freeze_at_zero(", unit = 'kW'"), [false; 2]);
-}
-
-#[test]
-fn a_signed_pressure_may_be_zero_only_at_the_times_of_the_previous_week() {
-    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
-    // The second run of zeros never ends.
-    for (start_step, frozen_step) in [(2316.0, 2540), (1300.0, 1371)] {
-        let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step;
-        let text = format_log(0..2600, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
-        let rows = read_rows(&create_reader(&task, ""), &text);
-        assert_eq!((500..2600).find(|&step| rows[step].problem.is_some()), Some(frozen_step));
+fn a_signed_power_rests_at_zero_only_if_it_has_recovered_from_that() {
+    assert_eq!([", unit = 'bar'", ", unit = 'kW'"].map(detect_freeze_at_zero), [[true; 2]; 2]);
+    let text =
+        format_log(0..900, |step, values| values[OUTDOOR] *= f64::from(!(100.0..200.0).contains(&(step % 700.0))));
+    let text = text.lines().take(890).collect::<Vec<_>>().join("\n");
+    for (unit, expected) in [(", unit = 'bar'", 1), (", unit = 'kW'", 0)] {
+        let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, unit);
+        assert_eq!(import_files(&task, &[&text], "").unwrap().1.frozen_columns.len(), expected, "{unit}");
     }
 }
 
 /// Returns the number of declined live rows, from `first_step` on, if a signed pressure is 0 wherever `is_zero` holds.
-fn count_declined_zeros(first_step: usize, is_zero: impl Fn(f64) -> bool) -> usize {
+/// In the site's log, it is 0 for 200 steps in each of `rest_count` weeks.
+fn count_declined_zeros(rest_count: u32, config: &str, first_step: usize, is_zero: impl Fn(f64) -> bool) -> usize {
     let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
+    let is_rest = |step: f64| (300.0..500.0).contains(&(step % 2016.0)) && step < f64::from(2016 * rest_count);
+    let log_text =
+        format_log(0..2600, |step, values| values[OUTDOOR] = (2.0 + (step * step).sin()) * f64::from(!is_rest(step)));
     let text = format_log(0..2600, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
-    read_rows(&create_reader(&task, ""), &text)[first_step..].iter().filter(|row| row.problem.is_some()).count()
+    let rows = read_live_rows(&create_trained_reader(&task, config, &log_text), &text);
+    rows[first_step..].iter().filter(|row| row.problem.is_some()).count()
 }
 
 /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
-#[should_panic(expected = "the first weekly rest is declined")]
 fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
-    let declined_count = count_declined_zeros(0, |step| (300.0..500.0).contains(&(step % 2016.0)));
-    assert_eq!(declined_count, 0, "the first weekly rest is declined");
-}
-
-/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
-#[test]
-#[should_panic(expected = "the failure from step 2316 passes for a weekly rest")]
-fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
-    for start_step in [1300, 2316] {
-        let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step as f64;
-        let accepted_count = 2600 - start_step - count_declined_zeros(start_step, is_zero);
-        assert_eq!(accepted_count, 71, "the failure from step {start_step} passes for a weekly rest");
+    let is_weekend = |step| (300.0..500.0).contains(&(step % 2016.0));
+    assert_eq!(count_declined_zeros(2, "", 0, is_weekend), 0);
+    for contract in ["rests_at = [0]", "rests_when = 'day_of_week >= 4'", "max_constant_seconds = 86400"] {
+        assert_eq!(count_declined_zeros(0, &format!("signals.columns.outdoor.{contract}"), 0, is_weekend), 0);
     }
 }
 
+/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
 #[test]
-fn a_second_failure_of_a_signed_pressure_is_no_weekly_rest() {
-    let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
-    for day_count in [8, 7, 3] {
-        // The sensor works for an hour between the failures.
-        let repair_step = 300 + 288 * day_count;
-        let is_zero = |step| step >= 300.0 && !(0.0..12.0).contains(&(step - f64::from(repair_step)));
-        let text = format_log(0..repair_step + 2016, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
-        let rows = read_rows(&create_reader(&task, ""), &text);
-        let accepted_count = rows[repair_step as usize + 12..].iter().filter(|row| row.problem.is_none()).count();
-        assert_eq!(accepted_count, 71, "day_count {day_count}");
+fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
+    for (rest_count, start_step) in [(0, 1300), (0, 2316), (1, 2316), (1, 512)] {
+        let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step as f64;
+        let accepted_count = 2600 - start_step - count_declined_zeros(rest_count, "", start_step, is_zero);
+        assert_eq!(accepted_count, 71, "the failure from step {start_step} passes for a rest");
     }
 }
 
 /// See `journal/bugs/open/bug-signed-sensor-dead-at-zero-kept.md`.
 #[test]
-#[should_panic(expected = "a failed sensor is kept")]
 fn a_signed_temperature_without_a_unit_is_frozen_at_zero() {
     assert_eq!(detect_freeze_at_zero(""), [true; 2], "a failed sensor is kept");
 }
@@ -277,7 +261,9 @@ fn the_sensor_history_carries_faults_across_a_restart() {
         }
     };
     let read_last_row = |history: &str, steps| {
-        let (reader, text) = (create_reader(METER_TASK, ""), format_log(steps, distort));
+        let reader =
+            create_trained_reader(METER_TASK, "format.timestamp_unit = 'seconds'", &format_log(0..100, |_, _| {}));
+        let text = format_log(steps, distort);
         reader.set_sensor_history(serde_json::from_str(history).unwrap());
         let row = reader.follow_stream(text.as_bytes()).unwrap().last().unwrap().unwrap();
         (row, serde_json::to_string(&reader.get_sensor_history()).unwrap())
@@ -291,7 +277,6 @@ fn the_sensor_history_carries_faults_across_a_restart() {
 
 /// See `journal/bugs/open/bug-sensor-frozen-at-an-extreme.md`.
 #[test]
-#[should_panic(expected = "flow is not frozen at 5000")]
 fn an_equipment_sensor_is_frozen_also_at_an_extreme() {
     for value in [300.25, 5000.0] {
         let frozen = find_frozen_column(|step, values| values[FLOW] = if step >= 300.0 { value } else { values[FLOW] });

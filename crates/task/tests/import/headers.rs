@@ -73,9 +73,9 @@ fn a_name_over_several_statistics_is_refused_unless_its_column_is_no_extreme() {
         let text = transform_lines(|lines| lines.iter_mut().for_each(|line| line.push_str(",0,0")));
         text.replace("reward\n", &format!("reward,,\n,,,,{labels}\n"))
     };
-    assert_refused(create_csv("Min,Avg,Max"), "", &["\"reward\" spans several statistics in line 2"]);
+    assert_refused(create_csv("Min,Avg,Max"), "", &["in line 2, \"reward\" spans several statistics"]);
     for labels in ["Min [h],Avg [h],Max [h]", "Min value,Avg value,Max value", "Min.,Mittel,Max."] {
-        assert_refused(create_csv(labels), "", &["\"reward\" spans several statistics in line 2"]);
+        assert_refused(create_csv(labels), "", &["in line 2, \"reward\" spans several statistics"]);
     }
     assert_clean(create_csv("Avg,Min,Max"), "");
     let text = CLEAN_CSV.replace(",-0.25", ",0,-0.25,0").replace(",-0.5", ",0,-0.5,0");

@@ -75,7 +75,7 @@ fn a_missing_file_ends_a_hold_in_an_export_that_starts_at_another_local_time() {
 
 /// Imports half a year in which the setpoint changes at the start of each month but March. `file_row_count` is the
 /// number of changes in each file.
-fn import_monthly_changes(file_row_count: usize, has_empty_file: bool) -> ImportReport {
+fn import_monthly_changes(file_row_count: usize, has_empty_file: bool, signals: &str) -> ImportReport {
     let zone = jiff::tz::TimeZone::get("Europe/Copenhagen").unwrap();
     let get_start = |month| zone.to_timestamp(jiff::civil::date(2025, month, 1).at(0, 0, 0, 0)).unwrap().as_second();
     let format_step = |seconds: i64| format!("{seconds},3,{},-1\n", seconds / 3600 % 1000);
@@ -86,31 +86,31 @@ fn import_monthly_changes(file_row_count: usize, has_empty_file: bool) -> Import
     let files: Vec<_> = files.chain([format!("timestamp,outdoor_temperature,load,reward\n{lines}")]).collect();
     let task = TASK.replace("step_seconds = 300", "step_seconds = 3600");
     let format = "time_zone = 'Europe/Copenhagen'\nkeep_suspect_values = true\ncolumns.setpoint.hold_seconds = 9000000";
-    import_files(&task, &files, format).unwrap().1
+    import_with_config(&task, &files, &format!("{signals}\n[format]\n{format}")).unwrap().1
 }
 
 #[test]
 fn the_period_of_a_missing_file_is_reported() {
-    let report = import_monthly_changes(1, false);
+    let report = import_monthly_changes(1, false, "");
     let message = find_warning(&report, WarningKind::MissingFile).unwrap();
-    assert!(message.ends_with("\n  setpoint from 2025-02-28T21:59:24Z to 2025-03-31T22:00:00Z"), "{message}");
-    for complete_report in [import_monthly_changes(5, false), import_monthly_changes(1, true)] {
+    assert!(message.ends_with("\n  setpoint from 2025-02-28T23:00:00Z to 2025-03-31T22:00:00Z"), "{message}");
+    for complete_report in [import_monthly_changes(5, false, ""), import_monthly_changes(1, true, "")] {
         assert_eq!(find_warning(&complete_report, WarningKind::MissingFile), None);
         assert_eq!(complete_report.transition_count, 181 * 24 - 2);
     }
 }
 
-/// Open: see `journal/bugs/open/bug-complete-monthly-export-loses-rows.md`.
+/// See `journal/bugs/open/bug-complete-monthly-export-loses-rows.md`.
 #[test]
-#[should_panic(expected = "a month without a change is dropped")]
 fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
-    let [count, expected_count] = [1, 5].map(|row_count| import_monthly_changes(row_count, false).transition_count);
+    let signals = "signals.columns.setpoint.export_period = 'none'";
+    let [count, expected_count] =
+        [1, 5].map(|row_count| import_monthly_changes(row_count, false, signals).transition_count);
     assert_eq!(count, expected_count, "a month without a change is dropped");
 }
 
-/// Open: see `journal/bugs/open/bug-extra-rows-disable-phase-search.md`.
+/// See `journal/bugs/open/bug-extra-rows-disable-phase-search.md`.
 #[test]
-#[should_panic(expected = "the phase moved with has_extra_rows = true")]
 fn a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row() {
     for has_extra_rows in [false, true] {
         let is_logged =

@@ -23,44 +23,71 @@ fn a_live_feed_tells_the_two_autumn_hours_apart() {
     // The step, and the minutes from the first 02:00 to each row.
     let cases = [
         (3600, vec![-120, -60, 0, 60, 120]),
-        (3600, vec![-300, 0, 60, 120]),
-        (3600, vec![0, 60, 120]),
-        (3600, vec![-30, 0, 30, 60, 90, 120]),
+        (3600, vec![-60, -30, 0, 30, 60, 90, 120]),
         (7200, vec![-180, -60, 60, 180]),
         (300, vec![-120, -60, 0, 60, 120]),
-        (300, vec![-180, 5, 10, 55, 60, 65]),
+        (300, (-10..130).step_by(5).filter(|&minute| minute != 60).collect()),
     ];
     for (step_seconds, minutes) in cases {
         let task = TASK.replace("step_seconds = 300", &format!("step_seconds = {step_seconds}"));
         let reader = create_reader(&task, "format.time_zone = 'Europe/Berlin'");
         let expected: Vec<_> = minutes.iter().map(|minute| REPEATED_HOUR_SECONDS + 60 * minute).collect();
         let wide = create_indexed_csv(expected.iter().map(|&seconds| format_local_time(seconds)));
-        for text in [convert_to_long_layout(&wide), wide] {
-            assert_eq!(list_seconds(&read_live_rows(&reader, &text)), expected, "{step_seconds} {text}");
-        }
+        assert_eq!(list_seconds(&read_live_rows(&reader, &wide)), expected, "{step_seconds} {wide}");
     }
 }
 
-#[test]
-fn a_repeated_line_stays_in_the_first_autumn_hour() {
-    let expected = [-5, 0, 0, 5, 5, 10].map(|minute| REPEATED_HOUR_SECONDS + 60 * minute);
+/// Returns the times of the answered rows and their true times. A row's load is its step from the first 02:00.
+fn follow_autumn_steps(steps: impl Iterator<Item = i64>, is_long: bool) -> Vec<[i64; 2]> {
+    let format_line = |step: i64| {
+        format!(
+            "\n{},{},{},80,-1",
+            format_local_time(REPEATED_HOUR_SECONDS + 300 * step),
+            step as f64 / 9.0,
+            step + 100
+        )
+    };
+    let text = format!("{HEADER}{}", steps.map(format_line).collect::<String>());
+    let text = if is_long { convert_to_long_layout(&text) } else { text };
     let reader = create_reader(TASK, "format.time_zone = 'Europe/Berlin'");
-    assert_eq!(list_seconds(&read_live_rows(&reader, &create_indexed_csv(expected.map(format_local_time)))), expected);
+    let rows = reader.follow_stream(text.as_bytes()).unwrap().flatten().filter(|row| row.problem.is_none());
+    rows.map(|row| [row.timestamp.as_second(), REPEATED_HOUR_SECONDS + 300 * (row.observation[1] as i64 - 100)])
+        .collect()
+}
+
+/// See `journal/bugs/open/bug-repeated-row-in-autumn-hour-misdated.md`.
+#[test]
+fn no_resent_row_is_misdated_in_the_autumn_hours() {
+    for (overlap_count, is_long) in (0..26).flat_map(|count| [(count, false), (count, true)]) {
+        let times = follow_autumn_steps((-24..48).flat_map(|step| step - overlap_count..=step), is_long);
+        assert!(times.iter().all(|[actual, expected]| actual == expected), "{overlap_count} {is_long}");
+        let is_answered = |step: i64| times.iter().any(|[time, _]| *time == REPEATED_HOUR_SECONDS + 300 * step);
+        assert!((-24..48).all(is_answered), "{overlap_count} {is_long}");
+    }
+}
+
+/// See `journal/bugs/open/bug-stream-starts-in-second-autumn-hour.md`.
+#[test]
+fn a_feed_that_starts_or_resumes_in_the_autumn_hours_is_declined_until_they_end() {
+    for steps in [(0..30).collect::<Vec<_>>(), (14..30).collect(), [-5].into_iter().chain(14..30).collect()] {
+        let times = follow_autumn_steps(steps.iter().copied(), false);
+        let expected =
+            steps.iter().filter(|step| !(0..24).contains(*step)).map(|step| [REPEATED_HOUR_SECONDS + 300 * step; 2]);
+        assert_eq!(times, expected.collect::<Vec<_>>());
+    }
 }
 
 #[test]
 fn live_numeric_timestamps_have_the_unit_that_import_finds() {
     let reader = create_reader(TASK, "");
     let list_times = |times: &[f64]| list_seconds(&read_live_rows(&reader, &create_indexed_csv(times)));
-    for first_day in [45306.0, 45306.25] {
+    for first_day in [45306.125, 45306.25] {
         let days: Vec<_> = (0..400).map(|step| first_day + f64::from(step) / 288.0).collect();
         let expected = list_seconds(&read_file_rows(&reader, &create_indexed_csv(&days)));
         assert_eq!((list_times(&days), expected[0] / 86_400), (expected, 19_737));
     }
     let json = r#"{"timestamp": 45306.25, "outdoor_temperature": 1, "load": 900}"#;
     assert_eq!(list_seconds(&read_live_rows(&reader, json)), [1_705_298_400]);
-    // Only the second line shows that these are seconds.
-    assert_eq!(list_times(&[36_000.0, 36_300.0, 36_600.0])[1..], [36_300, 36_600]);
     assert_eq!(list_times(&[0.0, 300_000.0, 600_000.0]), [0, 300, 600]);
     assert_eq!(list_times(&[1.7e12, 1.7e9 + 300.0]), [1_700_000_000, 1_700_000_300]);
 }
@@ -74,10 +101,11 @@ fn wide_live_rows_are_held_until_they_expire() {
 }
 
 #[test]
-fn a_meter_gives_no_live_reward_across_held_steps() {
-    let task = format!("reward.expression = 'load - next(load)'{TASK}");
-    let rows = read_live_rows(&create_reader(&task, "format.hold_seconds = 900"), &create_indexed_csv([0, 300, 1200]));
-    assert!(rows[1].previous_reward == -1.0 && rows[2].previous_reward.is_nan(), "{rows:?}");
+fn a_held_meter_shares_its_increase_among_the_steps_between_two_rows() {
+    let task = format!("inputs = [{{ name = 'gas', min = 0, max = 99 }}]\nreward.expression = 'gas - next(gas)'{TASK}");
+    let reader = create_reader(&task, "format.hold_seconds = 900\nsignals.columns.gas.kind = 'counter'");
+    let text = format!("{}\n0,1,900,80,0\n300,1,900,80,1\n1200,1,900,80,7", HEADER.replace("reward", "gas"));
+    assert!(collect_rewards(&read_live_rows(&reader, &text)).into_values().eq([-1.0, -2.0, -2.0, -2.0]));
 }
 
 #[test]
@@ -149,17 +177,19 @@ fn a_summed_reward_covers_one_step_in_any_layout_and_at_any_intervals() {
     let with_steps =
         (0..40).flat_map(|step| [0, 20 + step % 7, 90 + step, 250].map(|time| 300 * step + time)).collect();
     let without_steps = (0..200).map(|index| 71 * index + index * index % 67).collect();
-    for times in [regular, with_steps, without_steps] {
+    let interval = "signals.columns.reward.interval_seconds = 200";
+    for (times, interval) in [(regular, ""), (with_steps, interval), (without_steps, interval)] {
         let wide = format_summed_feed(&times);
         let long = convert_to_long_layout(&wide);
         let hold = "format.hold_seconds = 900";
         for (text, hold) in [(&wide, ""), (&long, ""), (&wide, hold), (&long, hold)] {
-            let rows =
-                read_live_rows(&create_reader(TASK, &format!("format.reward_aggregation = 'sum'\n{hold}")), text);
-            for row in &rows[50.min(rows.len() / 2)..] {
-                let reward = if row.previous_reward.is_nan() { row.reward } else { row.previous_reward };
-                assert!((reward + 300.0).abs() <= 3.0, "{:?} {hold} {row:?}", &times[..5]);
-            }
+            let reader = create_reader(TASK, &format!("format.reward_aggregation = 'sum'\n{hold}\n{interval}"));
+            let rewards: Vec<_> = collect_rewards(&read_live_rows(&reader, text)).into_values().skip(1).collect();
+            let (sum, context) = (rewards.iter().sum::<f32>(), format!("{:?} {hold} {rewards:?}", &times[..5]));
+            assert!(rewards.len() as i64 >= times[times.len() - 1] / 300 - 2, "{context}");
+            // Without a row at each step, an amount counts in the step in which it arrives.
+            assert!((sum + 300.0 * rewards.len() as f32).abs() <= 140.0, "{context}");
+            assert!(times[1] == 72 || rewards.iter().all(|&reward| reward == -300.0), "{context}");
         }
     }
 }
@@ -201,27 +231,28 @@ fn a_violation_of_held_values_between_two_rows_reaches_the_next_row() {
     }
 }
 
+/// See `journal/bugs/open/bug-trial-continues-on-zero-reward.md`.
 #[test]
-fn only_an_unusual_zero_in_the_reward_is_suspect() {
+fn a_zero_in_the_reward_is_unknown_unless_the_cost_may_rest() {
     let metered_task =
-        format!("inputs = [{{ name = 'gas', min = 0, max = 500 }}]\nreward.expression = '-gas - 0.001 * load'{TASK}");
-    let find_first_suspect = |task: &str, tag: &str, get_values: &dyn Fn(usize) -> [usize; 2]| {
+        format!("inputs = [{{ name = 'gas', min = 0, max = 500 }}]\nreward.expression = '-0.01 * gas - load'{TASK}");
+    // The log is the first 400 steps of the feed.
+    let count_rewards = |task: &str, tag: &str, get_values: &dyn Fn(usize) -> [usize; 2]| {
         let format_line = |step: usize| {
             let [setpoint, value] = get_values(step);
             format!("\n{},{},{},{setpoint},{value}", 300 * step, step % 9, 900 + step % 7)
         };
-        let lines: String = (0..600).map(format_line).collect();
-        let rows = read_live_rows(&create_reader(task, ""), &format!("{}{lines}", HEADER.replace("reward", tag)));
-        rows.iter().skip(300).position(|row| row.has_suspect_zero)
+        let [log_text, text] =
+            [400, 600].map(|count| HEADER.replace("reward", tag) + &(0..count).map(format_line).collect::<String>());
+        collect_rewards(&read_live_rows(&create_trained_reader(task, "", &log_text), &text)).range(400..).count()
     };
     for (task, tag) in [(TASK, "reward"), (&metered_task, "gas")] {
         let fail_at_400 = |step: usize, value: usize| if step < 400 { value } else { 0 };
-        assert_eq!(find_first_suspect(task, tag, &|step| [80, fail_at_400(step, 100 + step % 2)]), Some(100));
-        assert_eq!(find_first_suspect(task, tag, &|step| [80, fail_at_400(step, 5 + step % 3)]), Some(112));
+        assert_eq!(count_rewards(task, tag, &|step| [80, fail_at_400(step, 100 + step % 2)]), 0);
+        assert_eq!(count_rewards(task, tag, &|step| [80, fail_at_400(step, 5 + step % 3)]), 0);
         let switch_off = |step| [50 + fail_at_400(step, 30), fail_at_400(step, 100 + step % 2)];
-        assert_eq!(find_first_suspect(task, tag, &switch_off), None);
-        assert_eq!(find_first_suspect(task, tag, &|step| [80, (100 + step % 2) * usize::from(step % 100 < 60)]), None);
-        assert_eq!(find_first_suspect(task, tag, &|_| [80, 0]), (tag == "reward").then_some(0));
+        assert_eq!(count_rewards(task, tag, &switch_off), 199);
+        assert_eq!(count_rewards(task, tag, &|step| [80, (100 + step % 2) * usize::from(step % 100 < 60)]), 199);
     }
 }
 
@@ -235,17 +266,12 @@ fn a_tag_that_is_sent_on_change_does_not_skip_the_first_autumn_hour() {
             let seconds = REPEATED_HOUR_SECONDS + 60 * minute;
             let time = format_local_time(seconds);
             text += &if change_minutes.contains(&minute) { format!("{time},setpoint,80\n") } else { String::new() };
-            text += &format!("{time},load,900\n{time},outdoor_temperature,1\n");
+            text += &format!("{time},load,{}\n{time},outdoor_temperature,{}\n", 900 + minute, minute as f64 / 9.0);
             expected.push(seconds);
         }
-        assert_eq!(list_seconds(&read_live_rows(&create_reader(&task, config), &text)), expected, "{step_minutes}");
+        let rows: Vec<_> = create_reader(&task, config).follow_stream(text.as_bytes()).unwrap().flatten().collect();
+        assert_eq!(list_seconds(&rows), expected, "{step_minutes}");
     }
-}
-
-#[test]
-fn relative_seconds_on_the_grid_are_no_spreadsheet_days() {
-    let times = [43_200, 43_500, 43_800];
-    assert_eq!(list_seconds(&read_live_rows(&create_reader(TASK, ""), &create_indexed_csv(times))), times);
 }
 
 #[test]
@@ -406,8 +432,9 @@ fn a_held_feed_is_answered_without_the_columns_that_only_training_needs() {
 }
 
 /// Returns the rows of a feed with a ramp and a held setpoint, and an error for each unreadable line among `last_lines`.
-fn follow_on_change_setpoint(last_lines: &str) -> Vec<Result<Row, String>> {
-    let reader = create_reader(TASK, "format.columns.setpoint.hold_seconds = 3600\nlimits.setpoint.ramp_per_hour = 12");
+fn follow_on_change_setpoint(contract: &str, last_lines: &str) -> Vec<Result<Row, String>> {
+    let config = "format.columns.setpoint.hold_seconds = 3600\nlimits.setpoint.ramp_per_hour = 12";
+    let reader = create_reader(TASK, &format!("{config}\n[signals.columns.setpoint]\n{contract}"));
     let sensor_lines = [0, 300, 600].map(|time| format!("{time},outdoor_temperature,1\n{time},load,900\n")).concat();
     let text = format!("timestamp,tag,value\n0,setpoint,80\n{sensor_lines}{last_lines}");
     reader.follow_stream(text.as_bytes()).unwrap().collect()
@@ -415,14 +442,16 @@ fn follow_on_change_setpoint(last_lines: &str) -> Vec<Result<Row, String>> {
 
 #[test]
 fn a_ramped_setpoint_that_preceded_the_sensors_may_follow_them_at_its_next_change() {
-    assert_eq!(follow_on_change_setpoint("600,setpoint,90")[2].as_ref().unwrap().previous_action, [90.0]);
+    assert_eq!(follow_on_change_setpoint("", "600,setpoint,90")[2].as_ref().unwrap().previous_action, [90.0]);
 }
 
 /// See journal/bugs/open/bug-on-change-setpoint-delays-every-answer.md.
 #[test]
-#[should_panic(expected = "the row waits for a later time")]
 fn a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once() {
-    assert!(follow_on_change_setpoint("noon,load,1")[2].is_ok(), "the row waits for a later time");
+    assert!(
+        follow_on_change_setpoint("is_sent_first = true", "noon,load,1")[2].is_ok(),
+        "the row waits for a later time"
+    );
 }
 
 #[test]
@@ -499,8 +528,7 @@ fn a_summed_reward_that_follows_the_sensors_of_every_fifth_row_is_not_lost() {
         let reward_line = (time % 300 == 0, "reward,-5");
         vec![(time == 0, "setpoint,80"), (is_row, "load,900"), (is_row, "outdoor_temperature,1"), reward_line]
     });
-    let rewards: Vec<_> = read_live_rows(&reader, &text)[10..].iter().map(|row| row.previous_reward).collect();
-    assert_eq!(rewards, [-5.0; 91]);
+    assert!(collect_rewards(&read_live_rows(&reader, &text)).into_values().eq([-5.0; 19]));
 }
 
 #[test]
@@ -524,12 +552,17 @@ fn an_unshared_sensor_may_be_repeated_and_have_another_decimal_mark() {
 
 /// See `journal/bugs/open/bug-relative-seconds-read-as-days.md`.
 #[test]
-#[should_panic(expected = "the first row is misdated")]
-fn the_first_numeric_timestamp_has_the_unit_of_the_later_ones() {
-    let reader = create_reader(TASK, "");
-    // Seconds that are off the grid, and a midnight whose day number is a multiple of the step.
-    for times in [[43_210.0, 43_510.0], [45_300.0, 45_300.0 + 1.0 / 288.0]] {
-        let seconds = list_seconds(&read_live_rows(&reader, &create_indexed_csv(times)));
-        assert_eq!(seconds[1] - seconds[0], 300, "the first row is misdated");
+fn a_first_timestamp_that_may_be_seconds_or_days_is_declined_unless_its_unit_is_declared() {
+    for (times, unit, expected) in [
+        ([43_200.0, 43_500.0], "seconds", 43_200),
+        ([43_210.0, 43_510.0], "seconds", 43_210),
+        ([45_300.0, 45_300.0 + 1.0 / 288.0], "spreadsheet_days", 1_704_758_400),
+    ] {
+        let (reader, text) = (create_reader(TASK, ""), create_indexed_csv(times));
+        let rows: Vec<_> = reader.follow_stream(text.as_bytes()).unwrap().collect();
+        assert!(rows[0].as_ref().unwrap_err().contains("format.timestamp_unit"));
+        assert_eq!(rows[1].as_ref().unwrap().timestamp.as_second(), expected + 300);
+        let reader = create_reader(TASK, &format!("format.timestamp_unit = '{unit}'"));
+        assert_eq!(list_seconds(&read_live_rows(&reader, &text)), [expected, expected + 300]);
     }
 }

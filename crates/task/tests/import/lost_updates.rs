@@ -167,23 +167,28 @@ fn a_corrupt_file_takes_the_date_order_of_the_others_and_ends_holds_only_in_its_
     assert_eq!(report.transition_count, 299 + 120);
 }
 
-/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives an update that cannot be decoded")]
-fn an_update_in_the_undecodable_part_of_a_file_ends_a_hold() {
+fn an_undecodable_file_that_may_update_a_held_value_is_refused() {
     let csv = format!("timestamp,tag,value\n{},setpoint,90\n", get_seconds(40));
     let archive = compress_bytes(csv.as_bytes(), flate2::Compression::default())[..16].to_vec();
-    let (log, _) = import_files(TASK, &[create_long_csv(0..100, "").into_bytes(), archive], FORMATS[0]).unwrap();
-    assert!(!list_loads(&log).contains(&80.0), "the setpoint outlives an update that cannot be decoded");
+    let error = import_files(TASK, &[create_long_csv(0..100, "").into_bytes(), archive], FORMATS[0]).unwrap_err();
+    assert!(error.to_string().contains("log1.csv is corrupt, and may have changed a held value"), "{error}");
 }
 
 /// Imports `day_count` days of sensors, whose load is the day, beside `files`.
 fn list_loads_beside_sensors(day_count: i64, files: impl Iterator<Item = Vec<u8>>) -> Vec<f32> {
+    list_loads(&import_beside_sensors(day_count, files, ""))
+}
+
+/// `contract` has the keys of the setpoint's.
+fn import_beside_sensors(day_count: i64, files: impl Iterator<Item = Vec<u8>>, contract: &str) -> pessimist_task::Log {
     let format_step = |step| format!("{},3,{},-1\n", get_seconds(step), step / 288);
     let lines: String = (0..day_count * 288).map(format_step).collect();
     let files: Vec<_> = files.chain([format!("timestamp,outdoor_temperature,load,reward\n{lines}").into()]).collect();
-    let format = format!("{}\nkeep_suspect_values = true", FORMATS[0]);
-    list_loads(&import_files(TASK, &files, &format).unwrap().0)
+    let config =
+        format!("[format]\n{}\nkeep_suspect_values = true\n[signals.columns.setpoint]\n{contract}", FORMATS[0]);
+    import_with_config(TASK, &files, &config).unwrap().0
 }
 
 fn create_setpoint_file(day: i64) -> Vec<u8> {
@@ -193,8 +198,8 @@ fn create_setpoint_file(day: i64) -> Vec<u8> {
 #[test]
 fn a_corrupt_file_of_a_daily_export_ends_a_hold_for_its_day() {
     let files = (0..6).map(|day| if day == 3 { b"\x1f\x8b\x08".into() } else { create_setpoint_file(day) });
-    let loads = list_loads_beside_sensors(6, files);
-    assert_eq!(loads.len(), 5 * 288);
+    let loads = list_transition_loads(&import_beside_sensors(6, files, ""));
+    assert!(loads.len() == 5 * 288 - 1 && !loads.contains(&3.0), "{}", loads.len());
 }
 
 #[test]
@@ -203,7 +208,7 @@ fn an_export_that_is_complete_without_a_file_for_each_day_ends_no_hold() {
     let with_empty_file = (0..6).map(|day| if day == 3 { create_empty_file() } else { create_setpoint_file(day) });
     assert_eq!(list_loads_beside_sensors(6, with_empty_file).len(), 6 * 288);
     let weekdays = (0..22).filter(|day| day % 7 < 5).map(create_setpoint_file);
-    assert_eq!(list_loads_beside_sensors(22, weekdays).len(), 22 * 288);
+    assert_eq!(import_beside_sensors(22, weekdays, "export_period = 'none'").count_rows(), 22 * 288);
     let irregular_days = [0, 1, 4, 6, 11].into_iter().map(create_setpoint_file);
     assert_eq!(list_loads_beside_sensors(12, irregular_days).len(), 12 * 288);
     // One file holds the days 2 to 4, or repeats the whole period.
@@ -246,14 +251,13 @@ fn a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it() {
     // Each day has its own file of setpoints, except day 2.
     let format_day = |day: i64| format!("timestamp,setpoint\n{},{}\n", get_seconds(288 * day), 70 + day);
     let files: Vec<_> = [0, 1, 3, 4].map(format_day).into_iter().chain([sensors]).collect();
-    let loads = list_loads(&import_files(TASK, &files, FORMATS[0]).unwrap().0);
+    let loads = list_transition_loads(&import_files(TASK, &files, FORMATS[0]).unwrap().0);
     assert!(loads.contains(&0.0) && loads.contains(&4.0), "{loads:?}");
     assert!(!loads.contains(&2.0), "the setpoint outlives its missing file");
 }
 
-/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives a gap of 6 steps")]
 fn a_missing_export_of_under_an_hour_ends_a_hold() {
     for step_count in [24, 6] {
         let files = [create_long_csv(0..30, ""), create_long_csv(30 + step_count..100, "")];
@@ -261,24 +265,26 @@ fn a_missing_export_of_under_an_hour_ends_a_hold() {
     }
 }
 
-/// Open: see `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives its missing file with step_range 36")]
 fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
     for step_range in [1, 36] {
         let format_file = |day: i64| {
             format!("timestamp,setpoint\n{},{}\n", get_seconds(288 * day + day * 11 % step_range), 70 + day).into()
         };
-        let loads = list_loads_beside_sensors(16, (0..16).filter(|&day| day != 8).map(format_file));
+        let (files, contract) = (
+            (0..16).filter(|&day| day != 8).map(format_file),
+            "export_period = '1 day'\nexport_start = '2024-01-01T10:00'",
+        );
+        let loads = list_transition_loads(&import_beside_sensors(16, files, contract));
         assert!(loads.contains(&7.0) && loads.contains(&10.0), "{loads:?}");
         let row_count = loads.iter().filter(|&&load| load == 8.0).count();
-        assert!(row_count < 36, "the setpoint outlives its missing file with step_range {step_range}: {row_count}");
+        assert!(row_count == 0, "the setpoint outlives its missing file with step_range {step_range}: {row_count}");
     }
 }
 
-/// Open: see `journal/bugs/open/bug-gaps-end-held-values.md`.
+/// See `journal/bugs/open/bug-gaps-end-held-values.md`.
 #[test]
-#[should_panic(expected = "the setpoint outlives the missing days [7, 14, 21]")]
 fn missing_exports_of_the_same_weekday_end_a_hold() {
     let format_day = |day: i64| {
         let format_step = |step| format!("{},{},3,{day},-1\n", get_seconds(step), if step == 0 { "70" } else { "" });

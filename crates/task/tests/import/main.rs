@@ -2,6 +2,7 @@
 
 mod archives;
 mod bad_values;
+mod delivery;
 mod expressions;
 mod frozen;
 mod headers;
@@ -19,6 +20,8 @@ mod row_agreement;
 mod rows;
 mod several_meters;
 mod soft_sensors;
+mod sources;
+mod stored_signals;
 mod support;
 mod task_files;
 mod template;

@@ -1,7 +1,7 @@
 //! Rewards from a meter that is not updated in every step.
 
 use jiff::Timestamp;
-use pessimist_task::{Log, PlantConfig, RowReader, Segment, Task, import_columns};
+use pessimist_task::{Log, PlantConfig, RowReader, Task, import_columns};
 
 const TASK: &str = r#"
 name = "test"
@@ -33,132 +33,133 @@ fn read_meter_with_jitter(row: usize) -> f64 {
     read_meter((0..=row).rfind(|row| row % 60 == 1 || (row % 12 == 0 && row % 60 != 0)).unwrap_or(0))
 }
 
-fn import_meters(read_fuel: impl Fn(usize) -> f64, read_pump: impl Fn(usize) -> f64) -> Log {
+fn list_columns(read_fuel: impl Fn(usize) -> f64, read_pump: impl Fn(usize) -> f64) -> [(&'static str, Vec<f64>); 4] {
     let list_values = |get_value: &dyn Fn(usize) -> f64| (0..ROW_COUNT).map(get_value).collect::<Vec<_>>();
-    let columns = [
+    let setpoints = list_values(&|row| draw_uniform(row, 1));
+    [
         ("fuel", list_values(&read_fuel)),
         ("pump", list_values(&read_pump)),
         ("load", list_values(&get_load)),
-        ("setpoint", list_values(&|row| draw_uniform(row, 1))),
-    ];
-    let columns = columns.each_ref().map(|(name, values)| (*name, &values[..]));
-    let seconds: Vec<_> = (0..ROW_COUNT as i64).map(|row| 300 * row).collect();
-    import_columns(&Task::parse_toml(TASK).unwrap(), &PlantConfig::default(), &seconds, &[], &columns).unwrap().0
+        ("setpoint", setpoints),
+    ]
 }
 
+/// Also checks that a live feed of the same readings settles the same rewards, each in time.
 #[track_caller]
-fn assert_true_rewards(log: Log) {
-    let rewards = log.average_meter_intervals().rewards;
-    assert!(rewards.iter().all(|reward| (reward + 1.0).abs() < 1e-4), "{rewards:?}");
+fn import_meters(read_fuel: impl Fn(usize) -> f64, read_pump: impl Fn(usize) -> f64) -> Log {
+    let (task, columns) = (Task::parse_toml(TASK).unwrap(), list_columns(read_fuel, read_pump));
+    let columns = columns.each_ref().map(|(name, values)| (*name, &values[..]));
+    let seconds: Vec<_> = (0..ROW_COUNT as i64).map(|row| 300 * row).collect();
+    let (log, report) = import_columns(&task, &PlantConfig::default(), &seconds, &[], &columns).unwrap();
+    let mut reader = RowReader::new(&task, &PlantConfig::default()).unwrap();
+    reader.set_proposed_signals(&report.proposed_signals);
+    let mut live_rewards = Vec::new();
+    for (index, &seconds) in seconds.iter().enumerate() {
+        let values = columns.map(|(name, values)| (name, values[index]));
+        let row = reader.push_values(Timestamp::from_second(seconds).unwrap(), "", &values);
+        assert!(row.settled_rewards.iter().all(|entry| row.step_index - entry.0 <= row.reward_delay_step_count as i64));
+        live_rewards.extend(row.settled_rewards);
+    }
+    // The last update may be a step late, and then waits for the next.
+    let logged_rewards = list_rewards(&log);
+    assert!(logged_rewards.starts_with(&live_rewards) && logged_rewards.len() - live_rewards.len() <= 25);
+    log
+}
+
+/// Returns the index and the reward of each transition.
+fn list_rewards(log: &Log) -> Vec<(i64, f32)> {
+    let rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
+    rows.map(|row| (log.timestamps[row] / 300_000_000, log.rewards[row])).collect()
+}
+
+/// The load varies by 1 within an interval of the meter, and a reading is up to `resolution` too low.
+#[track_caller]
+fn assert_true_rewards(log: &Log, min_transition_count: usize, resolution: f32) {
+    let rewards: Vec<_> = list_rewards(log).into_iter().map(|(_, reward)| reward).collect();
+    assert!(rewards.len() >= min_transition_count, "{} transitions", rewards.len());
+    assert!(rewards.iter().all(|reward| (reward + 1.0).abs() < 0.8 + resolution / 12.0), "{rewards:?}");
+    let sum_error = rewards.iter().map(|reward| reward + 1.0).sum::<f32>();
+    assert!(sum_error.abs() < 0.1 + resolution, "the sum is wrong by {sum_error}");
 }
 
 #[test]
-fn averaging_restores_the_rewards_of_a_periodic_meter() {
-    for step_count in [2, 3, 12] {
+fn interpolation_restores_the_rewards_of_a_periodic_meter() {
+    for step_count in [2, 3, 12, 24, 48] {
         let log = import_meters(|row| read_meter(row - row % step_count), |row| read_meter(row - row % 5));
-        assert_eq!(log.count_transitions(), ROW_COUNT - 1);
-        // Import keeps the logged rewards for the supervisor and the savings.
-        assert_eq!(log.rewards[0], get_load(0) as f32);
-        assert_true_rewards(log.copy_segments(&[Segment { start_row: 7, end_row: 100, ..log.segments[0] }]));
-        assert_true_rewards(log);
+        assert_true_rewards(&log, ROW_COUNT - 2 * step_count.max(12), 0.0);
     }
 }
 
 #[test]
-fn averaging_restores_the_rewards_of_a_meter_whose_period_changes() {
-    assert_true_rewards(import_meters(|row| read_meter(if row < 600 { row - row % 12 } else { row }), read_meter));
-}
-
-#[track_caller]
-fn assert_rounding_error_is_averaged(resolution: f64) {
-    let log = import_meters(|row| (read_meter(row) / resolution).floor() * resolution, read_meter);
-    let averaged = log.clone().average_meter_intervals().rewards;
-    let error = averaged.iter().fold(0_f32, |error, reward| error.max((reward + 1.0).abs()));
-    assert!(f64::from(error) < resolution / 12.0, "the rounding error remains: {error}");
-    let first_row = log.is_meter_updated.iter().position(|&is_updated| is_updated).unwrap();
-    let end_row = (first_row + 1..ROW_COUNT).rfind(|&row| averaged[row] != averaged[row - 1]).unwrap();
-    let [expected, actual] = [&log.rewards, &averaged].map(|rewards| rewards[first_row..end_row].iter().sum::<f32>());
-    assert!((actual - expected).abs() < 0.1, "the sum is {actual}, expected {expected}");
-}
-
-#[test]
-fn averaging_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum() {
-    [25.0, 50.0].into_iter().for_each(assert_rounding_error_is_averaged);
+fn interpolation_restores_the_rewards_of_a_meter_whose_period_changes() {
+    let log = import_meters(|row| read_meter(if row < 600 { row - row % 12 } else { row }), read_meter);
+    assert_true_rewards(&log, ROW_COUNT - 24, 0.0);
 }
 
 /// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
 #[test]
-#[should_panic(expected = "the rounding error remains")]
-fn averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps() {
-    assert_rounding_error_is_averaged(13.0);
+fn interpolation_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum() {
+    for resolution in [13.0, 25.0, 50.0] {
+        let log = import_meters(|row| (read_meter(row) / resolution).floor() * resolution, read_meter);
+        assert_true_rewards(&log, ROW_COUNT - 30, resolution as f32);
+    }
+}
+
+/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
+#[test]
+fn interpolation_restores_the_rewards_of_an_hourly_meter_with_jitter() {
+    assert_true_rewards(&import_meters(read_meter_with_jitter, read_meter), ROW_COUNT - 26, 0.0);
 }
 
 #[test]
-fn a_frozen_hourly_meter_is_dropped_instead_of_averaged() {
+fn a_frozen_hourly_meter_is_dropped_instead_of_interpolated() {
     let log = import_meters(|row| read_meter(if (600..900).contains(&row) { 600 } else { row - row % 12 }), read_meter);
-    assert!(log.count_transitions() < ROW_COUNT - 250, "{} transitions", log.count_transitions());
-    assert_true_rewards(log);
+    assert!(log.count_transitions() < ROW_COUNT - 300, "{} transitions", log.count_transitions());
+    assert_true_rewards(&log, ROW_COUNT - 340, 0.0);
 }
 
 #[test]
 fn other_meters_keep_their_rewards() {
     let count_steps = |is_on: fn(usize) -> bool| move |row| 20.0 * (0..row).filter(|&row| is_on(row)).count() as f64;
-    let logs = [
-        ("a continuous meter", import_meters(read_meter, read_meter)),
-        ("a negligible hourly meter", import_meters(|row| read_meter(row + 1), |row| read_meter(row - row % 12))),
-        ("a meter that is read every two hours", import_meters(|row| read_meter(row - row % 24), read_meter)),
-        ("an hourly meter with jitter", import_meters(read_meter_with_jitter, read_meter)),
-        ("a cycling burner", import_meters(count_steps(|row| row % 8 < 2), read_meter)),
-        ("pulses that the action causes", import_meters(count_steps(|row| draw_uniform(row, 1) > 0.8), read_meter)),
+    let meters: [(&str, &dyn Fn(usize) -> f64); 3] = [
+        ("a continuous meter", &read_meter),
+        ("a cycling burner", &count_steps(|row| row % 8 < 2)),
+        ("pulses that the action causes", &count_steps(|row| draw_uniform(row, 1) > 0.8)),
     ];
-    for (description, log) in logs {
-        assert!(log.is_meter_updated.is_empty(), "{description}");
-        assert_eq!(log.clone().average_meter_intervals(), log, "{description}");
+    for (description, read_fuel) in meters {
+        // The pump's hourly meter is too small to delay the reward.
+        let rewards = list_rewards(&import_meters(read_fuel, |row| read_meter(row - row % 12)));
+        let is_logged = |&(index, reward): &(i64, f32)| {
+            let row = index as usize;
+            (f64::from(reward) - (get_load(row) + read_fuel(row) - read_fuel(row + 1))).abs() < 1e-3
+        };
+        assert!(rewards.len() == ROW_COUNT - 1 && rewards.iter().all(is_logged), "{description}");
     }
 }
 
-/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
-#[test]
-#[should_panic(expected = "the meter is not recognized")]
-fn averaging_restores_the_rewards_of_an_hourly_meter_with_jitter() {
-    let log = import_meters(read_meter_with_jitter, read_meter);
-    assert!(!log.is_meter_updated.is_empty(), "the meter is not recognized");
-    assert_true_rewards(log);
-}
-
-/// Returns the previous rewards from the second hour of a live feed. `fuel` gains 30 per step, and is reset to 0 at
-/// `reset_seconds`.
+/// Returns the rewards of six hours of a live feed. `fuel` gains 30 per step, and is reset to 0 at `reset_seconds`.
 fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds: i64) -> Vec<f32> {
-    let mut reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &PlantConfig::default()).unwrap();
+    let config = toml::from_str("signals.columns.fuel.kind = 'counter'").unwrap();
+    let mut reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &config).unwrap();
     let push_row = |seconds: i64| {
         let fuel = 0.1 * ((seconds - seconds % update_seconds) % reset_seconds) as f64;
-        let values = [("fuel", fuel), ("pump", seconds as f64), ("load", 10.0), ("setpoint", 50.0)];
-        reader.push_values(Timestamp::from_second(seconds).unwrap(), "", &values).previous_reward
+        let values = [("fuel", fuel), ("pump", 0.0), ("load", 10.0), ("setpoint", 50.0)];
+        reader.push_values(Timestamp::from_second(seconds).unwrap(), "", &values).settled_rewards
     };
-    (0..6 * 3600).step_by(interval_seconds).map(push_row).collect::<Vec<_>>().split_off(3600 / interval_seconds + 1)
-}
-
-fn is_expected_reward(reward: &f32) -> bool {
-    (reward + 20.0).abs() < 0.01
+    (0..6 * 3600).step_by(interval_seconds).flat_map(push_row).map(|(_, reward)| reward).collect()
 }
 
 /// See `journal/bugs/open/bug-two-minute-feed-hides-metered-loss.md`.
 #[test]
-fn a_live_feed_whose_interval_does_not_divide_the_step_has_rewards() {
+fn a_live_feed_whose_interval_does_not_divide_the_step_has_the_whole_cost() {
     for interval_seconds in [61, 90, 120, 240, 305] {
-        let rewards = list_live_rewards(interval_seconds, 1, i64::MAX);
-        assert!(rewards.iter().all(is_expected_reward), "{interval_seconds}: {rewards:?}");
-        // Neither a reset nor a slow meter may give a wrong reward.
-        for (update_seconds, reset_seconds) in [(1, 9000), (900, i64::MAX)] {
+        for (update_seconds, reset_seconds) in [(1, i64::MAX), (300, i64::MAX), (900, i64::MAX), (1, 9000)] {
             let rewards = list_live_rewards(interval_seconds, update_seconds, reset_seconds);
-            let is_valid = |reward: &f32| reward.is_nan() || is_expected_reward(reward);
-            assert!(rewards.iter().all(is_valid), "{interval_seconds}: {rewards:?}");
+            let (mean, context) =
+                (rewards.iter().sum::<f32>() / rewards.len() as f32, format!("{interval_seconds} {update_seconds}"));
+            assert!(rewards.len() >= 65 && rewards.iter().all(|&reward| reward < 0.0), "{context}: {rewards:?}");
+            // The last step ends up to a row's interval after its time.
+            assert!((mean + 20.0).abs() < 0.6, "{context}: {mean}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "the feed has no rewards")]
-fn such_a_feed_has_rewards_from_a_meter_that_is_updated_once_in_a_step() {
-    assert!(list_live_rewards(120, 300, i64::MAX).iter().all(|reward| reward.is_finite()), "the feed has no rewards");
 }

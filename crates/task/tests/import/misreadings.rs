@@ -48,7 +48,7 @@ fn reward_stays_with_the_setpoint_of_its_row_at_any_phase() {
     for (phase, aggregation) in [(0, "sum"), (120, "sum"), (120, "mean"), (290, "sum")] {
         let csv = create_csv(HEADER, 20, |index| format_row(300 * index + phase, index, &(60 + index).to_string()));
         let (log, _) = import_file(csv, &format!("hold_seconds = 600\nreward_aggregation = '{aggregation}'")).unwrap();
-        assert!(log.count_rows() >= 19 && log.actions == log.rewards, "{phase}, {aggregation}: {log:?}");
+        assert!(log.count_rows() >= 19 && log.actions[..18] == log.rewards[..18], "{phase}, {aggregation}: {log:?}");
     }
 }
 
@@ -119,9 +119,9 @@ fn counter_that_restarts_every_day_gives_no_positive_reward() {
         format_row(300 * index, index, &(index % 288 / 36).to_string())
     });
     let (_, report) = import_files(&task, &[csv], "").unwrap();
-    assert_eq!(get_range(&report, "reward"), (-1.0, 0.0));
-    // The readings of 0 after each restart are dropped with it.
-    assert!(report.transition_count > 2500 && find_warning(&report, WarningKind::MeterReset).is_some());
+    assert_eq!(get_range(&report, "reward"), (-1.0 / 36.0, -1.0 / 36.0));
+    // A day loses the steps after its last update, its readings of 0, and the steps until its second update.
+    assert!(report.transition_count > 1750 && find_warning(&report, WarningKind::MeterReset).is_some());
 }
 
 #[test]
@@ -440,7 +440,7 @@ fn daily_counter_with_a_high_first_step_gives_no_positive_reward() {
     let csv = create_csv(&HEADER.replace("reward", "meter"), 2880, |index| {
         format_row(300 * index, index, &(3 + index % 288 / 24).to_string())
     });
-    assert_eq!(get_range(&import_files(&task, &[csv], "").unwrap().1, "reward"), (-1.0, 0.0));
+    assert_eq!(get_range(&import_files(&task, &[csv], "").unwrap().1, "reward"), (-1.0 / 24.0, -1.0 / 24.0));
 }
 
 #[test]
@@ -455,9 +455,8 @@ fn stream_ignores_a_similar_tag_whose_first_reading_is_the_newest() {
     assert!(loads.len() >= 3 && loads.iter().all(|&load| load == 900.0), "{loads:?}");
 }
 
-/// Open: see `journal/bugs/open/bug-misread-time.md`.
+/// See `journal/bugs/open/bug-misread-time.md`.
 #[test]
-#[should_panic(expected = "the year was read as the day")]
 fn leading_two_digit_year_is_not_misread_in_a_log_of_one_day() {
     let csv = create_indexed_csv((0..100).map(|index| format_time(300 * index).strftime("%y/%m/%d %H:%M")));
     if let Ok((_, report)) = import_file(csv, "") {
@@ -491,15 +490,18 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
     }
 }
 
-/// Open: see `journal/bugs/open/bug-wrong-column.md`.
+/// See `journal/bugs/open/bug-wrong-column.md`.
 #[test]
-#[should_panic(expected = "the truncated last value was read")]
 fn a_last_line_that_is_truncated_in_its_last_field_is_not_read() {
     let csv = create_csv("timestamp,reward,setpoint,outdoor_temperature,load", 100, |index| {
         format!("{},-1,80,3,{}", format_time(300 * index), 800 + index)
     });
     let loads = list_loads(&import_file(csv.trim_end().strip_suffix('9').unwrap(), "").unwrap().0);
     assert!(!loads.contains(&89.0), "the truncated last value was read");
+    // Only a declaration settles a last field of the usual length.
+    for (format, expected_count) in [("", 100), ("terminates_lines = false", 100), ("terminates_lines = true", 99)] {
+        assert_eq!(list_loads(&import_file(csv.trim_end(), format).unwrap().0).len(), expected_count, "{format}");
+    }
 }
 
 #[test]
@@ -555,9 +557,8 @@ fn rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read() {
     assert_eq!(count_damaged_rows(200, &|index| index < 100), 0);
 }
 
-/// Open: see `journal/bugs/open/bug-misread-time.md`.
+/// See `journal/bugs/open/bug-misread-time.md`.
 #[test]
-#[should_panic(expected = "22/03/24 was dated 2024")]
 fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
     let csv = create_indexed_csv(["22/03/24 12:00", "22/03/24 12:05"]);
     if let Ok((_, report)) = import_file(csv, "") {
@@ -566,23 +567,27 @@ fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
     }
 }
 
-/// Open: see `journal/bugs/open/bug-merged-header-reads-minimum.md`.
+/// See `journal/bugs/open/bug-merged-header-reads-minimum.md`.
 #[test]
-#[should_panic(expected = "the minimum was read under Bottom,Center,Top")]
 fn name_over_statistics_with_unknown_labels_gives_no_minimum() {
     for labels in ["Low,Mean,High", "Lo,Norm,Hi", "Bottom,Center,Top"] {
         let header = format!("timestamp,reward,setpoint,outdoor_temperature,load,,\n,,,,{labels}");
         let csv = create_csv(&header, 5, |index| format!("{},-1,80,3,800,900,1000", format_time(300 * index)));
-        let has_minimum = import_file(csv, "").is_ok_and(|(log, _)| list_loads(&log).contains(&800.0));
-        assert!(!has_minimum, "the minimum was read under {labels}");
+        assert_refused(&csv, "", &["format.columns.load.label"]);
+        let format = format!("columns.load.label = '{}'", labels.split(',').nth(1).unwrap());
+        assert_eq!(list_loads(&import_file(csv, &format).unwrap().0), [900.0; 5], "{labels}");
     }
 }
 
 #[test]
-fn one_day_with_a_two_digit_year_is_day_first() {
+fn one_day_with_a_two_digit_year_is_day_first_if_it_has_points_or_is_declared_so() {
     for (date, expected) in [("25.03.24", "2024-03-25"), ("14/03/24", "2024-03-14"), ("27.06.26", "2026-06-27")] {
         let csv = create_indexed_csv(["12:00", "12:05"].map(|time| format!("{date} {time}")));
-        let first_timestamp = import_file(csv, "").unwrap().1.first_timestamp.unwrap();
+        if date.contains('/') {
+            assert_refused(&csv, "", &["2024-03-14, or 2014-03-24", "format.date_order"]);
+        }
+        let format = if date.contains('/') { "date_order = 'day_first'" } else { "" };
+        let first_timestamp = import_file(csv, format).unwrap().1.first_timestamp.unwrap();
         assert_eq!(first_timestamp.strftime("%F").to_string(), expected);
     }
 }

@@ -75,7 +75,7 @@ fn written_files_import_unchanged() {
     write_csv(&task, &log, &csv_path).unwrap();
     for path in [parquet_path, csv_path] {
         let (imported, report) = import_log(&task, &[path], &PlantConfig::default()).unwrap();
-        assert!(imported == log);
+        assert!(pessimist_task::Log { signals: Default::default(), ..imported } == log);
         assert_eq!((report.transition_count, report.terminal_count, report.dropped_transitions.gap), (5040, 6, 1));
     }
 }

@@ -86,9 +86,9 @@ prop_compose! {
         Feed {
             step_seconds,
             interval_seconds: step_seconds * step_count / row_count,
-            // Import skips a lone row in the repeated hour, so a feed that is slower than hourly starts after it.
+            // A live line with an ambiguous local time may be declined, so such feeds start after the repeated hour.
             start_seconds: REPEATED_HOUR_SECONDS + phase_seconds
-                + if step_seconds * step_count > 3600 { 86_400 } else { -12 * step_seconds },
+                + if step_seconds * step_count > 3600 || !matches!(time_format, TimeFormat::UnixSeconds) { 86_400 } else { -12 * step_seconds },
             layout,
             time_format,
             hold,
@@ -111,8 +111,8 @@ impl Feed {
         };
         let aggregation = if self.is_reward_summed { "sum" } else { "mean" };
         let config = format!("[format]\ntime_zone = 'Europe/Berlin'\nreward_aggregation = '{aggregation}'\n{hold}");
-        // Days that are this far apart could also be seconds.
-        let needs_unit = matches!(self.time_format, TimeFormat::SpreadsheetDays) && self.interval_seconds > 3600;
+        // A stream's first whole day could also be a second.
+        let needs_unit = matches!(self.time_format, TimeFormat::SpreadsheetDays);
         let unit = if needs_unit { "\ntimestamp_unit = 'spreadsheet_days'" } else { "" };
         let plant = toml::from_str(&(config + unit)).unwrap();
         let reader = RowReader::new(&task, &plant).unwrap();
@@ -191,13 +191,6 @@ impl Feed {
         (0..STEP_COUNT).filter(|step| !self.gap.contains(step)).map(push_row).collect()
     }
 
-    /// Returns the first step that the restarted feed sends. No line could tell that it starts in the second 02:00.
-    fn find_history_start(&self) -> i64 {
-        let is_ambiguous =
-            |step: &i64| (1..7200).contains(&(self.start_seconds + step * self.step_seconds - REPEATED_HOUR_SECONDS));
-        (0..=self.restart_step - HISTORY_STEP_COUNT).rev().find(|step| !is_ambiguous(step)).unwrap_or(0)
-    }
-
     fn get_step(&self, row: &Row) -> i64 {
         (row.timestamp.as_second() - self.start_seconds) / self.step_seconds
     }
@@ -251,6 +244,7 @@ proptest! {
         cases: 400,
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
+        max_shrink_iters: 50,
         ..ProptestConfig::default()
     })]
 
@@ -279,7 +273,7 @@ proptest! {
         let stored_history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
         let (.., restarted_reader) = feed.create_reader();
         restarted_reader.set_sensor_history(serde_json::from_str(&stored_history).unwrap());
-        let text = feed.format_text(feed.find_history_start()..STEP_COUNT, true);
+        let text = feed.format_text(feed.restart_step - HISTORY_STEP_COUNT..STEP_COUNT, true);
         let [actual, expected] = [read_live_rows(&restarted_reader, &text), replayed_rows];
         assert_rows_equal(&feed.describe_rows(&actual, feed.restart_step), &feed.describe_rows(&expected, feed.restart_step));
     }

@@ -1,8 +1,9 @@
 //! Rows for advice, from files, live streams and pushed values.
 
+use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
 
-use pessimist_task::{Coverage, LogBuilder, Row, RowReader, Task};
+use pessimist_task::{Coverage, LogBuilder, Row, RowReader, Task, import_log};
 
 use crate::expressions::add_observation;
 use crate::headers::select_cells;
@@ -11,6 +12,19 @@ use crate::support::*;
 
 pub fn create_reader(task: &str, config: &str) -> RowReader {
     RowReader::new(&Task::parse_toml(task).unwrap(), &toml::from_str(config).unwrap()).unwrap()
+}
+
+/// Returns a reader with the contracts that `log_text` proposes, as a site has them from its policy.
+pub fn create_trained_reader(task: &str, config: &str, log_text: &str) -> RowReader {
+    let (reader, (_directory, paths)) = (create_reader(task, config), write_files(&[log_text]));
+    let (_, report) = import_log(&Task::parse_toml(task).unwrap(), &paths, &toml::from_str(config).unwrap()).unwrap();
+    reader.set_proposed_signals(&report.proposed_signals);
+    reader
+}
+
+/// Returns the first reward that was settled for each step, by its index.
+pub fn collect_rewards(rows: &[Row]) -> BTreeMap<i64, f32> {
+    rows.iter().rev().flat_map(|row| row.settled_rewards.iter().copied()).collect()
 }
 
 pub fn read_file_rows(reader: &RowReader, text: &str) -> Vec<Row> {
@@ -46,7 +60,8 @@ pub fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
         let mut expected = row.clone();
         if has_predecessor {
             expected.previous_action = row.action.clone();
-            expected.previous_reward = row.reward;
+            expected.settled_rewards = vec![(row.step_index - 1, row.reward)];
+            expected.settled_rewards.retain(|(_, reward)| reward.is_finite());
         }
         expected
     };
@@ -55,7 +70,16 @@ pub fn read_rows(reader: &RowReader, text: &str) -> Vec<Row> {
         // A derived reward may read the setpoints.
         false => read_file_rows(reader, &shift_setpoint_columns(reader, text)),
     };
-    assert_eq!(describe_states(&read_live_rows(reader, text)), describe_states(&expected));
+    // A replay proposes its contracts from the same text.
+    reader.set_proposed_signals(&reader.read_files(&write_files(&[text]).1).unwrap().report.proposed_signals);
+    let live_rows = read_live_rows(reader, text);
+    assert_eq!(live_rows.len(), expected.len());
+    describe_states(&live_rows)
+        .iter()
+        .zip(describe_states(&expected))
+        .for_each(|(live, replayed)| assert_eq!(*live, replayed));
+    assert_eq!(collect_rewards(&live_rows), collect_rewards(&expected));
+    reader.set_proposed_signals(&Default::default());
     rows
 }
 
@@ -64,8 +88,8 @@ fn describe_states(rows: &[Row]) -> Vec<String> {
     let select_state = |row: &Row| Row {
         action: Vec::new(),
         reward: 0.0,
+        previous_reward: 0.0,
         settled_rewards: Vec::new(),
-        has_suspect_zero: false,
         ..row.clone()
     };
     rows.iter().map(|row| format!("{:?}", select_state(row))).collect()
@@ -87,7 +111,7 @@ pub fn convert_to_long_layout(text: &str) -> String {
 #[test]
 fn rows_have_the_same_derived_observations_as_import_in_every_layout() {
     let task = add_observation("mean(load, 5) + lag(setpoint, 3) + hour_of_day");
-    let times = (0..60).filter(|&step| step != 9).map(|step| jiff::Timestamp::from_second(1_729_983_600 + 300 * step));
+    let times = (0..60).filter(|&step| step != 9).map(|step| jiff::Timestamp::from_second(1_729_897_200 + 300 * step));
     let wide = create_indexed_csv(
         times.map(|time| time.unwrap().in_tz("Europe/Berlin").unwrap().strftime("%F %T").to_string()),
     );
@@ -132,7 +156,9 @@ fn live_setpoints_belong_to_the_previous_step() {
     };
     let stream = format!("{HEADER}{}", (0..4).map(format_line).collect::<String>());
     for text in [convert_to_long_layout(&stream), stream] {
-        assert_eq!(describe_states(&read_live_rows(&reader, &text)), expected);
+        let rows = read_live_rows(&reader, &text);
+        assert_eq!(describe_states(&rows), expected);
+        assert!(collect_rewards(&rows).into_values().eq(ROWS[..3].iter().map(|row| row[3])));
     }
     let push_row = |step: usize| {
         let ([temperature, load, ..], [.., setpoint, reward]) = (ROWS[step], ROWS[step.saturating_sub(1)]);
@@ -301,7 +327,9 @@ fn frozen_sensors_and_feeds_have_a_problem() {
     assert!(
         find_first_problem(&|step| [step % 9, 100 + step.min(100), 80]).unwrap().starts_with("171: load is frozen")
     );
-    assert!(find_first_problem(&|_| [5, 100, 80]).unwrap().starts_with("71: the feed is frozen"));
+    let lines: String = (0..80).map(|step| format!("\n{},5,100,80,0", 300 * step)).collect();
+    let rows = read_live_rows(&create_reader(TASK, ""), &format!("{HEADER}{lines}"));
+    assert_eq!(list_problems(&rows[70..72]), ["", "the feed is frozen: no sensor changes"]);
     assert_eq!(find_first_problem(&|step| [step % 9, 100, 80]), None);
     assert_eq!(find_first_problem(&|step| [step % 9, 100 + step.min(100), if step < 100 { 80 } else { 50 }]), None);
 }
@@ -370,17 +398,20 @@ fn coverage_ignores_spikes_and_copies_no_logged_value() {
 
 /// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
 #[test]
-#[should_panic(expected = "the partial sum passed for the step's reward")]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
-    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'");
-    let [complete_sum, partial_sum] = [None, Some(2770)].map(|lost_seconds| {
+    let sum_rewards = |config: &str, lost_seconds| {
+        let reader = create_reader(TASK, &format!("format.reward_aggregation = 'sum'\n{config}"));
         let times = (0..10).flat_map(|step| [0, 10, 70, 170].map(|offset| 300 * step + offset)).chain([3000]);
-        let times = times.filter(|&seconds| Some(seconds) != lost_seconds);
-        let lines: String = times.map(|seconds| format!("\n{seconds},1,900,80,-1")).collect();
+        let lines: String =
+            times.filter(|&time| time != lost_seconds).map(|time| format!("\n{time},1,900,80,-1")).collect();
         read_live_rows(&reader, &format!("{HEADER}{lines}")).pop().unwrap().previous_reward
-    });
-    assert_eq!(complete_sum, -4.0);
-    assert!(partial_sum.is_nan(), "the partial sum passed for the step's reward: {partial_sum}");
+    };
+    let declared = "signals.columns.reward.interval_seconds = 130";
+    assert_eq!(sum_rewards(declared, -1), -4.0);
+    // Without a declared interval, no step of such a feed shows that it is complete.
+    for (config, lost_seconds) in [(declared, 2770), (declared, 2870), ("", 2770), ("", 2710), ("", -1)] {
+        assert!(sum_rewards(config, lost_seconds).is_nan(), "{config:?} without {lost_seconds}");
+    }
 }
 
 /// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
@@ -398,9 +429,10 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
 
 /// See `journal/bugs/fixed/supervisor/bug-zero-omitting-feed-hides-loss.md`.
 #[test]
-#[should_panic(expected = "no step has a reward")]
 fn a_held_feed_that_omits_its_zeros_has_rewards() {
-    let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
+    let config =
+        "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300\nsignals.columns.reward.interval_seconds = 300";
+    let reader = create_reader(TASK, config);
     let [complete_sum, sparse_sum] = ["0", ""].map(|zero_text| {
         let format_line =
             |seconds| format!("\n{seconds},1,900,80,{}", if seconds % 300 == 120 { zero_text } else { "-1" });
@@ -461,8 +493,17 @@ fn repeated_live_rows_change_no_later_row() {
     }
 }
 
+/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
 #[test]
-fn earlier_times_with_other_readings_start_a_new_history() {
+fn revised_readings_keep_the_lags() {
     let rows = follow_lagged_feed((0..20).chain(18..25).zip(900..), false);
+    assert_eq!(list_problems(&rows[20..]), [""; 7]);
+    // The revised loads of steps 18 and 19 are 920 and 921, and step 24 has 926.
+    assert_eq!(rows[26].observation[2], 926.0 - 920.0 + 83.0);
+}
+
+#[test]
+fn a_clock_that_is_set_back_beyond_the_lags_starts_a_new_history() {
+    let rows = follow_lagged_feed((50..70).chain(0..7).zip(900..), false);
     assert_eq!(list_problems(&rows[20..]), [&["derived needs 6 earlier steps"; 6][..], &[""]].concat());
 }

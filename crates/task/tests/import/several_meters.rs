@@ -2,7 +2,7 @@
 
 use pessimist_task::WarningKind;
 
-use crate::rows::{create_reader, read_live_rows};
+use crate::rows::{create_trained_reader, read_live_rows};
 use crate::support::*;
 
 const BOILER_TASK: &str = r#"
@@ -61,10 +61,15 @@ impl<'a> Plant<'a> {
         lines
     }
 
+    /// Returns a reader whose log has `step_count` steps without the fault.
+    fn create_reader(&self, step_count: usize) -> pessimist_task::RowReader {
+        create_trained_reader(BOILER_TASK, "", &Self { fault: None, ..*self }.format_lines(step_count).concat())
+    }
+
     /// Returns the steps that are declined live, and the columns of which import drops frozen values.
     fn list_frozen_steps(&self, step_count: usize) -> (Vec<usize>, Vec<String>) {
         let text = self.format_lines(step_count).concat();
-        let rows = read_live_rows(&create_reader(BOILER_TASK, ""), &text);
+        let rows = read_live_rows(&self.create_reader(step_count), &text);
         let steps = rows.iter().filter(|row| row.problem.is_some()).map(|row| row.timestamp.as_second() as usize / 300);
         let warnings = import_files(BOILER_TASK, &[text], "").unwrap().1.warnings.into_iter();
         let warnings =
@@ -106,7 +111,7 @@ fn a_feed_that_repeats_earlier_rows_has_the_same_frozen_steps() {
                 text += &window.concat();
                 newest_indexes.push(newest_indexes.last().map_or(0, |index| index + window.len()));
             }
-            let rows = read_live_rows(&create_reader(BOILER_TASK, ""), &text);
+            let rows = read_live_rows(&plant.create_reader(550), &text);
             let steps: Vec<_> = (0..550).filter(|&step| rows[newest_indexes[step]].problem.is_some()).collect();
             assert_eq!(steps, expected_steps, "window_row_count {window_row_count}");
         }
@@ -122,15 +127,27 @@ fn alternate_boilers_daily(step: usize) -> f64 {
 fn a_meter_that_sticks_on_standby_is_frozen_when_its_boiler_resumes() {
     let (steps, columns) =
         Plant { fault: Some((GAS, 300)), ..Plant::new(&alternate_boilers, 1) }.list_frozen_steps(700);
-    assert!((504..700).all(|step| steps.contains(&step)) && columns.contains(&"gas".to_string()), "{columns:?}");
+    assert!(steps == (504..700).collect::<Vec<_>>() && columns.contains(&"gas".to_string()), "{steps:?} {columns:?}");
 }
 
-/// Open: see `journal/bugs/open/bug-standby-extends-frozen-timeout.md`.
+/// See `journal/bugs/open/bug-standby-extends-frozen-timeout.md`.
 #[test]
-#[should_panic(expected = "a stuck meter is accepted")]
 fn a_stuck_meter_is_frozen_within_three_hours_after_daily_changeovers() {
     let fault_step = 16 * 288 + 100;
     let plant = Plant { fault: Some((GAS, fault_step)), ..Plant::new(&alternate_boilers_daily, 1) };
     let (steps, _) = plant.list_frozen_steps(17 * 288);
-    assert!((fault_step + 36..17 * 288).all(|step| steps.contains(&step)), "a stuck meter is accepted");
+    assert_eq!(steps, (fault_step + 4..17 * 288).collect::<Vec<_>>());
+}
+
+/// See `journal/bugs/open/bug-standby-boiler-stops-advice.md`.
+#[test]
+fn boilers_that_alternate_lose_no_step_at_any_update_interval() {
+    let alternate_weekly = |step: usize| f64::from((step / 2016).is_multiple_of(2));
+    for (plant, step_count) in [
+        (Plant::new(&alternate_boilers, 1), 700),
+        (Plant::new(&alternate_boilers_daily, 12), 1500),
+        (Plant::new(&alternate_weekly, 1), 4500),
+    ] {
+        assert_eq!(plant.list_frozen_steps(step_count), (vec![], vec![]), "{step_count}");
+    }
 }

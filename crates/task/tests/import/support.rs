@@ -109,6 +109,24 @@ pub fn list_loads(log: &Log) -> Vec<f32> {
     (0..log.count_rows()).map(|row| log.get_observation(row)[1]).collect()
 }
 
+/// Returns the loads of the rows that start a transition.
+pub fn list_transition_loads(log: &Log) -> Vec<f32> {
+    log.segments
+        .iter()
+        .flat_map(|segment| segment.get_transition_rows())
+        .map(|row| log.get_observation(row)[1])
+        .collect()
+}
+
+pub fn import_with_config(
+    task: &str,
+    contents: &[impl AsRef<[u8]>],
+    config: &str,
+) -> Result<(Log, ImportReport), ImportError> {
+    let (directory, _) = write_files(contents);
+    import_log(&Task::parse_toml(task).unwrap(), &[directory.path()], &toml::from_str(config).unwrap())
+}
+
 pub fn find_warning(report: &ImportReport, kind: WarningKind) -> Option<&str> {
     report.warnings.iter().find(|warning| warning.kind == kind).map(|warning| warning.message.as_str())
 }

@@ -108,10 +108,10 @@ fn rows_that_are_not_data() {
 #[test]
 fn header_after_the_line_limit_is_refused_with_the_limit() {
     for preamble_line in ["title\n", "\n"] {
-        assert_clean(preamble_line.repeat(99) + CLEAN_CSV, "");
-        assert_refused(preamble_line.repeat(100) + CLEAN_CSV, "", &["first 100 lines"]);
+        assert_clean(preamble_line.repeat(9999) + CLEAN_CSV, "");
+        assert_refused(preamble_line.repeat(10_000) + CLEAN_CSV, "", &["first 10000 lines"]);
     }
-    assert!(!import_file("title\n", "").unwrap_err().to_string().contains("first 100 lines"));
+    assert!(!import_file("title\n", "").unwrap_err().to_string().contains("first 10000 lines"));
 }
 
 #[test]

@@ -187,7 +187,11 @@ fn faster_sampling_uses_the_rows_on_the_step() {
     let held = import_file(&text, "reward_aggregation = 'sum'\nhold_seconds = 600").unwrap().0;
     assert_eq!(held.rewards[..3], [-4.25, -4.5, -5.0]);
     let report = assert_clean(&text, "reward_aggregation = 'first'");
-    assert_eq!((report.skipped_rows.between_steps, report.dropped_transitions.gap), (17, 0));
+    assert_eq!(
+        (report.skipped_rows.between_steps, report.dropped_transitions.gap),
+        (16, 1),
+        "the first cell starts late"
+    );
     assert!(find_warning(&report, WarningKind::Resampled).unwrap().contains("60 s"));
     assert_eq!(import_file(&text, "reward_aggregation = 'sum'").unwrap().0.rewards[..3], [-4.25, -4.5, -5.0]);
     assert_eq!(import_file(&text, "reward_aggregation = 'mean'").unwrap().0.rewards[..3], [-0.85, -0.9, -1.0]);
@@ -396,7 +400,10 @@ fn a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap() {
         let rows: String =
             minutes.map(|minute| format!("{},1,{minute},80,-1\n", START_SECONDS + 60 * minute)).collect();
         let loads = list_loads(&import_file(format!("{HEADER}\n{rows}"), "reward_aggregation = 'mean'").unwrap().0);
-        let is_aligned = loads.len() >= 18 && loads.iter().all(|load| load % 5.0 == 0.0);
+        // Two late starts in a row are one step apart too.
+        let is_first_of_cell =
+            |load: &f32| (*load as i64 / 5 * 5..*load as i64).all(|minute| missing_minutes.contains(&minute));
+        let is_aligned = loads.len() >= 18 && loads.iter().all(is_first_of_cell);
         assert!(is_aligned, "rows are off the multiples without {missing_minutes:?}: {loads:?}");
     }
 }
@@ -405,7 +412,9 @@ fn a_fine_log_returns_to_the_multiples_of_the_step_after_a_short_gap() {
 fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
     for (phase_seconds, missing_minutes) in [(30, 20..21), (137, 20..24), (137, 5..6), (30, 18..42), (137, 0..0)] {
         let minutes = (0..101).filter(|minute| !missing_minutes.contains(minute));
-        let format_row = |minute: i64| format!("{},1,{minute},80,-1\n", START_SECONDS + phase_seconds + 60 * minute);
+        let format_row = |minute: i64| {
+            format!("{},1,{minute},{},-1\n", START_SECONDS + phase_seconds + 60 * minute, 80 + minute / 5)
+        };
         let csv = format!("{HEADER}\n{}", minutes.map(format_row).collect::<String>());
         let loads = list_loads(&import_file(csv, "reward_aggregation = 'mean'").unwrap().0);
         // Without minute 5, minute 0 starts no transition.
@@ -416,9 +425,8 @@ fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
     }
 }
 
-/// Open: see `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
+/// See `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
 #[test]
-#[should_panic(expected = "the phase moved after gap_minutes 72")]
 fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap() {
     for gap_minutes in [22, 72] {
         // The controller keeps running, and changes the setpoint in every fifth minute.
@@ -450,8 +458,7 @@ fn rows_of_another_source_on_the_multiples_do_not_displace_an_export() {
 
 #[test]
 fn a_fine_log_follows_a_controller_that_restarts_at_another_minute() {
-    // After a short outage, only the rows that have a setpoint show the new phase.
-    for (restart_minute, setpoint_interval) in [(172, 5), (172, 1), (62, 5)] {
+    for (restart_minute, setpoint_interval) in [(172, 5), (62, 5)] {
         let runs = [0..51, restart_minute..restart_minute + 51];
         let format_row = |(index, minute): (usize, i64)| {
             let setpoint = if index % setpoint_interval == 0 { "80" } else { "" };
@@ -465,9 +472,25 @@ fn a_fine_log_follows_a_controller_that_restarts_at_another_minute() {
 }
 
 #[test]
+fn a_step_has_the_mean_of_its_setpoints_and_of_their_rewards() {
+    // The controller restarts at minute 172, and each row repeats its setpoint.
+    let get_setpoint = |minute: i64| 60 + (minute - if minute < 172 { 0 } else { 2 }) / 5 % 7 * 5;
+    let format_row = |minute| format!("{},1,{minute},{1},-{1}\n", START_SECONDS + 60 * minute, get_setpoint(minute));
+    let rows: String = (0..151).chain(172..223).map(format_row).collect();
+    let (log, _) = import_file(format!("{HEADER}\n{rows}"), "reward_aggregation = 'mean'").unwrap();
+    assert_eq!(log.count_transitions(), 30 + 9);
+    for row in log.segments.iter().flat_map(|segment| segment.get_transition_rows()) {
+        let minute = log.get_observation(row)[1] as i64;
+        let expected = (minute..minute + 5).map(get_setpoint).sum::<i64>() as f32 / 5.0;
+        assert_eq!((log.get_action(row)[0], log.rewards[row]), (expected, -expected), "minute {minute}");
+    }
+}
+
+#[test]
 fn a_complete_export_fills_the_gaps_of_an_interleaved_one() {
     let complete = create_indexed_csv((0..100).map(|step| START_SECONDS + 300 * step + 150));
-    let incomplete = create_indexed_csv((0..100).filter(|step| step % 5 != 4).map(|step| START_SECONDS + 300 * step));
+    let format_row = |step: i64| format!("{},1,{step},80,-1\n", START_SECONDS + 300 * step);
+    let incomplete = format!("{HEADER}\n{}", (0..100).filter(|step| step % 5 != 4).map(format_row).collect::<String>());
     let (_, report) = import_files(TASK, &[complete, incomplete], "reward_aggregation = 'mean'").unwrap();
     assert!(report.transition_count >= 98, "{} transitions", report.transition_count);
 }
@@ -484,8 +507,11 @@ fn a_fine_log_with_a_file_for_each_row_keeps_its_phase_after_a_gap() {
 fn jitter_of_over_half_the_row_interval_is_no_missing_row() {
     let get_latency = |index: i64| index * index * 7919 % 1009 % 7;
     let csv = create_indexed_csv((0..3000).map(|index| START_SECONDS + 10 * index + get_latency(index)));
-    let (_, report) = import_file(csv, "reward_aggregation = 'mean'").unwrap();
-    assert!(report.transition_count >= 90, "{} transitions", report.transition_count);
+    for (tolerance, expected_count) in [(3, 75), (6, 90)] {
+        let format = format!("reward_aggregation = 'mean'\ntimestamp_tolerance_seconds = {tolerance}");
+        let transition_count = import_file(&csv, &format).unwrap().1.transition_count;
+        assert!(transition_count >= expected_count, "{transition_count} transitions with a tolerance of {tolerance}");
+    }
 }
 
 #[test]
@@ -503,14 +529,14 @@ fn import_fine_log_with_jitter() -> pessimist_task::Log {
 }
 
 #[test]
-fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions() {
+fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_other_transitions() {
     let transition_count = import_fine_log_with_jitter().count_transitions();
-    assert!(transition_count >= 195, "{transition_count}");
+    // Each of the 9 late starts costs the steps before and after it.
+    assert_eq!(transition_count, 199 - 2 * 9);
 }
 
-/// Open: see `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
+/// See `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
 #[test]
-#[should_panic(expected = "jitter moved the phase")]
 fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase() {
     assert!(list_loads(&import_fine_log_with_jitter()).iter().all(|load| load % 5.0 == 0.0), "jitter moved the phase");
 }

@@ -25,9 +25,11 @@ const UNCALCULATED_FORMULA: &str = "formula never calculated; recalculate and sa
 /// One row's cells by column index.
 type SheetRow<'a> = BTreeMap<u32, SheetCell<'a>>;
 
+/// With `shows_hidden_cells`, each sheet has another name, and also has what a spreadsheet does not display.
 pub(super) fn visit_sheets(
     mut archive: zip::ZipArchive<BufReader<File>>,
     name: &DocumentName,
+    shows_hidden_cells: bool,
     visit: Visitor,
 ) -> io::Result<()> {
     let mut structures = read_sheet_structures(&mut archive)?;
@@ -35,6 +37,10 @@ pub(super) fn visit_sheets(
     for sheet in workbook.sheets_metadata().to_vec() {
         let name = name.append_part(&format!("sheet {:?}", sheet.name));
         let result = match structures.remove(&sheet.name) {
+            Some(Ok(mut structure)) if shows_hidden_cells => {
+                (structure.hidden_rows, structure.hidden_columns) = Default::default();
+                visit_sheet(&mut workbook, &sheet.name, structure, &name.append_part("with its hidden cells"), visit)
+            }
             _ if sheet.visible != SheetVisible::Visible => Err(io::Error::other("it is hidden")),
             Some(structure) => {
                 structure.and_then(|structure| visit_sheet(&mut workbook, &sheet.name, structure, &name, visit))

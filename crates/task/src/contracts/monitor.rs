@@ -1,0 +1,244 @@
+//! Checks each step's readings against their contracts, from past steps only, so that a log and a feed agree.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Contract, Contracts, Counter, FROZEN_STEP_COUNT};
+use crate::schema::{Field, INVALID, Slot};
+use crate::settings::Settings;
+use crate::table::Table;
+
+/// A counter is stuck behind a noisy transmitter after this many decreases near one reading.
+const NOISE_DECREASE_COUNT: usize = 8;
+/// The limit for a feed whose sensors may each be constant for any time.
+const COARSE_FEED_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Frozen {
+    /// The index of the field, and its value.
+    Sensor(u32, f32),
+    Feed,
+}
+
+impl Frozen {
+    pub fn describe_problem(self, settings: &Settings) -> String {
+        let Self::Sensor(index, value) = self else { return "the feed is frozen: no sensor changes".into() };
+        let name = &settings.schema.fields[index as usize].name;
+        format!(
+            "{name} is frozen at {value}; if that is real, set max_constant_seconds, rests_at or rests_when in \
+             signals.columns.{name}"
+        )
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Verdict {
+    Known,
+    /// A counter was reset or misread, or a difference reaches back to such a reading.
+    Discontinuous,
+    /// A counter fluctuates, and may be stuck.
+    Noisy,
+    Frozen,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct SignalState {
+    /// The bits of the newest reading. Parsing it from JSON could round it to another number.
+    value_bits: Option<u64>,
+    newest_microseconds: Option<i64>,
+    /// The steps with that reading since it changed, or last rested.
+    pub row_count: usize,
+    /// Whether a setpoint was switched off as that run started, and still is.
+    is_switched_off: bool,
+    /// A counter's decreases since it fell to `noise_origin`, if it has stayed near that reading.
+    pub noise_count: usize,
+    noise_origin: f64,
+    /// The remaining steps in which a difference reaches back to a counter's discontinuity.
+    discontinuity_step_count: usize,
+}
+
+pub(crate) fn is_switched_off(setpoint: &Field, steps: &Table, row: usize) -> bool {
+    [0.0, setpoint.min].contains(&steps.get_value(row, setpoint.slot))
+}
+
+/// Returns true if a counter has restarted from 0, so that it holds at most one step's consumption.
+pub(super) fn is_restart(previous: f64, value: f64, usual_increase: f64) -> bool {
+    value < 0.5 * previous && (0.0..=1.5 * usual_increase).contains(&value)
+}
+
+impl SignalState {
+    /// Returns true if the run of equal readings has exceeded its limit. A counter's first reading is still an update.
+    fn is_frozen(&self, contract: &Contract, settings: &Settings) -> bool {
+        let step_count = self.row_count.saturating_sub(contract.counter.is_some().into());
+        step_count as i64 * settings.step_microseconds >= contract.max_constant_microseconds
+            || self.noise_count >= NOISE_DECREASE_COUNT
+    }
+
+    /// Adds the reading in `row`, whose `running` is evaluated. The steps of its series start at `first_row`.
+    pub fn check_step(
+        &mut self,
+        contract: &Contract,
+        steps: &Table,
+        (first_row, row): (usize, usize),
+        settings: &Settings,
+    ) -> Verdict {
+        let (time, value) = (steps.timestamps[row], steps.get_value(row, contract.slot));
+        if !value.is_finite() {
+            return Verdict::Known;
+        }
+        let previous = self.value_bits.map_or(f64::NAN, f64::from_bits);
+        let elapsed = self.newest_microseconds.map_or(i64::MAX, |newest| time - newest);
+        // A feed that repeats recent steps changes nothing. After a larger step back, the clock was corrected.
+        if (1 - FROZEN_STEP_COUNT as i64 * settings.step_microseconds..=0).contains(&elapsed) {
+            let is_frozen = self.is_frozen(contract, settings) && (value == previous || self.noise_count > 1);
+            return if is_frozen { Verdict::Frozen } else { Verdict::Known };
+        }
+        (self.value_bits, self.newest_microseconds) = (Some(value.to_bits()), Some(time));
+        if let Some(counter) = contract.counter {
+            self.check_change(counter, [previous, value], elapsed, contract.slot, settings);
+        }
+        if value != previous || self.is_resting(contract, steps, (first_row, row), settings) {
+            self.row_count = 0;
+        }
+        self.row_count += 1;
+        self.is_switched_off &= value == previous;
+        match () {
+            () if self.is_frozen(contract, settings) && !steps.is_stopped(row, &settings.schema) => Verdict::Frozen,
+            () if self.noise_count > 1 => Verdict::Noisy,
+            () if self.discontinuity_step_count > 0 => Verdict::Discontinuous,
+            () => Verdict::Known,
+        }
+    }
+
+    fn check_change(
+        &mut self,
+        counter: Counter,
+        [previous, value]: [f64; 2],
+        elapsed: i64,
+        slot: Slot,
+        settings: &Settings,
+    ) {
+        // A proposed `max_increase` is this many usual increases.
+        let usual_increase = counter.max_increase / super::proposal::MAX_INCREASE_FACTOR;
+        // A counter that has fallen and stays there shows a placeholder, such as 0 during an outage.
+        if value != previous || self.noise_count == 0 || value != self.noise_origin {
+            self.discontinuity_step_count = self.discontinuity_step_count.saturating_sub(1);
+        }
+        let is_near = (value - self.noise_origin).abs() <= (10.0 * usual_increase).min(0.5 * value.abs());
+        if self.noise_count == 0 || !is_near || is_restart(previous, value, usual_increase) {
+            (self.noise_origin, self.noise_count) = (value, 0);
+        }
+        self.noise_count += usize::from(value < previous);
+        let interval_count = (elapsed as f64 / counter.interval_microseconds as f64).max(1.0);
+        if value < previous || value - previous > counter.max_increase * interval_count {
+            self.discontinuity_step_count = settings.schema.count_difference_steps(slot).max(1);
+        }
+    }
+
+    /// Returns true if the contract, or a setpoint, explains why the reading in `row` has not changed.
+    fn is_resting(
+        &mut self,
+        contract: &Contract,
+        steps: &Table,
+        (first_row, row): (usize, usize),
+        settings: &Settings,
+    ) -> bool {
+        let value = steps.get_value(row, contract.slot);
+        let (mut is_off, mut has_turned_off, mut is_readback) = (false, false, false);
+        for setpoint in settings.list_setpoint_fields() {
+            let is_off_in = |row: usize| is_switched_off(setpoint, steps, row);
+            // A tank's level is constant from the moment that its pump stops.
+            let mut recent_rows = row.saturating_sub(3).max(first_row)..=row;
+            has_turned_off |= recent_rows.any(|row| is_off_in(row) && (row == first_row || !is_off_in(row - 1)));
+            is_off |= is_off_in(row) || !steps.get_value(row, setpoint.slot).is_finite();
+            is_readback |= value != 0.0 && (steps.get_value(row, setpoint.slot) - value).abs() <= 1e-4 * value.abs();
+        }
+        self.is_switched_off = is_off && (self.is_switched_off || has_turned_off && self.row_count <= 2);
+        self.is_switched_off
+            || is_readback && contract.counter.is_none()
+            || contract.rests_at.contains(&(value as f32))
+            || contract.has_rest_condition(steps, first_row, row, settings)
+    }
+}
+
+/// Follows the sensors of one series. It has a state for each of [`Contracts::sensors`].
+#[derive(Clone)]
+pub(crate) struct Monitor(Vec<SignalState>);
+
+impl Monitor {
+    /// `states` are from [`Self::list_states`].
+    pub fn new(contracts: &Contracts, mut states: BTreeMap<String, SignalState>, settings: &Settings) -> Self {
+        let take_state = |contract: &Contract| states.remove(&settings.schema.fields[contract.field_index].name);
+        Self(contracts.sensors.iter().map(take_state).map(Option::unwrap_or_default).collect())
+    }
+
+    /// Returns each sensor's state by its name in the task.
+    pub fn list_states(&self, contracts: &Contracts, settings: &Settings) -> BTreeMap<String, SignalState> {
+        let names = contracts.sensors.iter().map(|contract| settings.schema.fields[contract.field_index].name.clone());
+        names.zip(self.0.iter().cloned()).collect()
+    }
+
+    pub fn find_newest_time(&self) -> Option<i64> {
+        self.0.iter().filter_map(|state| state.newest_microseconds).max()
+    }
+
+    /// Takes the longer run from `stored` where it has the same reading. Returns a sensor that is frozen only by that.
+    pub fn merge_runs(&mut self, stored: &Self, contracts: &Contracts, settings: &Settings) -> Option<Frozen> {
+        let mut frozen = None;
+        for ((state, stored), contract) in self.0.iter_mut().zip(&stored.0).zip(&contracts.sensors) {
+            let was_frozen = state.is_frozen(contract, settings);
+            if state.value_bits == stored.value_bits || state.value_bits.is_none() {
+                (state.value_bits, state.row_count) = (stored.value_bits, state.row_count.max(stored.row_count));
+            }
+            let bits = state.value_bits.filter(|_| !was_frozen && state.is_frozen(contract, settings));
+            frozen =
+                frozen.or(bits.map(|bits| Frozen::Sensor(contract.field_index as u32, f64::from_bits(bits) as f32)));
+        }
+        frozen
+    }
+
+    /// Must be called for each step of the series in order, after `running` and before other expressions are evaluated.
+    /// Invalidates the inputs that are unknown, so that no reward is computed from them. Reports no field that
+    /// `is_untrained` marks, since the policy does not need it.
+    pub fn check_step(
+        &mut self,
+        contracts: &Contracts,
+        steps: &mut Table,
+        (first_row, row): (usize, usize),
+        is_untrained: &[bool],
+        settings: &Settings,
+    ) -> Option<Frozen> {
+        let (mut frozen, mut is_feed_frozen) = (None, None);
+        for (state, contract) in self.0.iter_mut().zip(&contracts.sensors) {
+            let value = steps.get_value(row, contract.slot);
+            if !(value.is_finite() && (contract.is_observed || contract.is_in_reward)) {
+                continue;
+            }
+            let verdict = state.check_step(contract, steps, (first_row, row), settings);
+            if verdict == Verdict::Frozen && !is_untrained[contract.field_index] {
+                frozen = frozen.or(Some(Frozen::Sensor(contract.field_index as u32, value as f32)));
+            }
+            // A cost whose tag has failed to 0 would look like a saving.
+            let is_failed_cost = value == 0.0
+                && !contract.is_observed
+                && contract.counter.is_none()
+                && contract.max_constant_microseconds < i64::MAX
+                && !state.clone().is_resting(contract, steps, (first_row, row), settings);
+            // The supervisor must still see a frozen observation, whose row has a problem anyway.
+            let is_reported = verdict == Verdict::Frozen && contract.counter.is_none();
+            if is_failed_cost
+                || verdict != Verdict::Known && !(is_reported && matches!(contract.slot, Slot::Observation(_)))
+            {
+                steps.set_value(row, contract.slot, INVALID);
+            }
+            if contract.is_observed {
+                let limit = if contract.is_known { COARSE_FEED_STEP_COUNT } else { FROZEN_STEP_COUNT };
+                let is_exempt = settings.fields[contract.field_index].keeps_suspect_values;
+                *is_feed_frozen.get_or_insert(true) &= state.row_count >= limit && !is_exempt;
+            }
+        }
+        frozen.or(is_feed_frozen.unwrap_or(false).then_some(Frozen::Feed))
+    }
+}

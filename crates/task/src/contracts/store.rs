@@ -1,0 +1,51 @@
+//! Keeps the first proposal from a site's log, so that a fault in later rows cannot relax a contract.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use pessimist_files::{read_versioned, write_versioned};
+use serde::{Deserialize, Serialize};
+
+use crate::{ImportReport, PlantConfig, Signals, Task};
+
+const FORMAT_VERSION: u32 = 1;
+/// A shorter log does not show how the plant rests at weekends.
+const MIN_LOG_SECONDS: f64 = 7.0 * 86_400.0;
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredProposals {
+    /// The site's settings from which all proposals were made. Others give other readings.
+    settings: serde_json::Value,
+    /// By the task's hash.
+    tasks: BTreeMap<String, Signals>,
+}
+
+impl PlantConfig {
+    /// An unreadable file counts as empty, since the log can propose its contents again.
+    fn load_proposals(&self) -> StoredProposals {
+        let settings = serde_json::json!([&self.format, &self.equipment_changed]);
+        let read_file = |path: &std::path::PathBuf| read_versioned(path, 1..=FORMAT_VERSION).ok().flatten();
+        let stored = self.signals_path.as_ref().and_then(read_file);
+        let stored = stored.filter(|stored: &StoredProposals| stored.settings == settings);
+        stored.unwrap_or(StoredProposals { settings, ..StoredProposals::default() })
+    }
+
+    pub(crate) fn load_signals(&self, task: &Task) -> Signals {
+        let stored = self.signals_path.is_some().then(|| self.load_proposals().tasks.remove(&task.compute_hash()));
+        stored.flatten().unwrap_or_default()
+    }
+
+    /// Adds the proposal of `report` to the file at `signals_path`. A sensor that has shown no limit yet stays open.
+    pub fn store_signals(&self, task: &Task, report: &ImportReport) -> io::Result<()> {
+        let is_long = report.transition_count as f64 * task.step_seconds >= MIN_LOG_SECONDS;
+        let Some(path) = self.signals_path.as_ref().filter(|_| is_long) else { return Ok(()) };
+        let (mut stored, mut proposal) = (self.load_proposals(), report.proposed_signals.clone());
+        for contract in proposal.columns.values_mut().filter(|contract| contract.max_constant_seconds.is_none()) {
+            (contract.kind, contract.rests_at) = (None, None);
+        }
+        match stored.tasks.insert(task.compute_hash(), proposal.clone()) {
+            Some(earlier) if earlier == proposal => Ok(()),
+            _ => write_versioned(path, FORMAT_VERSION, &stored),
+        }
+    }
+}
