@@ -182,7 +182,7 @@ def test_dashboard_explains_runs_that_release_nothing(fleet, page):
 
     # Each policy scores lower than the one before, whichever node scores it.
     count_calls = f"""cd {fleet.control_directory}; path=$(b2sum <"$1" | cut -c 1-16)
-        [ -e $path ] || ls | wc -l >$path; count=$(cat $path); """
+        [ -e $path ] || {{ echo >>calls; wc -l <calls >$path; }}; count=$(cat $path); """
     with serve_dashboard(fleet.binary, fleet.root) as url:
         # Without an earlier release, a run whose candidates are all refused has failed.
         replace_check(count_calls + "echo $((-1000 * count))")
@@ -369,7 +369,7 @@ def test_plant_page_needs_no_cluster_and_reports_a_damaged_log(fleet, page):
         page.goto(url)
     check_answer(page, "policy", "warning", re.compile("Withdrawn at this plant.*policy resume.*installs release 1"))
     check_answer(page, "attention", "error", re.compile("The log cannot be used.*<img src=x>", re.DOTALL))
-    expect(page.locator("#sharing")).to_contain_text("uploads")
+    expect(page.locator("#sharing")).to_contain_text(re.compile(r"[123] uploads? of"))
     check_layout(page)
 
 
@@ -416,11 +416,11 @@ def test_measured_savings_are_those_of_the_savings_command(fleet, page):
     check_layout(page)
 
     (fleet.root / "north/data/released/policy.trial.json").unlink()
-    state_path = fleet.root / "north/data/released/policy.supervisor.json"
+    state_path = fleet.root / "north/data/released/policy.monitors.json"
     state = json.loads(state_path.read_text())
     state["series"]["tank"] |= {"declined_hours": 24, "declined_sensor": "level"}
     state_path.write_text(json.dumps(state))
     with serve_dashboard(fleet.binary, fleet.root / "north", "--config", "site.toml") as url:
         page.goto(url)
-    expect(page.locator("#measured")).to_contain_text("no usable policy.trial.json")
+    expect(page.locator("#measured > b")).to_contain_text(format_percent(savings))
     check_answer(page, "attention", "error", "declined because of the readings of level")

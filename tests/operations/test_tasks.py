@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from deployment import NEW_SENSOR, TASK
+from deployment import NEW_SENSOR, TASK, create_rows, write_log
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
@@ -47,6 +47,39 @@ def test_proposal_changes_no_run_until_it_is_named_or_activated(cluster):
     assert f"activated task {proposed['bundle'][:12]}" in cluster.run_process("changes").stdout
 
 
+def test_agents_report_what_they_lack_for_a_proposal_and_a_quorum_must_be_ready(cluster):
+    def wait_for_proposal(is_expected):
+        def get_report():
+            [report] = cluster.run_command("tasks", "show")["proposed"]
+            return is_expected(report) and report
+
+        return wait_until(get_report, "the agents' checks")
+
+    for name in ["north", "south", "west"]:
+        cluster.prepare_site(name)
+    write_log(cluster.root / "south/logs/log.csv", create_rows("south"), omitted_column="outflow")
+    config_path = cluster.root / "west/site.toml"
+    config_path.write_text(config_path.read_text().replace('"outflow", ', ""))
+    for name in ["north", "south", "west"]:
+        cluster.enrol_site(name).check_returncode()
+        cluster.start_agent(name)
+    (cluster.root / "task/task.toml").write_text(TASK + NEW_SENSOR)
+    cluster.run_command("tasks", "propose", "task")
+    result = cluster.run_process("tasks", "activate")
+    assert result.returncode == 1 and "of 3 sites are ready, and a round needs 2" in result.stderr
+    report = wait_for_proposal(lambda report: not report["unchecked_sites"])
+    assert report["ready_sites"] == ["north"]
+    assert "lacks a column (outflow)" in report["problems"]["south"]
+    assert "share" in report["problems"]["west"] and "outflow" in report["problems"]["west"]
+    assert cluster.run_command("tasks", "show")["active"]["ready_sites"] == ["north", "south", "west"]
+    assert not any(site["health"]["problem"] for site in cluster.run_command("sites", "list"))
+
+    write_log(cluster.root / "south/logs/log.csv", create_rows("south"))
+    wait_for_proposal(lambda report: "south" in report["ready_sites"])
+    assert cluster.run_command("tasks", "activate")["active"]["task_text"] == TASK + NEW_SENSOR
+    assert "outflow" in cluster.wait_for_health("west", "problem")
+
+
 def test_default_run_continues_the_task_that_an_earlier_run_released(cluster):
     cluster.add_site("north")
     cluster.complete_run()
@@ -71,14 +104,14 @@ def test_second_task_is_refused_while_the_plants_use_the_policy_of_the_first(clu
     for result in [
         cluster.run_process("runs", "start", "--task", "task/chiller.toml"),
         cluster.run_process("runs", "start", "--task", "chiller"),
-        cluster.run_process("tasks", "activate", "chiller"),
+        cluster.run_process("tasks", "activate", "chiller", "--force"),
         set_schedule(cluster, "--task", "chiller"),
     ]:
         assert result.returncode == 1 and f'the plants use a policy of task "{name}"' in result.stderr
     assert (cluster.root / "north/data/released/policy.onnx").read_bytes() == policy
 
     cluster.run_command("releases", "withdraw")
-    assert cluster.run_command("tasks", "activate", "chiller")["active"]["name"] == "chiller"
+    assert cluster.run_command("tasks", "activate", "chiller", "--force")["active"]["name"] == "chiller"
 
 
 def test_backup_of_any_node_restores_the_active_tasks_files(cluster):

@@ -149,7 +149,7 @@ class Cluster:
         for name, text in files.items():
             (self.root / "task" / name).write_text(text)
         self.run_command("tasks", "propose", "task")
-        self.run_command("tasks", "activate")
+        self.run_command("tasks", "activate", "--force")
 
     def set_exclusion_delay(self, name: str, seconds: int) -> None:
         path = self.root / name / "coordinator.toml"

@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pessimist_check::TaskBundle;
-use pessimist_ledger::{Command, Hash, Queries, TaskCommand, TaskQueries, TaskRevision};
+use pessimist_consensus::LedgerView;
+use pessimist_ledger::{Command, Hash, Queries, RunSpec, StoreResult, TaskCommand, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_task::Task;
 
 use crate::BlobKey;
 use crate::error::{Error, Result};
@@ -86,13 +88,8 @@ impl Coordinator {
 
     async fn import_initial_task(&self) -> Result<Hash> {
         let mut bundle = self.load_archive(self.find_majority_task().await?).await?;
-        // Before ledger version 5, a run or a schedule could have another text than the nodes' task directories.
-        let spec = self.read_ledger(|ledger| match ledger.get_schedule()? {
-            Some(schedule) => Ok(Some(schedule.spec)),
-            None => ledger.get_run_spec(ledger.get_state()?.last_run),
-        })?;
-        if let Some(spec) = spec {
-            bundle = bundle.replace_text(spec.task_text).map_err(Error::from_invalid_input)?;
+        if let Some(text) = self.read_ledger(find_text_in_use)? {
+            bundle = bundle.replace_text(text).map_err(Error::from_invalid_input)?;
         }
         Ok(self.store_task(bundle).await?.bundle)
     }
@@ -146,4 +143,19 @@ impl Coordinator {
             tokio::time::sleep(IMPORT_RETRY_DELAY).await;
         }
     }
+}
+
+/// Before ledger version 5, a run or a schedule could have another text than the nodes' task directories. Returns that of
+/// the released policy, unless a later schedule has changed that task.
+fn find_text_in_use(ledger: &LedgerView) -> StoreResult<Option<String>> {
+    let version = ledger.get_release()?.map_or(Ok(None), |release| ledger.get_version(release.version))?;
+    let run = version.map_or(Ok(None), |version| ledger.get_run(version.manifest.run))?;
+    let released_spec = run.as_ref().map_or(Ok(None), |run| ledger.get_run_spec(run.run))?;
+    let parse_name = |spec: &RunSpec| Task::parse_toml(&spec.task_text).ok().map(|task| task.name);
+    let schedule = ledger.get_schedule()?.filter(|schedule| {
+        run.zip(released_spec.as_ref()).is_none_or(|(run, released)| {
+            schedule.effective_from_ms > run.started_at_ms && parse_name(&schedule.spec) == parse_name(released)
+        })
+    });
+    Ok(schedule.map(|schedule| schedule.spec).or(released_spec).map(|spec| spec.task_text))
 }

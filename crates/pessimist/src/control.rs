@@ -1,20 +1,27 @@
 //! The command that connects a site policy to a plant.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pessimist_control::{ControlInputs, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_site::{POLICY_FILE, SiteConfig};
 use pessimist_task::Task;
+use tokio_util::sync::CancellationToken;
 
+use crate::file_watcher::FileWatcher;
 use crate::operator::run_to_completion;
+
+const TASK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// As in `deploy/pessimist-control.service`.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The site's site.toml, with a [control] table
     #[arg(long)]
     config: PathBuf,
-    /// The task file [default: the one that the agent installed]
+    /// The task file, which is reloaded when it changes. Without --policy, another task that the agent installs replaces it
     #[arg(long)]
     task: Option<PathBuf>,
     /// The policy file, which is reloaded when it changes [default: the one that the agent installs]
@@ -22,14 +29,65 @@ pub struct Arguments {
     policy: Option<PathBuf>,
 }
 
-pub fn run_command(Arguments { config, task, policy }: Arguments) -> anyhow::Result<()> {
-    let site = SiteConfig::load_partial(&config)?;
-    let released_directory = site.get_released_directory();
-    let inputs = ControlInputs {
-        task: &Task::load_file(task.unwrap_or(released_directory.join("task.toml")))?,
-        site: &site,
-        config_path: &config,
-        policy_path: &policy.unwrap_or(released_directory.join(POLICY_FILE)),
-    };
-    run_to_completion(async { run_control(&inputs, &listen_for_termination()?).await })
+impl Arguments {
+    fn list_task_paths(&self, site: &SiteConfig) -> [Option<PathBuf>; 2] {
+        let installed_path = site.get_released_directory().join("task.toml");
+        [self.task.clone(), Some(installed_path).filter(|_| self.policy.is_none() || self.task.is_none())]
+    }
+
+    /// The agent's policy can act only under its own task.
+    fn load_task(&self, site: &SiteConfig) -> anyhow::Result<Task> {
+        let [given_path, installed_path] = self.list_task_paths(site);
+        let (given, installed) = (given_path.map(Task::load_file).transpose()?, installed_path.map(Task::load_file));
+        Ok(match (given, installed) {
+            (Some(given), Some(Ok(installed))) if given.compute_hash() != installed.compute_hash() => installed,
+            (Some(given), _) => given,
+            (None, installed) => installed.expect("without --task, the installed one is listed")?,
+        })
+    }
+
+    /// Runs the service until a signal, or until the task has changed. The service returns the plant to its own
+    /// controller before it ends.
+    async fn control_plant(&self, shutdown: &CancellationToken) -> anyhow::Result<()> {
+        let site = SiteConfig::load_partial(&self.config)?;
+        let task = self.load_task(&site)?;
+        let policy_path = self.policy.clone().unwrap_or(site.get_released_directory().join(POLICY_FILE));
+        let inputs = ControlInputs { task: &task, site: &site, config_path: &self.config, policy_path: &policy_path };
+        let stop = shutdown.child_token();
+        let stop_at_change = async {
+            let mut watchers: Vec<_> =
+                self.list_task_paths(&site).iter().flatten().map(|path| FileWatcher::new(path)).collect();
+            // A file that does not parse may be partly written.
+            while !(watchers.iter_mut().any(FileWatcher::has_changed)
+                && self.load_task(&site).is_ok_and(|next| next != task))
+            {
+                tokio::time::sleep(TASK_CHECK_INTERVAL).await;
+            }
+            tracing::info!("the task has changed");
+            stop.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = run_control(&inputs, &stop) => result,
+            result = stop_at_change => result,
+        }
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    run_to_completion(async {
+        let shutdown = listen_for_termination()?;
+        arguments.control_plant(&shutdown).await?;
+        // Nobody is watching now, and the config may need an edit for the new task.
+        while !shutdown.is_cancelled() {
+            match arguments.control_plant(&shutdown).await {
+                Err(error) if !shutdown.is_cancelled() => {
+                    tracing::error!("the plant's own controller acts until this is corrected: {error:#}");
+                    shutdown.run_until_cancelled(tokio::time::sleep(RETRY_DELAY)).await;
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    })
 }

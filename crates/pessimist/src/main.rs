@@ -4,6 +4,7 @@ mod advice;
 mod agent;
 mod control;
 mod dashboard;
+mod file_watcher;
 mod fleet;
 mod local;
 mod log_writer;

@@ -296,6 +296,8 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
         latest_hash: latest_manifest.as_deref().map(Hash::digest_bytes),
         release: store.get_release()?,
         is_release_withheld: store.is_release_withheld()?,
+        active_task: None,
+        proposed_tasks: Vec::new(),
         last_upload: store.list_site_uploads(site, None, 1)?.pop(),
         withdrawal: store.get_withdrawal()?,
         ..SiteView::default()

@@ -47,15 +47,18 @@ impl LogAnalysis {
         self.site_model.as_ref().map_err(|cause| Problem::new(summary, anyhow!("{cause}")))
     }
 
-    /// Refuses a log whose statistics would be close to its rows.
     pub(crate) fn check_upload_size(&self) -> Result<(), Problem> {
-        if self.transition_count >= MIN_TRANSITION_COUNT as u64 {
-            return Ok(());
-        }
-        let summary =
-            format!("the log is too small to hide its rows; an upload needs {MIN_TRANSITION_COUNT} transitions");
-        Err(Problem::new(summary, anyhow!("transition_count is {}", self.transition_count)))
+        check_transition_count(self.transition_count)
     }
+}
+
+/// Refuses a log whose statistics would be close to its rows.
+fn check_transition_count(transition_count: u64) -> Result<(), Problem> {
+    if transition_count >= MIN_TRANSITION_COUNT as u64 {
+        return Ok(());
+    }
+    let summary = format!("the log is too small to hide its rows; an upload needs {MIN_TRANSITION_COUNT} transitions");
+    Err(Problem::new(summary, anyhow!("transition_count is {transition_count}")))
 }
 
 /// All methods block.
@@ -175,6 +178,17 @@ impl LogSource {
         let (log, report) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
         Ok(log)
+    }
+
+    /// Returns the transition count if the site could train on `task`. It leaves the last analysis and the import's record as they are.
+    pub(crate) fn check_task(&self, task: &Task) -> Result<u64, Problem> {
+        let plant = restrict_plant_config(&self.config, task)?;
+        // One import at a time bounds the agent's memory.
+        let _guard = self.last_analysis.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = import_log(task, &self.config.list_log_paths(), &plant);
+        let (log, _) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
+        let transition_count = log.count_transitions() as u64;
+        check_transition_count(transition_count).map(|()| transition_count)
     }
 
     /// Whether every file has the series column of `task`. `None` if the task has none, or no file can be read.

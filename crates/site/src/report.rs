@@ -1,8 +1,10 @@
 //! What the agent's tasks tell the heartbeat. Every field of a site's health is chosen here.
 
+use std::collections::BTreeMap;
+
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::RoundTiming;
-use pessimist_protocol::wire::{Adoption, SavingsReport, SiteHealth, VersionMark};
+use pessimist_ledger::{Hash, RoundTiming};
+use pessimist_protocol::wire::{Adoption, SavingsReport, SiteHealth, TaskCheck, VersionMark};
 use pessimist_safety::VerdictKind;
 
 use crate::background::Problem;
@@ -28,6 +30,8 @@ pub(crate) struct Report {
     pub(crate) renewal_problem: Option<String>,
     pub(crate) lease_problem: Option<String>,
     pub(crate) live_problem: Option<String>,
+    /// The result of the last check of each task's bundle.
+    pub(crate) task_problems: BTreeMap<Hash, Option<String>>,
 }
 
 impl Report {
@@ -63,6 +67,9 @@ impl Report {
             problem: problems.into_iter().chain(policy_problems).find_map(Clone::clone),
             release: installed.map(|record| record.release.release),
             adoption: latest.map(|_| adoption),
+            task_checks: (self.task_problems.iter())
+                .map(|(&bundle, problem)| TaskCheck { bundle, problem: problem.clone() })
+                .collect(),
             is_held: policy.is_some_and(|policy| policy.is_held),
             is_withdrawn: policy.is_some_and(|policy| policy.withdrawn_at_ms.is_some()),
             has_trial: policy.is_some_and(|policy| policy.has_trial),
@@ -86,7 +93,8 @@ impl Report {
 impl PolicyStatus {
     /// Returns the health that an agent with this status would report after `previous`.
     pub fn update_health(self, previous: Option<SiteHealth>) -> SiteHealth {
-        let SiteHealth { transition_count, problem: step_problem, live_problem, .. } = previous.unwrap_or_default();
+        let SiteHealth { transition_count, problem: step_problem, live_problem, task_checks, .. } =
+            previous.unwrap_or_default();
         Report {
             share_costs: self.share_costs,
             policy: Some(self),
@@ -94,6 +102,7 @@ impl PolicyStatus {
             transition_count,
             step_problem,
             live_problem,
+            task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),
             ..Report::default()
         }
         .create_health()

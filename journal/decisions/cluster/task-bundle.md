@@ -19,7 +19,7 @@ authority's key.
 | Tolerance | 0.2% between machines, and 1e-6 on one. The candidate must also pass against the leader's own new score of the parent | 2%, as before, which is the whole gate. The 0.2% is a guess: no second processor was available |
 | Sandbox | Landlock with a list of readable paths | Denying only the node's own directories: with several nodes on one machine, each could read the others' keys |
 | Who may run code | A new command needs a keyed hash of its archive under the authority's key, whose holder could already impersonate a replica | The operator's key alone, which until now could run nothing on a node. The root's signature: the root should stay offline, and commands change often |
-| Upgrade | The leader imports the directory that a majority has, with the text of the schedule or else of the last run | Requiring all replicas: one dead replica would stop the first night |
+| Upgrade | The leader imports the directory that a majority has, with the released policy's text, or that of a later schedule | Requiring all replicas: one dead replica would stop the first night. The last run's text: a tester's cancelled experiment became the active task |
 
 Landlock grants only whole subtrees. To deny a directory under an allowed one, its ancestors get every right but reading files, and their other entries get rules of their own.
 The rules are applied between `fork` and `exec`. A helper thread would have been simpler, but it shares the child's domain, and the child could then read the node's memory through it.

@@ -9,7 +9,7 @@ use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
     Command, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
-    SiteStatus, StoreResult, list_undone_releases,
+    SiteStatus, StoreResult, TaskQueries, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
@@ -220,6 +220,8 @@ fn read_site_view(
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
+            active_task: ledger.get_task_activation()?.map(|active| active.bundle),
+            proposed_tasks: ledger.list_proposed_bundles()?,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger)?,
         })

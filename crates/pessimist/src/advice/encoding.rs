@@ -23,6 +23,48 @@ pub struct EncodedBatch {
     pub baseline_count: usize,
 }
 
+/// Writes to standard output, and counts the answers.
+#[derive(Default)]
+pub struct AdviceWriter {
+    header: Vec<u8>,
+    row_count: usize,
+    declined_count: usize,
+    baseline_count: usize,
+}
+
+impl AdviceWriter {
+    /// Writes nothing if the last header still applies.
+    pub fn write_header(&mut self, encoder: &Encoder) -> io::Result<()> {
+        let header = encoder.encode_header()?;
+        if header != self.header {
+            write_output(&header)?;
+            self.header = header;
+        }
+        Ok(())
+    }
+
+    pub fn write_batch(&mut self, batch: EncodedBatch) -> io::Result<()> {
+        self.row_count += batch.row_count;
+        self.declined_count += batch.declined_count;
+        self.baseline_count += batch.baseline_count;
+        write_output(&batch.bytes)
+    }
+
+    pub fn print_totals(&self) {
+        let Self { row_count, declined_count, baseline_count, .. } = *self;
+        eprintln!("answered {} of {row_count} rows and declined {declined_count}", row_count - declined_count);
+        if baseline_count > 0 {
+            eprintln!("{baseline_count} of the answers leave control to the plant's own controller");
+        }
+    }
+}
+
+fn write_output(bytes: &[u8]) -> io::Result<()> {
+    let mut output = io::stdout().lock();
+    output.write_all(bytes)?;
+    output.flush()
+}
+
 impl Encoder {
     pub fn new(task: &Task, actions: &[PlantAction], is_json: bool) -> Self {
         let actions: Vec<_> = actions.iter().map(|action| action.name.clone()).enumerate().collect();

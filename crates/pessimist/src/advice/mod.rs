@@ -2,13 +2,15 @@
 
 mod advise;
 mod encoding;
+mod live;
+mod recorded_input;
 mod savings;
 
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use pessimist_site::SiteConfig;
-use pessimist_task::Task;
+use pessimist_task::{RowReader, Task};
 
 use crate::logs::load_site_config;
 
@@ -39,8 +41,15 @@ struct PlantArguments {
 struct Plant {
     site: SiteConfig,
     task: Task,
+    task_path: PathBuf,
     policy_path: PathBuf,
     log_paths: Vec<PathBuf>,
+}
+
+impl Plant {
+    fn create_reader(&self) -> anyhow::Result<RowReader> {
+        Ok(RowReader::create_for_advice(&self.task, &self.site.get_plant())?)
+    }
 }
 
 impl PlantArguments {
@@ -59,7 +68,7 @@ impl PlantArguments {
         };
         let has_site_logs = has_data_directory || !site.logs.is_empty();
         let log_paths = if self.logs.is_empty() && has_site_logs { site.list_log_paths() } else { self.logs.clone() };
-        Ok(Plant { site, task: Task::load_file(task_path)?, policy_path, log_paths })
+        Ok(Plant { site, task: Task::load_file(&task_path)?, task_path, policy_path, log_paths })
     }
 }
 

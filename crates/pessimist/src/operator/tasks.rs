@@ -1,6 +1,7 @@
 //! `pessimist tasks`.
 
-use std::fmt::Write;
+mod readiness;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -11,6 +12,7 @@ use pessimist_protocol::pki::Authority;
 use pessimist_protocol::wire::TaskList;
 use serde_json::json;
 
+use self::readiness::{TaskReport, wait_for_checks};
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -23,12 +25,15 @@ pub enum Command {
         #[arg(long, value_name = "DIRECTORY")]
         authority: Option<PathBuf>,
     },
-    /// Show the active and the proposed tasks
+    /// Show the active and the proposed tasks, the sites that are ready for each, and what the others lack
     Show,
     /// Make a task the default of runs and of the schedule
     Activate {
         /// [default: the only proposed task, or else the active one]
         name: Option<String>,
+        /// Do not wait for the agents' checks, and activate it although too few sites for a round are ready
+        #[arg(long)]
+        force: bool,
     },
     /// Remove a proposal
     Discard { name: String },
@@ -54,8 +59,15 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             client.propose_task(bundle.to_archive(), authority.as_ref()).await?;
         }
         Command::Show => {}
-        Command::Activate { name } => {
-            client.activate_task(select_task(client.list_tasks().await?, name.as_deref())?.bundle).await?;
+        Command::Activate { name, force } => {
+            let tasks = client.list_tasks().await?;
+            let active = tasks.active.clone();
+            let revision = select_task(tasks, name.as_deref())?;
+            // Without an active task no run could start anyway.
+            if !force && active.is_some_and(|active| active != revision) {
+                wait_for_checks(client, &revision).await?.require_quorum()?;
+            }
+            client.activate_task(revision.bundle).await?;
         }
         Command::Discard { name } => {
             let proposal = client.list_tasks().await?.proposed.into_iter().find(|task| task.name == name);
@@ -78,8 +90,13 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             return output.print_result(&result, || format!("Wrote {}", directory.display()));
         }
     }
-    let tasks = client.list_tasks().await?;
-    output.print_result(&tasks, || format_tasks(&tasks))
+    let (TaskList { active, proposed }, sites) = tokio::try_join!(client.list_tasks(), client.list_sites())?;
+    let active = active.map(|revision| TaskReport::new(revision, &sites));
+    let proposed: Vec<_> = proposed.into_iter().map(|revision| TaskReport::new(revision, &sites)).collect();
+    output.print_result(&json!({"active": active, "proposed": proposed}), || {
+        let active = active.as_ref().map_or("No task is active.\n".into(), |report| report.describe_task("active"));
+        proposed.iter().fold(active, |text, report| text + "\n" + &report.describe_task("proposed"))
+    })
 }
 
 /// A proposal takes precedence over the active revision with the same name.
@@ -90,13 +107,4 @@ fn select_task(TaskList { active, proposed }: TaskList, name: Option<&str>) -> a
         Some(name) => format!("no task is named {name:?}; `pessimist tasks show` lists the tasks"),
         None => "the cluster has no task; run `pessimist tasks propose`".into(),
     })
-}
-
-fn format_tasks(tasks: &TaskList) -> String {
-    let mut text = if tasks.active.is_none() { "No task is active.\n".into() } else { String::new() };
-    let states = tasks.active.iter().map(|task| (task, "active"));
-    for (task, state) in states.chain(tasks.proposed.iter().map(|task| (task, "proposed"))) {
-        writeln!(text, "Task {:?} ({:.12}) is {state}.", task.name, task.bundle).expect("a String accepts any text");
-    }
-    text
 }

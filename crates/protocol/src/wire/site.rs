@@ -104,6 +104,12 @@ pub struct SiteView {
     /// No version has merged this site since a restore, which may have lost a later `diagnosis`.
     #[serde(default)]
     pub is_diagnosis_outdated: bool,
+    /// The bundle of the next run's task, for `GET /v1/tasks/{bundle}`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub active_task: Option<Hash>,
+    /// The bundles of the proposed tasks. The site reports on each in `SiteHealth::task_checks`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proposed_tasks: Vec<Hash>,
     /// This site's most recently recorded upload.
     pub last_upload: Option<Upload>,
     /// The API addresses of all replicas and workers, sorted.

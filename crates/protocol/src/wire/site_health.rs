@@ -1,5 +1,6 @@
 //! What a site reports about itself in each poll.
 
+use pessimist_ledger::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,6 +34,16 @@ pub struct SiteHealth {
     pub estimated_gain: Option<GainInterval>,
     pub measured_savings: Option<SavingsReport>,
     pub violation_rises: Vec<ViolationRise>,
+    /// One entry for each active or proposed task against which the agent has checked its log.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub task_checks: Vec<TaskCheck>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskCheck {
+    pub bundle: Hash,
+    /// Why the site could not train on the task, such as a column that it lacks or does not share.
+    pub problem: Option<String>,
 }
 
 impl SiteHealth {

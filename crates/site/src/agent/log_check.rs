@@ -1,9 +1,11 @@
-//! Checks the log against the next run's task, so that the operator hears of a problem before the night.
+//! Checks the log against the active and the proposed tasks, so that the operator hears of a problem before the night.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use pessimist_ledger::Hash;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteView;
 use pessimist_task::Task;
@@ -15,7 +17,6 @@ use crate::log_source::LogSource;
 use crate::report::Report;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const TASK_INTERVAL: Duration = Duration::from_secs(60);
 /// A failure can end without a change of the log's files, as after an I/O error or an edit of the recorded consent.
 pub(super) const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// A log that grows all the time is imported with at most 1% of a core.
@@ -27,53 +28,108 @@ pub(super) fn compute_next_import_time(cpu_time: Duration) -> Instant {
     Instant::now() + (cpu_time * IDLE_TIME_FACTOR).max(MIN_CHECK_INTERVAL)
 }
 
+/// When one task's check is repeated.
+struct CheckSchedule {
+    task_text: String,
+    /// The log's fingerprint at the last check, and at the last call of `is_due`.
+    checked_fingerprint: Option<u64>,
+    previous_fingerprint: Option<u64>,
+    import_due_at: Instant,
+    failed_at: Option<Instant>,
+}
+
+impl CheckSchedule {
+    fn new(task_text: String) -> Self {
+        Self {
+            task_text,
+            checked_fingerprint: None,
+            previous_fingerprint: None,
+            import_due_at: Instant::now(),
+            failed_at: None,
+        }
+    }
+
+    fn is_due(&mut self, fingerprint: u64, has_problem: bool) -> bool {
+        let is_import_due = Instant::now() >= self.import_due_at;
+        let has_settled = self.previous_fingerprint.replace(fingerprint) == Some(fingerprint);
+        let is_retry_due = self.failed_at.is_some_and(|time| time.elapsed() >= FAILURE_RETRY_INTERVAL);
+        let has_changed = self.checked_fingerprint != Some(fingerprint);
+        // A correction is confirmed as soon as the files stop changing.
+        (is_import_due && (has_changed || is_retry_due)) || (has_problem && has_changed && has_settled)
+    }
+}
+
 pub(super) async fn run_log_checks(
     client: &Client,
     source: &Arc<LogSource>,
     report: &RefCell<Report>,
     mut views: watch::Receiver<Option<SiteView>>,
 ) -> anyhow::Result<()> {
-    let (mut task_text, mut task_due_at) = (None, Instant::now());
-    let (mut checked_inputs, mut previous_inputs, mut import_due_at) = (None, None, Instant::now());
-    let mut failed_at: Option<Instant> = None;
+    // Keyed by the bundle and by whether it is active, since only that task's check is the site's problem.
+    let mut schedules: BTreeMap<(Hash, bool), CheckSchedule> = BTreeMap::new();
     let mut interval = tokio::time::interval(MIN_CHECK_INTERVAL);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
         // A run imports the log itself.
-        views.wait_for(|view| view.as_ref().is_some_and(|view| view.active_run.is_none())).await?;
-        if Instant::now() >= task_due_at {
-            // The heartbeat reports connection failures, and the operator's commands an invalid task.
-            task_text = client.get_next_task().await.ok().or(task_text);
-            task_due_at = Instant::now() + TASK_INTERVAL;
+        let keys =
+            list_task_keys(&*views.wait_for(|view| view.as_ref().is_some_and(|view| view.active_run.is_none())).await?);
+        schedules.retain(|key, _| keys.contains(key));
+        report.borrow_mut().task_problems.retain(|bundle, _| keys.iter().any(|key| key.0 == *bundle));
+        for key @ (bundle, is_active) in keys {
+            // The heartbeat reports connection failures.
+            if !schedules.contains_key(&key)
+                && let Ok(revision) = client.get_task(bundle).await
+            {
+                schedules.insert(key, CheckSchedule::new(revision.task_text));
+            }
+            let Some(schedule) = schedules.get_mut(&key) else { continue };
+            let has_problem =
+                if is_active { report.borrow().log_problem.is_some() } else { schedule.failed_at.is_some() };
+            if Instant::now() < schedule.import_due_at && !has_problem {
+                continue;
+            }
+            let fingerprint_source = source.clone();
+            let fingerprint = tokio::task::spawn_blocking(move || fingerprint_source.compute_fingerprint()).await?;
+            if !schedule.is_due(fingerprint, has_problem) {
+                continue;
+            }
+            let (source, task_text) = (source.clone(), schedule.task_text.clone());
+            let (result, cpu_time) = run_log_job(move || check_log(&source, &task_text, is_active)).await;
+            if let Err(Problem { summary, cause, .. }) = &result {
+                let subject = if is_active { "in the next run" } else { "for a proposed task" };
+                tracing::error!("the log cannot be used {subject}: {summary}: {cause:#}");
+            }
+            let mut report = report.borrow_mut();
+            if is_active {
+                report.record_import(result.as_ref().copied());
+            }
+            schedule.failed_at = result.is_err().then(Instant::now);
+            (schedule.checked_fingerprint, schedule.import_due_at) =
+                (Some(fingerprint), compute_next_import_time(cpu_time));
+            report.task_problems.insert(bundle, result.err().map(|problem| problem.summary));
         }
-        let (is_import_due, has_problem) = (Instant::now() >= import_due_at, report.borrow().log_problem.is_some());
-        let Some(task_text) = task_text.clone().filter(|_| is_import_due || has_problem) else { continue };
-        let fingerprint_source = source.clone();
-        let fingerprint = tokio::task::spawn_blocking(move || fingerprint_source.compute_fingerprint()).await?;
-        let inputs = Some((task_text.clone(), fingerprint));
-        let has_settled = std::mem::replace(&mut previous_inputs, inputs.clone()) == inputs;
-        let is_retry_due = is_import_due && failed_at.is_some_and(|time| time.elapsed() >= FAILURE_RETRY_INTERVAL);
-        // A correction is confirmed as soon as the files stop changing.
-        if !is_retry_due && (inputs == checked_inputs || !(is_import_due || has_settled)) {
-            continue;
-        }
-        let source = source.clone();
-        let (result, cpu_time) = run_log_job(move || {
-            let task = Task::parse_toml(&task_text)
-                .map_err(|error| Problem::new("the agent cannot read the next run's task; upgrade it", error))?;
-            record_task(&source.config.data_directory, &task_text, None);
-            let analysis = source.analyze_log(&task)?;
-            analysis.check_upload_size().map(|()| analysis.transition_count)
-        })
-        .await;
-        if let Err(problem) = &result {
-            tracing::error!("the log cannot be used in the next run: {}: {:#}", problem.summary, problem.cause);
-        }
-        report.borrow_mut().record_import(result.as_ref().copied());
-        failed_at = result.is_err().then(Instant::now);
-        (checked_inputs, import_due_at) = (inputs, compute_next_import_time(cpu_time));
     }
+}
+
+fn list_task_keys(view: &Option<SiteView>) -> Vec<(Hash, bool)> {
+    let list_keys = |view: &SiteView| {
+        let proposals = view.proposed_tasks.iter().map(|&bundle| (bundle, false));
+        view.active_task.map(|bundle| (bundle, true)).into_iter().chain(proposals).collect()
+    };
+    view.as_ref().map_or_else(Vec::new, list_keys)
+}
+
+/// Returns the transition count. Only the active task gets an analysis, which the next run reuses.
+fn check_log(source: &LogSource, task_text: &str, is_active: bool) -> Result<u64, Problem> {
+    let task = Task::parse_toml(task_text)
+        .map_err(|error| Problem::new("the agent cannot read the task; upgrade it", error))?;
+    record_task(&source.config.data_directory, task_text, None);
+    if !is_active {
+        return source.check_task(&task);
+    }
+    let analysis = source.analyze_log(&task)?;
+    analysis.check_upload_size().map(|()| analysis.transition_count)
 }
 
 #[cfg(test)]

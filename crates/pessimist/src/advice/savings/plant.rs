@@ -46,7 +46,7 @@ fn parse_month(text: &str) -> Result<Date, &'static str> {
 }
 
 pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) -> anyhow::Result<()> {
-    let Plant { site, task, policy_path, log_paths } = plant;
+    let Plant { site, task, policy_path, log_paths, .. } = plant;
     let time_zone = RowReader::new(task, &site.get_plant())?.get_time_zone().clone();
     let convert_date = |date: Option<Date>| date.map(|date| time_zone.to_timestamp(date.into())).transpose();
     let last_day = arguments.month.map(Date::last_of_month).or(arguments.to);

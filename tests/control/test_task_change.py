@@ -1,0 +1,36 @@
+"""`control` follows a task that the agent installs, without a restart."""
+
+import shutil
+
+import pytest
+from alliance import create_detached_plant
+from heating_plant import STEPS_PER_DAY, TASK
+from servers import ModbusServer
+
+pytestmark = pytest.mark.anyio
+
+
+async def test_control_follows_the_installed_task_and_waits_for_a_config_that_fits_it(alliance, tmp_path):
+    async def wait_for_output(text):
+        await site.wait_until(lambda: text in site.read_output(), text)
+
+    async def run_day():
+        site.setpoint_writes.clear()
+        for _ in range(STEPS_PER_DAY):
+            await site.advance_step()
+
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        task_path = tmp_path / "data/released/task.toml"
+        task_path.write_text(TASK.replace("discount = 0.9", "discount = 0.8"))
+        site.start_control()
+        await run_day()
+        assert not site.setpoint_writes
+
+        task_path.write_text(TASK.replace("observations = [", 'observations = [{ name = "wind", min = 0, max = 9 },'))
+        await wait_for_output("wind")
+        assert site.process.poll() is None and not site.outputs["write_active"]
+
+        shutil.copy(alliance.root / "first-release/task.toml", task_path)
+        await site.wait_until(lambda: site.read_output().count(" started") == 2, "the start under the first task")
+        await run_day()
+        assert site.setpoint_writes and site.process.poll() is None
