@@ -37,6 +37,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Decisions: site
 
+- [clearance](decisions/site/clearance.md): An offset needs a clearance
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
 - [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
 - [site-lease](decisions/site/site-lease.md): A policy acts only under a lease
@@ -114,6 +115,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
 - [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
 - [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
+- [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
@@ -124,16 +126,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
 - [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
 - [held-value-survives-damage](bugs/open/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export (partly open)
-- [honest-plant-counts-as-opposed](bugs/open/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed (open)
 - [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
 - [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
-- [late-site-adopts-reversed-meter](bugs/open/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge (partly open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [merged-header-reads-minimum](bugs/open/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
-- [merged-site-adopts-reversed-meter](bugs/open/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter (partly open)
 - [misread-time](bugs/open/bug-misread-time.md): Dates and offsets were misread (partly open)
 - [missing-file-at-daylight-saving](bugs/open/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time (partly open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
@@ -191,7 +190,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
 - [wrong-column](bugs/open/bug-wrong-column.md): A value came from another tag's column, or from a cut row (partly open)
-- [wrong-meter-in-a-fleet-of-two](bugs/open/bug-wrong-meter-in-a-fleet-of-two.md): A wrong meter is not found in a fleet of two (open)
 
 ## Fixed bugs: cluster
 
@@ -375,15 +373,18 @@ One file for each design decision, measurement and bug, with the options that we
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
 - [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
+- [honest-plant-counts-as-opposed](bugs/fixed/site/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
+- [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
 - [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies
 - [local-keeps-rolled-back-policy](bugs/fixed/site/bug-local-keeps-rolled-back-policy.md): `local` left a rolled-back policy in its output
 - [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
 - [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
+- [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
@@ -433,6 +434,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [veto-waits-for-derivation](bugs/fixed/site/bug-veto-waits-for-derivation.md): A veto waited for a failing download or a hung log
 - [withdrawal-misses-dereferenced-copy](bugs/fixed/site/bug-withdrawal-misses-dereferenced-copy.md): `policy withdraw` leaves the policy in a copy of `local`'s output that followed links
 - [write-error-removes-trial-policy](bugs/fixed/site/bug-write-error-removes-trial-policy.md): A write error removes a trial's policy
+- [wrong-meter-in-a-fleet-of-two](bugs/fixed/site/bug-wrong-meter-in-a-fleet-of-two.md): A wrong meter is not found in a fleet of two
 - [zeroed-history-block](bugs/fixed/site/bug-zeroed-history-block.md): Zeros in the history erased all later records (zeroed-history-block-erases-receipts)
 
 ## Fixed bugs: import

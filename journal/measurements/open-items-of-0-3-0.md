@@ -17,7 +17,7 @@ the authors' own, and were not measured again.
 | L | First-night files save less than in 0.2.0, and `standard` scores lower at 12 sites | [Open](../bugs/open/bug-scores-below-release-0-2-0.md) |
 | L | The fleet saves little more than learning alone or random critics | [Open](../bugs/open/bug-critics-and-site-policies.md) |
 | L | The shared policy approximates a plant unlike all others; one Hopper seed loses | [Open](../bugs/open/bug-shared-policy-on-unlike-plants.md) |
-| L | Honest plants beyond their optimum count as opposed | [Open](../bugs/open/bug-honest-plant-counts-as-opposed.md) |
+| L | Honest plants beyond their optimum count as opposed | [Open](../bugs/fixed/site/bug-honest-plant-counts-as-opposed.md) |
 | L | Pendulum has false flags | Not reproduced: one night on the example's default fleet flagged none of its 24 sites in any of 30 rounds |
 | 2 | Power losses stall 6.5% of the time with three replicas and 23.5% with five; a partition that moves after 300 s can stall | [Open](../bugs/open/bug-majority-waits-after-reboot.md); [guarantees](../../docs/guarantees.md#restarts) gives the histories |
 | 2 | A one-replica cluster needs `--sole-replica` after a reboot | The price of [its old disk's bug](../bugs/open/bug-old-disk-of-sole-replica.md) |

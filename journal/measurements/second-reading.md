@@ -22,7 +22,7 @@ The four present tests remain.
 
 | Old check | On the new code | Now |
 |---|---|---|
-| A reversed meter is refused with no flag | Fails. On the real programs, a plant that enrols after a night adopts a policy that adds 8.0% to its cost | Two expected failures; [open](../bugs/open/bug-late-site-adopts-reversed-meter.md) |
+| A reversed meter is refused with no flag | Fails. On the real programs, a plant that enrols after a night adopts a policy that adds 8.0% to its cost | Two expected failures; [open](../bugs/fixed/site/bug-late-site-adopts-reversed-meter.md) |
 | Shortfall < 30 | Fails: 196 | An expected failure; [open](../bugs/open/bug-trial-exceeds-old-limits.md) |
 | First day's deviation < 1.2 | Passes under the old policy: 1.00. Fails under the hostile one: 2.11 | Restored for the old policy, and an expected failure for the hostile one; [open](../bugs/open/bug-trial-exceeds-old-limits.md) |
 | 20 days of trial, then one night | Fails: the plant adopts, but saves -20 where 0.2.0 saved 1,992 | An expected failure; [open](../bugs/open/bug-trial-needs-a-night.md) |

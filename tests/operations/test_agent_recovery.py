@@ -146,11 +146,11 @@ def test_advice_ignores_a_withdrawn_policy_that_returns_while_the_agent_is_stopp
     with subprocess.Popen(command, cwd=directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as advice:
         no_policy_reason = read_reason()
         shutil.copytree(cluster.root / "copy", copied_directory, dirs_exist_ok=True)
-        assert read_reason() == no_policy_reason
+        assert "was withdrawn" in (withdrawn_reason := read_reason())
         assert "was withdrawn" in cluster.run_process("advise", "--config", "site.toml", machine="north").stderr
         if is_local:
             cluster.run_command("policy", "resume", machine="north")
-            assert read_reason() != no_policy_reason
+            assert read_reason() not in (no_policy_reason, withdrawn_reason)
 
 
 def test_restored_backup_does_not_undo_the_plants_withdrawal(cluster):
@@ -293,11 +293,10 @@ def test_earlier_copy_of_a_stopped_agents_directory_does_not_undo_the_alliances_
     wait_for_stored_withdrawal(cluster)
     wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
     cluster.stop_process("north")
-    no_policy_reason = read_advice()["reason"]
     shutil.rmtree(directory)
     (cluster.root / "copy").rename(directory)
-    if (advice := read_advice())["reason"] != no_policy_reason:
-        pytest.fail(f"advice uses the withdrawn policy: {advice}")
+    advice = read_advice()
+    assert advice["setpoints"] is None and "was withdrawn" in advice["reason"], advice
 
 
 @pytest.mark.parametrize(

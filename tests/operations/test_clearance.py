@@ -119,6 +119,17 @@ def test_fleet_of_two_adopts_only_with_a_verified_meter(deployment):
     assert deployment.run_command("policy", "show", machine="north")["lease_problem"] is None
 
 
+def test_plant_that_opposes_the_fleet_adopts_once_its_meter_is_verified(deployment):
+    start_cluster(deployment)
+    # The log of west is also that of an honest plant beyond its optimum.
+    for name, mean_inflow, meter_gain in [("north", 600, 1), ("south", 600, 1), ("west", 400, -1)]:
+        add_metered_site(deployment, name, mean_inflow, meter_gain)
+    deployment.complete_run()
+    assert "opposite way" in wait_for_derivation(deployment, "west")["reason"]
+    path = deployment.root / "west/site.toml"
+    assert derive_again(deployment, "west", lambda: path.write_text(SITE_CONFIG + "meter_verified = true\n"))["adopted"]
+
+
 def test_clearance_covers_only_the_effects_that_agree_with_its_merge(deployment):
     def replace_log(meter_gain):
         write_log(deployment.root / "west/logs/log.csv", create_metered_rows("west", 800, meter_gain))
@@ -148,8 +159,8 @@ def test_rollback_to_a_reversed_reward_column_ends_the_clearance_of_a_later_colu
     def write_columns(path, rows, net_rows):
         write_log(path, [row | {"net": net_row["reward"]} for row, net_row in zip(rows, net_rows, strict=True)])
 
+    write_columns(deployment.root / "task/reference.csv", create_rows("reference"), create_rows("reference"))
     task_text = start_cluster(deployment)
-    write_columns(deployment.root / "a/task/reference.csv", create_rows("reference"), create_rows("reference"))
     for name, meter_gain in [("north", 1), ("south", 1), ("west", -1)]:
         deployment.invite_site(name, SITE_CONFIG.replace('"reward"', '"reward", "net"'))
         logs = [create_metered_rows(name, 600, gain) for gain in (meter_gain, 1)]

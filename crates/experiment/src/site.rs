@@ -6,7 +6,7 @@ use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, SiteId, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
 use pessimist_plant::Fault;
-use pessimist_safety::{EffectDirections, SiteModel, SitePolicy};
+use pessimist_safety::{SiteModel, SitePolicy};
 use pessimist_task::{Log, Task};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -73,7 +73,6 @@ impl SimulatedSite {
         let mut policy = policy.with_context(|| format!("site {}", self.id))?;
         if let Some(policy) = &mut policy {
             policy.metadata.insert("site_id".into(), self.id.to_string());
-            self.model.apply_effect_directions(&mut policy.verdict, &EffectDirections::from_model(model));
             policy.verdict.apply_diagnosis(statistics.last_diagnosis.as_deref());
         }
         Ok(SiteOutcome { id: self.id.to_string(), policy, scaled_policy, statistics })

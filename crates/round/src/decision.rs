@@ -10,11 +10,10 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
 };
 use pessimist_ledger::{
-    Blob, Command, Evidence, Judgement, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission,
-    UsedUpload,
+    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission, UsedUpload,
 };
 use pessimist_nn::Policy;
-use pessimist_safety::{EffectDirections, FleetCheck, Verdict};
+use pessimist_safety::{FleetCheck, Verdict, find_effect_signs, opposes_effect_signs};
 
 use crate::check::Scores;
 use crate::{Check, ScoredUpload, catch_panic};
@@ -44,7 +43,7 @@ struct Merged {
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
-    /// Absent with fewer than `Judgement::MIN_VOTER_COUNT` voters.
+    /// Absent with fewer than three voters.
     effect_signs: Option<Vec<i8>>,
     /// `None` until the candidate has been checked.
     scores: Option<Result<Scores, String>>,
@@ -112,7 +111,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         ..MergeInput::new(input.probes, &contributions, position)
     };
     // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { mut model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
+    let Candidate { model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
         rayon::scope(|_| merge_contributions(merge_input))
             .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
@@ -121,17 +120,10 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     tracing::info!(round = round.round, flagged_count, ?disputed_actions, ?metrics, "uploads merged");
     // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
     let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
-    // The version carries them, since a site can receive it without any merge having seen its current log.
-    let directions = EffectDirections::record_votes(
-        &mut model,
-        usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged)),
-    );
-    let voter_count =
-        usable.iter().filter(|(_, upload)| upload.mean_effects.iter().any(|effect| *effect != 0.0)).count();
-    let effect_signs = (voter_count >= Judgement::MIN_VOTER_COUNT)
-        .then(|| directions.get_signs().iter().map(|sign| *sign as i8).collect());
+    let effects = usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged));
+    let effect_signs = find_effect_signs(&effects.collect::<Vec<_>>());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
-        let is_opposed = directions.is_opposed(&upload.mean_effects);
+        let is_opposed = effect_signs.as_ref().is_some_and(|signs| opposes_effect_signs(signs, &upload.mean_effects));
         UsedUpload {
             site: receipt.site.clone(),
             evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },

@@ -6,13 +6,15 @@
 //! coordinator, where a [`FleetCheck`] scores candidates. `docs/site-policies.md` explains the method.
 
 mod affine;
+mod clearance;
 mod fleet;
 mod jackknife;
 mod model;
 mod policy;
 mod statistics;
 
-pub use fleet::{EffectDirections, Evaluator, FleetCheck, SiteGains};
+pub use clearance::{find_effect_signs, opposes_effect_signs};
+pub use fleet::{Evaluator, FleetCheck, SiteGains};
 pub use model::{ActionSource, SiteModel, Variation, measure_variation};
 pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 

@@ -194,8 +194,7 @@ pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigi
 
 /// Tells `advise` and `control` whether a policy file may act.
 pub struct LeaseCheck {
-    /// The given config, and one for the data directory that contains the file.
-    configs: [SiteConfig; 2],
+    config: SiteConfig,
     policy_path: PathBuf,
     /// With the inode, size and change time at which it was read.
     origin: RefCell<Option<([i64; 4], Option<PolicyOrigin>)>>,
@@ -203,11 +202,18 @@ pub struct LeaseCheck {
 
 impl LeaseCheck {
     pub fn new(config: &SiteConfig, policy_path: &Path) -> Self {
-        let path = std::path::absolute(policy_path).unwrap_or_default();
-        let is_released = path.ends_with(Path::new("released").join(POLICY_FILE));
-        let data_directory = path.ancestors().nth(2).filter(|_| is_released).map(Into::into).unwrap_or_default();
-        let configs = [config.clone(), SiteConfig { data_directory, ..SiteConfig::default() }];
-        Self { configs, policy_path: policy_path.into(), origin: RefCell::default() }
+        Self { config: config.clone(), policy_path: policy_path.into(), origin: RefCell::default() }
+    }
+
+    /// Returns the given config, and one for each data directory that has the file, also behind a symbolic link.
+    fn list_configs(&self) -> impl Iterator<Item = SiteConfig> + use<> {
+        let paths = [std::path::absolute(&self.policy_path), self.policy_path.canonicalize()].into_iter().flatten();
+        let directories = paths.filter_map(|path| {
+            let parent = path.parent().filter(|parent| parent.ends_with("released") || parent.ends_with("latest"))?;
+            Some(parent.parent()?.to_owned())
+        });
+        let configs = directories.map(|data_directory| SiteConfig { data_directory, ..SiteConfig::default() });
+        [self.config.clone()].into_iter().chain(configs)
     }
 
     fn is_released_by(&self, config: &SiteConfig) -> bool {
@@ -227,14 +233,14 @@ impl LeaseCheck {
     /// Returns why the file must not act now. At an enrolled site that applies to any file, and in the output of
     /// `local` to the released one.
     pub fn find_problem(&self) -> Option<String> {
-        let config = self.configs.iter().find(|config| config.is_enrolled())?;
-        let store = StateStore::new(config);
-        (store.needs_lease() || self.is_released_by(config)).then_some(())?;
+        let config = self.list_configs().find(SiteConfig::is_enrolled)?;
+        let store = StateStore::new(&config);
+        (store.needs_lease() || self.is_released_by(&config)).then_some(())?;
         find_lease_problem(&store, self.read_origin().as_ref())
     }
 
     /// Like [`Self::find_problem`], but a replay may preview any file other than the released one.
     pub fn find_replay_problem(&self) -> Option<String> {
-        self.configs.iter().any(|config| self.is_released_by(config)).then(|| self.find_problem())?
+        self.list_configs().any(|config| self.is_released_by(&config)).then(|| self.find_problem())?
     }
 }

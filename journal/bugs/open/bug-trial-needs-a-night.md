@@ -33,7 +33,7 @@ trust region's bound in the saving direction. The expected failure then passed. 
 
 It was not kept, because it overrides a fleet's policy that knows better. Probably a hold of two hours shows a tank's discharge as a saving.
 
-**Second attempt.** The same search ran only if the version's [effect signs](bug-late-site-adopts-reversed-meter.md) and the plant's own mean effects were all 0, which a key
+**Second attempt.** The same search ran only if the version's [effect signs](../fixed/site/bug-late-site-adopts-reversed-meter.md) and the plant's own mean effects were all 0, which a key
 in the site policy's metadata recorded. The expected failure passed. The Rust test plant, whose policy points the wrong way, saved 3,227 in 40 days instead of losing 250, with no violation.
 Then 16 plants without variation ran `--alone`, once each: those of field and alliance with seeds 201 and 202, and of independent with 201. Nothing had been tuned on these seeds.
 

@@ -21,7 +21,7 @@ The open ones among these have no expected failure, since they are gaps in tests
 
 **Found by** a [second reader](../../measurements/second-reading.md), who rejected four changes. Each old check runs again beside the present test.
 
-- **A reversed meter without a diagnosis.** An expected failure: [a late plant adopts a harmful policy](bug-late-site-adopts-reversed-meter.md).
+- **A reversed meter without a diagnosis.** An expected failure: [a late plant adopts a harmful policy](../fixed/site/bug-late-site-adopts-reversed-meter.md).
 - **The shortfall at a cliff, 30 raised to 230.** An expected failure: [it is 196](bug-trial-exceeds-old-limits.md).
 - **The first day's deviation, 1.2 raised to 2.5.** Restored under the old policy. Under the hostile one it is an expected failure: [2.11](bug-trial-exceeds-old-limits.md).
 - **A trial of 20 days without a night.** An expected failure: [it saves nothing](bug-trial-needs-a-night.md).

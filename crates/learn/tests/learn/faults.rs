@@ -194,15 +194,7 @@ fn a_site_stays_flagged_in_a_round_with_too_few_sites_for_a_comparison() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the reversed meter is not flagged")]
-fn a_reversed_meter_is_flagged_in_a_fleet_of_two() {
-    let logs = [generate_log(0, 3000, 5.0, -1.0), generate_log(1, 3000, 5.0, 1.0)];
-    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(3, |_, _| ());
-    assert!(candidate.evidence[0].flagged, "the reversed meter is not flagged");
-}
-
-/// See `journal/bugs/open/bug-wrong-meter-in-a-fleet-of-two.md`.
+/// See `journal/bugs/open/bug-constant-gain-error-is-not-flagged.md`.
 #[test]
 #[should_panic(expected = "the meter with a constant gain error is not flagged")]
 fn a_meter_with_a_constant_gain_error_is_flagged() {

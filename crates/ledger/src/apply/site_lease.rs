@@ -40,7 +40,6 @@ impl Ledger<'_> {
             }
             judgements.retain(|earlier| earlier.run != run.run);
             remove_replaced_judgements(&mut judgements);
-            judgements.drain(..judgements.len().saturating_sub(Judgement::MAX_COUNT - 1));
             judgements.push(judgement);
             JUDGEMENTS.put_record(self.store, site, &judgements)?;
         }

@@ -70,12 +70,13 @@ pub(crate) fn load_judgements(store: &(impl ReadStore + ?Sized), site: &SiteId) 
     Ok(Vec::from_iter(finding.map(|finding| Judgement { finding: Some(finding), ..Judgement::default() })))
 }
 
-/// Keeps the last entry of each task.
+/// Keeps the last entry of each of the last `Judgement::MAX_COUNT` tasks.
 pub(crate) fn remove_replaced_judgements(judgements: &mut Vec<Judgement>) {
     for judgement in std::mem::take(judgements) {
         judgements.retain(|earlier| earlier.task_hash != judgement.task_hash);
         judgements.push(judgement);
     }
+    judgements.drain(..judgements.len().saturating_sub(Judgement::MAX_COUNT));
 }
 
 /// Returns the versions that may act. `releases` are the ledger's, newest first.

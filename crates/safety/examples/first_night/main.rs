@@ -14,7 +14,7 @@ use pessimist_import::{PlantConfig, import_log};
 use pessimist_learn::{GlobalModel, SiteContext};
 use pessimist_nn::Policy;
 use pessimist_plant::Evaluator;
-use pessimist_safety::{EffectDirections, FleetCheck, SiteModel, SitePolicy, VerdictKind};
+use pessimist_safety::{FleetCheck, SiteModel, SitePolicy, VerdictKind, find_effect_signs};
 use pessimist_task::Task;
 use rayon::prelude::*;
 use serde_json::json;
@@ -71,10 +71,10 @@ fn main() -> Result<()> {
 
     let check = FleetCheck::new(sites.iter().map(|site| site.model.get_evaluator().clone()).collect())?;
     let effects: Vec<_> = sites.iter().map(|site| site.model.get_evaluator().list_mean_effects()).collect();
-    let directions = EffectDirections::new(effects.iter().map(|effects| (&effects[..], false)));
+    let signs = find_effect_signs(&Vec::from_iter(effects.iter().map(|effects| (&effects[..], false))));
     let derive_policy = |site: &Site| {
         let mut policy = site.model.derive_site_policy(&site.proposal)?;
-        site.model.apply_effect_directions(&mut policy.verdict, &directions);
+        policy.verdict.apply_clearance(signs.as_deref(), &site.model.get_evaluator().list_mean_effects());
         anyhow::Ok(policy)
     };
     let mut policies: Vec<SitePolicy> = sites.par_iter().map(derive_policy).collect::<Result<_, _>>()?;

@@ -1,6 +1,6 @@
 //! The fleet check: a robust aggregate of the sites' estimated gains under a policy.
 
-use pessimist_learn::{GlobalModel, MIN_VOTER_COUNT};
+use pessimist_learn::GlobalModel;
 use pessimist_nn::Policy;
 use rayon::prelude::*;
 
@@ -20,76 +20,9 @@ pub struct FleetCheck {
     max_false_count: usize,
 }
 
-/// For each action, the sign of its effect at over 60% of the sites that show one, or else 0.
-pub struct EffectDirections(Vec<f32>);
-
 /// Each judging site's estimated gain under one policy, as a fraction of the cost that it can control.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SiteGains(pub Vec<f32>);
-
-impl EffectDirections {
-    /// Takes [`Evaluator::list_mean_effects`] of each site, and whether the site is flagged. A plant that opposes the
-    /// fleet loses its policy, so a flagged site has no vote.
-    pub fn new<'a>(sites: impl IntoIterator<Item = (&'a [f32], bool)>) -> Self {
-        Self(count_votes(sites).into_iter().map(find_majority_sign).collect())
-    }
-
-    /// Like [`Self::new`], for the merge that built `model`, in which it stores the result.
-    ///
-    /// Too few sites cannot outvote a reversed meter, so the last merge that had enough casts the missing votes.
-    pub fn record_votes<'a>(model: &mut GlobalModel, sites: impl IntoIterator<Item = (&'a [f32], bool)>) -> Self {
-        let votes = count_votes(sites);
-        let mut majority_signs = model.get_majority_effect_signs().to_vec();
-        majority_signs.resize(votes.len(), 0.0);
-        let find_sign = |(mut counts, majority_sign): ([usize; 2], &mut f32)| {
-            match MIN_VOTER_COUNT.saturating_sub(counts.iter().sum()) {
-                0 => *majority_sign = find_majority_sign(counts),
-                missing_count if *majority_sign != 0.0 => counts[usize::from(*majority_sign > 0.0)] += missing_count,
-                _ => {}
-            }
-            find_majority_sign(counts)
-        };
-        let signs: Vec<_> = votes.into_iter().zip(&mut majority_signs).map(find_sign).collect();
-        model.set_effect_signs(&signs);
-        model.set_majority_effect_signs(&majority_signs);
-        Self(signs)
-    }
-
-    /// Returns the directions of the merge that built `model`. No site opposes those of a model that has none.
-    pub fn from_model(model: &GlobalModel) -> Self {
-        Self(model.get_effect_signs().to_vec())
-    }
-
-    /// Returns the directions for a site that a merge at least as recent as these has judged by `judged_effects`.
-    ///
-    /// If these oppose them, that merge's diagnosis replaces these, but only while the site's effects keep their signs.
-    pub fn apply_later_merge(self, judged_effects: &[f32]) -> Self {
-        if self.is_opposed(judged_effects) { Self::new([(judged_effects, false)]) } else { self }
-    }
-
-    pub fn get_signs(&self) -> &[f32] {
-        &self.0
-    }
-
-    /// Returns whether the moves that gain at most sites lose at a site with `mean_effects`, as with a reversed meter.
-    pub fn is_opposed(&self, mean_effects: &[f32]) -> bool {
-        self.0.iter().zip(mean_effects).map(|(sign, effect)| sign * effect).sum::<f32>() < 0.0
-    }
-}
-
-/// Returns, for each action, the numbers of unflagged sites at which its effect is negative and positive.
-fn count_votes<'a>(sites: impl IntoIterator<Item = (&'a [f32], bool)>) -> Vec<[usize; 2]> {
-    let sites: Vec<_> = sites.into_iter().collect();
-    let count_sites = |action: usize, sign: f32| {
-        sites.iter().filter(|(effects, is_flagged)| !is_flagged && sign * effects[action] > 0.0).count()
-    };
-    let action_count = sites.first().map_or(0, |(effects, _)| effects.len());
-    (0..action_count).map(|action| [-1.0, 1.0].map(|sign| count_sites(action, sign))).collect()
-}
-
-fn find_majority_sign([lower_count, higher_count]: [usize; 2]) -> f32 {
-    f32::from(2 * higher_count > 3 * lower_count) - f32::from(2 * lower_count > 3 * higher_count)
-}
 
 impl FleetCheck {
     /// The evaluators must belong to one task.

@@ -3,5 +3,5 @@
 mod check;
 mod evaluator;
 
-pub use self::check::{EffectDirections, FleetCheck, SiteGains};
+pub use self::check::{FleetCheck, SiteGains};
 pub use self::evaluator::Evaluator;

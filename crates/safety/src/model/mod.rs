@@ -36,7 +36,7 @@ use self::guard::{Guard, estimate_limited_gain};
 use self::region::TrustRegion;
 use self::sample::Sample;
 pub use self::variation::{Variation, measure_variation};
-use crate::fleet::{EffectDirections, Evaluator};
+use crate::fleet::Evaluator;
 use crate::policy::{Parameters, SitePolicy, Verdict, VerdictKind, compute_baseline};
 use crate::statistics::compute_mean;
 use crate::{Error, check_shape};
@@ -195,12 +195,6 @@ impl SiteModel {
             self.judge_policy(&mut policy);
         }
         Ok(policy)
-    }
-
-    /// Ends the adoption in `verdict` if this log's effects oppose the fleet's `directions`, as a merge would.
-    pub fn apply_effect_directions(&self, verdict: &mut Verdict, directions: &EffectDirections) {
-        let is_opposed = directions.is_opposed(&self.evaluator.list_mean_effects());
-        verdict.apply_diagnosis(is_opposed.then_some(Verdict::OPPOSITE_EFFECT));
     }
 
     /// Applies the critic's limits if that is expected to gain. Returns that gain, or 0.

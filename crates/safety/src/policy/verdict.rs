@@ -36,7 +36,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    /// The diagnosis of a site for which [`crate::EffectDirections::is_opposed`] holds.
+    /// The diagnosis of a site for which [`crate::opposes_effect_signs`] holds.
     pub const OPPOSITE_EFFECT: &str = "opposite_effect";
     /// The `reason` for that diagnosis. A heartbeat carries only this text, by which the pages recognize it.
     pub const OPPOSITE_EFFECT_REASON: &str =
@@ -65,8 +65,7 @@ impl Verdict {
             }
             return;
         };
-        let agreement: f32 = signs.iter().zip(mean_effects).map(|(sign, effect)| f32::from(*sign) * effect).sum();
-        self.apply_diagnosis((agreement < 0.0).then_some(Self::OPPOSITE_EFFECT));
+        self.apply_diagnosis(crate::opposes_effect_signs(signs, mean_effects).then_some(Self::OPPOSITE_EFFECT));
     }
 
     /// `diagnosis` is the latest round's finding about this site. A wrong meter, unit or upload vetoes.

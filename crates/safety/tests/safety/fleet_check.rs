@@ -1,8 +1,7 @@
 //! The fleet check's scores, with honest and with lying sites.
 
-use pessimist_learn::{GlobalModel, Settings};
 use pessimist_nn::TensorMap;
-use pessimist_safety::{EffectDirections, Evaluator, FleetCheck, SiteGains, SiteModel};
+use pessimist_safety::{Evaluator, FleetCheck, SiteGains, SiteModel};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -125,49 +124,5 @@ fn false_quarter_cannot_move_the_score_beyond_the_honest_gains() {
         let gains = SiteGains([sample_gains(false_count, &claims), honest_gains.clone()].concat());
         let honest_range = honest_gains[0] - 1e-6..=honest_gains[honest_gains.len() - 1] + 1e-6;
         assert!(honest_range.contains(&(gains.compute_score(false_count) as f32 + 1.0)), "{gains:?}");
-    }
-}
-
-#[test]
-fn flagged_sites_cannot_make_an_honest_one_oppose_the_fleet() {
-    let (honest, reversed) = (&[-1.0][..], &[1.0][..]);
-    let directions = EffectDirections::new([(honest, false), (reversed, true), (reversed, true)]);
-    assert!(!directions.is_opposed(honest) && directions.is_opposed(reversed));
-    assert!(!EffectDirections::new([(reversed, true)]).is_opposed(honest));
-}
-
-#[test]
-fn last_merge_with_three_voters_casts_the_missing_votes() {
-    let mut model = GlobalModel::create_initial(&TASK, None, &Settings::default()).unwrap();
-    let merges: [(&[f32], f32); 8] = [
-        // The sign of a single site does not decide a later tie.
-        (&[-1.0], -1.0),
-        (&[-1.0, 1.0], 0.0),
-        (&[-1.0, -1.0, 1.0], -1.0),
-        (&[-1.0, 1.0], -1.0),
-        (&[1.0, 0.0, 0.0], -1.0),
-        (&[1.0, 1.0], 1.0),
-        (&[1.0, 1.0, -1.0, -1.0], 0.0),
-        (&[-1.0, 1.0], 0.0),
-    ];
-    for (effects, expected) in merges {
-        let directions = EffectDirections::record_votes(&mut model, effects.chunks(1).map(|site| (site, false)));
-        model = GlobalModel::from_bytes(&model.to_bytes()).unwrap();
-        assert_eq!([directions.get_signs(), model.get_effect_signs()], [[expected]; 2], "{effects:?}");
-    }
-}
-
-#[test]
-fn later_merge_clears_only_the_effects_that_it_has_judged() {
-    for (release_effect, judged_effect, current_effect, expected) in [
-        (-1.0, -1.0, -2.0, false),
-        (-1.0, -1.0, 2.0, true),
-        (-1.0, 0.0, 2.0, true),
-        (-1.0, 1.0, 2.0, false),
-        (-1.0, 1.0, -2.0, true),
-        (0.0, 1.0, -2.0, false),
-    ] {
-        let directions = EffectDirections::new([(&[release_effect][..], false)]).apply_later_merge(&[judged_effect]);
-        assert_eq!(directions.is_opposed(&[current_effect]), expected, "{release_effect} {judged_effect}");
     }
 }

@@ -1,8 +1,7 @@
 //! The gain estimate, the veto, the trust region and the familiar states.
 
-use pessimist_learn::{GlobalModel, Settings};
 use pessimist_nn::Matrix;
-use pessimist_safety::{EffectDirections, SiteModel, Verdict, VerdictKind, measure_variation};
+use pessimist_safety::{SiteModel, Verdict, VerdictKind, find_effect_signs, measure_variation};
 use pessimist_task::{Bounds, Log, LoggedConstraint, Segment};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
@@ -54,9 +53,6 @@ fn shuffled_setpoints_claim_no_gain() {
 #[test]
 fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
     let model = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
-    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
-    let directions = EffectDirections::new(sites.iter().map(|effects| (&effects[..], false)));
-    assert!(directions.is_opposed(&model.get_evaluator().list_mean_effects()) && !directions.is_opposed(&sites[0]));
     let policy = derive_policy(&model, 2.0);
     for (diagnosis, expected) in [
         (None, VerdictKind::Adopted),
@@ -72,33 +68,21 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 }
 
 #[test]
-fn reversed_meter_is_refused_without_a_diagnosis() {
+fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clearance() {
     let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
-    let initial = GlobalModel::create_initial(&TASK, None, &Settings::default()).unwrap();
-    let mut merged = initial.clone();
-    merged.set_effect_signs(EffectDirections::new(sites.iter().map(|effects| (&effects[..], false))).get_signs());
-    let derive_verdict = |model: &SiteModel, margin, version: &GlobalModel| {
-        let directions = EffectDirections::from_model(&GlobalModel::from_bytes(&version.to_bytes()).unwrap());
+    let signs = find_effect_signs(&Vec::from_iter(sites.iter().map(|effects| (&effects[..], false))));
+    let reversed = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
+    for (model, margin, signs, expected) in [
+        (&MODELS[0], -2.0, signs.as_deref(), VerdictKind::Adopted),
+        (&reversed, 2.0, signs.as_deref(), VerdictKind::Uncleared),
+        (&MODELS[0], -2.0, None, VerdictKind::Uncleared),
+        (&reversed, 2.0, None, VerdictKind::Uncleared),
+    ] {
         let mut verdict = derive_policy(model, margin).verdict;
-        model.apply_effect_directions(&mut verdict, &directions);
-        verdict.apply_diagnosis(None);
-        verdict
-    };
-    let verdict = derive_verdict(&Plant { meter_gain: -1.0, ..Plant::default() }.fit_model(), 2.0, &merged);
-    assert_eq!((verdict.is_adopted(), verdict.estimated_gain), (false, None), "a reversed meter was adopted");
-    // Like the versions of earlier releases, `initial` has no directions.
-    assert!([merged, initial].iter().all(|version| derive_verdict(&MODELS[0], -2.0, version).is_adopted()));
-}
-
-/// See `journal/bugs/open/bug-late-site-adopts-reversed-meter.md`.
-#[test]
-#[should_panic(expected = "a reversed meter was adopted")]
-fn reversed_meter_is_refused_under_a_version_without_effect_signs() {
-    let version = GlobalModel::create_initial(&TASK, None, &Settings::default()).unwrap();
-    let model = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
-    let mut verdict = derive_policy(&model, 2.0).verdict;
-    model.apply_effect_directions(&mut verdict, &EffectDirections::from_model(&version));
-    assert!(!verdict.is_adopted(), "a reversed meter was adopted");
+        assert!(verdict.is_adopted(), "{verdict:?}");
+        verdict.apply_clearance(signs, &model.get_evaluator().list_mean_effects());
+        assert_eq!(verdict.kind, expected, "margin {margin}, signs {signs:?}");
+    }
 }
 
 #[test]
@@ -253,24 +237,6 @@ fn policy_file_keeps_an_operators_compensation_for_a_fault() {
             violation_count += usize::from(delivered - heat_loss < MIN_TEMPERATURE);
         }
         assert_eq!(violation_count, 0, "the file added violations with heat_loss {heat_loss}");
-    }
-}
-
-/// See `journal/bugs/open/bug-honest-plant-counts-as-opposed.md`.
-#[test]
-#[should_panic(expected = "the plant with margin -10 counts as opposed")]
-fn honest_plant_beyond_its_optimum_is_not_opposed() {
-    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
-    let directions = EffectDirections::new(sites.iter().map(|effects| (&effects[..], false)));
-    for margin in [0.0, -10.0] {
-        let mut log = Plant { margin, ..Plant::default() }.simulate_log();
-        // Unmet demand has a cost from 5 K below the curve, which the other plants never reach.
-        for row in 0..ROW_COUNT {
-            let shortfall = (75.0 - log.get_observation(row)[0] - log.actions[row]).max(0.0);
-            log.rewards[row] -= 2.0 * COST_PER_KELVIN * shortfall;
-        }
-        let effects = SiteModel::from_log(&TASK, &log).unwrap().get_evaluator().list_mean_effects();
-        assert!(!directions.is_opposed(&effects), "the plant with margin {margin} counts as opposed");
     }
 }
 

@@ -151,8 +151,12 @@ fn policy_acts_only_under_a_lease_of_this_boot_that_has_not_expired() {
     assert_eq!(site.find_problem(), "");
     site.reboot_machine();
     assert!(site.find_problem().contains("has no lease"));
-    let without_config = LeaseCheck::new(&SiteConfig::default(), &site.get_policy_path());
-    assert!(without_config.find_problem().unwrap().contains("has no lease"));
+    let link = site.root.path().join("current.onnx");
+    std::os::unix::fs::symlink(site.get_policy_path(), &link).unwrap();
+    for path in [site.get_policy_path(), link, site.store.latest_directory.0.join(POLICY_FILE)] {
+        let without_config = LeaseCheck::new(&SiteConfig::default(), &path);
+        assert!(without_config.find_problem().unwrap().contains("has no lease"), "{path:?}");
+    }
     site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), true).unwrap();
     assert!(site.find_problem().contains("has no lease"), "a cluster that is being restored grants none");
     for (time, expected) in [

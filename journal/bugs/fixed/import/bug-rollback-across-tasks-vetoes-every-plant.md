@@ -1,6 +1,6 @@
 # A rollback to a release with another reward made every plant refuse it
 
-**Found by** the tester of [the fix for reversed meters](../../open/bug-merged-site-adopts-reversed-meter.md), which caused it. No release has it.
+**Found by** the tester of [the fix for reversed meters](../site/bug-merged-site-adopts-reversed-meter.md), which caused it. No release has it.
 
 **Symptom.** A run read a cost column as its reward, and the operator rolled back. Three honest plants of three then refused the earlier version as having a reversed meter.
 

@@ -13,4 +13,4 @@ stays excluded while none of its actions has three voters.
 **Test.** `a_site_stays_flagged_in_a_round_with_too_few_sites_for_a_comparison`.
 
 **Cost.** The merge state keeps its format, so it does not say why a site was excluded: inflated gradients are called `reversed_effect` in such
-a round. A run whose first rounds have only two sites still [cannot compare them](../../open/bug-wrong-meter-in-a-fleet-of-two.md).
+a round. A run whose first rounds have only two sites still [cannot compare them](../site/bug-wrong-meter-in-a-fleet-of-two.md).

@@ -7,6 +7,6 @@ neither, but each finds its effects opposite to the fleet's.
 
 **Fix.** Both call `find_verdict_problem`. The heartbeat carries the finding only as its reason, so that text is a constant.
 
-**Limit.** [An honest plant beyond its optimum](../../open/bug-honest-plant-counts-as-opposed.md) is listed too: one of six in that fleet. The remedy says so.
+**Limit.** [An honest plant beyond its optimum](bug-honest-plant-counts-as-opposed.md) is listed too: one of six in that fleet. The remedy says so.
 
 **Test.** `test_plant_with_opposite_effects_needs_attention`.

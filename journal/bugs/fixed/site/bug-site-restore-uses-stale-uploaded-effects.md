@@ -3,7 +3,7 @@
 **Fixed** with the [site lease](../../../decisions/site/site-lease.md): the site no longer records its uploads' effects. The lease has the fleet's signs, and each derivation
 compares the present log with them. `test_clearance_covers_only_the_effects_that_agree_with_its_merge` restores a backup from before the first upload. The rest of this entry describes release 0.3.0.
 
-**Found by** the tester of [the fix for reversed meters](../../open/bug-merged-site-adopts-reversed-meter.md), which caused the refusal below. No release has that.
+**Found by** the tester of [the fix for reversed meters](bug-merged-site-adopts-reversed-meter.md), which caused the refusal below. No release has that.
 
 **Symptom.** A site was backed up, uploaded an effect with the other sign, and was restored. Until the next run, it refused the release on its correct log, and adopted it on the reversed log of the backup.
 

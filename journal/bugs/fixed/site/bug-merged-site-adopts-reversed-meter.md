@@ -1,7 +1,7 @@
-# A site that a merge has used can adopt a policy on a reversed meter (partly open)
+# A site that a merge has used can adopt a policy on a reversed meter
 
-**Known issue (harm to a plant).** A plant with a reversed meter can adopt a release if no version of the task has merged three
-sites yet.
+**Fixed** by the [clearance](../../../decisions/site/clearance.md), which a merge of two sites does not give. The tests are `test_fleet_of_two_adopts_only_with_a_verified_meter`,
+`test_merge_of_two_sites_clears_no_reversed_meter_and_keeps_a_clearance` and `test_clearance_covers_only_the_effects_that_agree_with_its_merge`. The rest of this entry describes release 0.3.0.
 
 **Found by** the tester of the [effect signs](bug-late-site-adopts-reversed-meter.md). 7b0d684 adopts in all three cases too.
 
@@ -36,4 +36,4 @@ An honest plant whose mean effect changes sign between two merges counts as oppo
 opposite sides of an optimum, so a rule that refuses the reversed meter refuses those too. Refusing both while a third site is absent was rejected, since enrolling a third
 plant would stop two that adopt. The expected failure is `test_merged_site_with_a_reversed_meter_adopts_no_release[False]`.
 
-**Still open: [a restored backup from before the site's first upload](../fixed/site/bug-site-restore-uses-stale-uploaded-effects.md).** The current log then counts as the judged one.
+**Still open: [a restored backup from before the site's first upload](bug-site-restore-uses-stale-uploaded-effects.md).** The current log then counts as the judged one.

@@ -1,9 +1,9 @@
-# A plant with a reversed meter adopts a release before its first merge (partly open)
+# A plant with a reversed meter adopts a release before its first merge
 
-**Known issue (harm to a plant).** A plant with a reversed meter can adopt a version that an earlier release published, if no
-round has merged its current log. After an upgrade, run a night before a new plant follows advice.
+**Fixed** by the [clearance](../../../decisions/site/clearance.md), which a site lacks until a merge has used it. The tests are
+`test_late_site_adopts_only_after_a_merge_and_not_with_a_reversed_meter` and `reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clearance`. The rest of this entry describes release 0.3.0.
 
-**Found by** the [second reader](../../measurements/second-reading.md) of the changed tests, and reproduced by a developer. It is a regression from 0.2.0.
+**Found by** the [second reader](../../../measurements/second-reading.md) of the changed tests, and reproduced by a developer. It is a regression from 0.2.0.
 
 **Symptom.** Five honest plants train for a night of four rounds. A sixth then enrols. Its meter is reversed, and its supply is 6 to 9 K below
 theirs. Each plant has 6,000 rows, and its true cost rises by 0.05 per kelvin. Replicas and agents are separate processes.
@@ -19,7 +19,7 @@ theirs. Each plant has 6,000 rows, and its true cost rises by 0.05 per kelvin. R
 So the harm needs a shared policy that points the way in which the wrong meter shows a saving. The supervisor reads the same meter, so by the code
 it sees no loss. 0.2.0 was not safe either: on a task without declared roles, with four honest plants and minimal networks, its late plant adopted in the one run.
 
-**Cause.** In 0.2.0 each version carried the [fleet's prior](../../decisions/learner/own-log-policies.md), with which the derivation compared the plant's effects. Then only a
+**Cause.** In 0.2.0 each version carried the [fleet's prior](../../../decisions/learner/own-log-policies.md), with which the derivation compared the plant's effects. Then only a
 merge compared them (`EffectDirections`, in `crates/round/src/decision.rs`). The site view's `diagnosis` is `None` both for a site that a merge found
 sound and for one that none has seen, and `Verdict::apply_diagnosis` accepts both. By the code, the same held for a site whose uploads miss
 every round, and for a meter that is reversed after the site's last merge.
