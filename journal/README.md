@@ -11,6 +11,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica
 - [cluster-clock](decisions/cluster/cluster-clock.md): The cluster's clock, and what a node reports
 - [command-scaling](decisions/cluster/command-scaling.md): The time of a node's removal
+- [decision-log](decisions/cluster/decision-log.md): A signed chain of decisions, and one `recover` command
 - [failed-fsync](decisions/cluster/failed-fsync.md): After a failed fsync, trust only the disk
 - [fault-test](decisions/cluster/fault-test.md): The black-box fault test
 - [fleet-check-protocol](decisions/cluster/fleet-check-protocol.md): How the fleet check reaches the ledger
@@ -111,15 +112,12 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
-- [backup-test-captures-sites](bugs/open/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
-- [backup-test-stops-cluster-after-move](bugs/open/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
 - [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
 - [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
 - [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
-- [fast-clock-at-restore-blocks-next-restore](bugs/open/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore, open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
@@ -129,7 +127,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
-- [isolated-old-majority](bugs/open/bug-isolated-old-majority.md): An old majority's work after an override (J11, partly open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [merged-header-reads-minimum](bugs/open/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
@@ -137,7 +134,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [missing-file-at-daylight-saving](bugs/open/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time (partly open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
 - [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
-- [newer-backup-refuses-restored-history](bugs/open/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history, partly open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
@@ -155,22 +151,15 @@ One file for each design decision, measurement and bug, with the options that we
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [resting-constraint-declined](bugs/open/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen (partly open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
-- [restore-keeps-revoked-node](bugs/open/bug-restore-keeps-revoked-node.md): A replica that was revoked after the backup stays a voter after the restore (open)
-- [restore-keeps-version-released-twice](bugs/open/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A restore loses the upload records after its backup (open)
 - [restore-of-other-clusters-backup](bugs/open/bug-restore-of-other-clusters-backup.md): `restore` accepted another cluster's backup (partly open)
-- [restore-reverts-task](bugs/open/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task (partly open)
-- [restore-without-signing-key](bugs/open/bug-restore-without-signing-key.md): A restored backup of 0.1.0 accepts any version (J25, open)
 - [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
-- [revoked-site-counts-against-attestation](bugs/open/bug-revoked-site-counts-against-attestation.md): A site that a restored cluster revoked counts against its attestation (open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [second-forced-restore-reuses-versions](bugs/open/bug-second-forced-restore-reuses-versions.md): A second forced restore, from a newer backup, reused version numbers (partly open)
 - [sensor-frozen-at-an-extreme](bugs/open/bug-sensor-frozen-at-an-extreme.md): A sensor that froze at 0 or at an extreme was accepted (partly open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
 - [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
-- [signing-key-not-rotated](bugs/open/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8, partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
@@ -185,7 +174,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
 - [two-minute-feed-hides-metered-loss](bugs/open/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured (partly open)
-- [unconfirmed-clock-dates-requests](bugs/open/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests (partly open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
@@ -202,6 +190,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-replaced-after-disk-rollback](bugs/fixed/cluster/bug-backup-replaced-after-disk-rollback.md): `backup` replaced a backup that held a withdrawal which the cluster had lost
 - [backup-replaces-fuller-backup](bugs/fixed/cluster/bug-backup-replaces-fuller-backup.md): A backup of the cluster replaced one that held more
 - [backup-replaces-task-with-outdated-copy](bugs/fixed/cluster/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one
+- [backup-test-captures-sites](bugs/fixed/cluster/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites)
+- [backup-test-stops-cluster-after-move](bugs/fixed/cluster/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move)
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
@@ -224,6 +214,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failed-call-keeps-outdated-check](bugs/fixed/cluster/bug-failed-call-keeps-outdated-check.md): One failed call let a leader keep an outdated check
 - [failed-renewal-hides-expiry](bugs/fixed/cluster/bug-failed-renewal-hides-expiry.md): A renewal that the site cannot store hides the certificate's expiry
 - [failover-drops-release](bugs/fixed/cluster/bug-failover-drops-release.md): A change of the leader in a run's last round dropped the release
+- [fast-clock-at-restore-blocks-next-restore](bugs/fixed/cluster/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore)
 - [fast-site-clock-repeats-renewal](bugs/fixed/cluster/bug-fast-site-clock-repeats-renewal.md): A site whose clock is far ahead renews its certificate every 10 s
 - [forbidden-release-after-restore](bugs/fixed/cluster/bug-forbidden-release-after-restore.md): After a restore, a policy outside the task's new limits kept the release
 - [forced-restore-ignores-late-withdrawal](bugs/fixed/cluster/bug-forced-restore-ignores-late-withdrawal.md): After a forced restore, a late site's withdrawal and revocations were discarded
@@ -241,6 +232,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
+- [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
 - [large-heartbeat](bugs/fixed/cluster/bug-large-heartbeat.md): One large heartbeat broke the replicas' pings
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
@@ -259,6 +251,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
 - [new-policy-skips-gate](bugs/fixed/cluster/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate
+- [newer-backup-refuses-restored-history](bugs/fixed/cluster/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 - [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed
 - [no-withdrawal-after-restore-of-early-backup](bugs/fixed/cluster/bug-no-withdrawal-after-restore-of-early-backup.md): After the restore of a backup without versions, `releases withdraw` was refused
 - [node-list-without-leader](bugs/fixed/cluster/bug-node-list-without-leader.md): `nodes list` showed no leader
@@ -283,12 +276,16 @@ One file for each design decision, measurement and bug, with the options that we
 - [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
 - [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
 - [restore-ignores-re-enrolled-site](bugs/fixed/cluster/bug-restore-ignores-re-enrolled-site.md): A restore did not wait for a site that had enrolled again (restore-ignores-re-enrolled-site)
+- [restore-keeps-revoked-node](bugs/fixed/cluster/bug-restore-keeps-revoked-node.md): A replica that was revoked after the backup stays a voter after the restore
+- [restore-keeps-version-released-twice](bugs/fixed/cluster/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice
 - [restore-lifts-suspension](bugs/fixed/cluster/bug-restore-lifts-suspension.md): A restore lifted a suspension that the backup held
 - [restore-lifts-veto](bugs/fixed/cluster/bug-restore-lifts-veto.md): A restore lifted a plant's veto
 - [restore-repeats-scheduled-night](bugs/fixed/cluster/bug-restore-repeats-scheduled-night.md): A restore repeated a scheduled night (restore-repeats-scheduled-night)
+- [restore-reverts-task](bugs/fixed/cluster/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task
 - [restore-revives-token](bugs/fixed/cluster/bug-restore-revives-token.md): A restore revived a used enrolment token, or a revoked site
 - [restore-revives-unused-token](bugs/fixed/cluster/bug-restore-revives-unused-token.md): A restore revived a token that was revoked, replaced or used after the backup
 - [restore-with-clock-behind](bugs/fixed/cluster/bug-restore-with-clock-behind.md): A forced restore with a clock that was behind reused numbers
+- [restore-without-signing-key](bugs/fixed/cluster/bug-restore-without-signing-key.md): A restored backup of 0.1.0 accepts any version (J25)
 - [returned-list-invalidates-new-token](bugs/fixed/cluster/bug-returned-list-invalidates-new-token.md): A returned list invalidated a token from after the restore
 - [returned-task-blocks-replica](bugs/fixed/cluster/bug-returned-task-blocks-replica.md): One site's returned task blocked a replica
 - [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
@@ -296,6 +293,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [revoked-operator-finishes-request](bugs/fixed/cluster/bug-revoked-operator-finishes-request.md): A revoked operator finished a request
 - [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
 - [revoked-site-blocks-restore](bugs/fixed/cluster/bug-revoked-site-blocks-restore.md): A revoked site blocked a restore
+- [revoked-site-counts-against-attestation](bugs/fixed/cluster/bug-revoked-site-counts-against-attestation.md): A site that a restored cluster revoked counts against its attestation
 - [rollback-after-forced-restore-ends-held-policy](bugs/fixed/cluster/bug-rollback-after-forced-restore-ends-held-policy.md): After a forced restore, a late site misjudged the restored cluster's releases
 - [rollback-lost-with-its-model](bugs/fixed/cluster/bug-rollback-lost-with-its-model.md): A held site kept a rolled-back policy after a restore
 - [rollback-of-ledger-version-1](bugs/fixed/cluster/bug-rollback-of-ledger-version-1.md): Rollbacks during and after the upgrade from 0.1.0
@@ -310,12 +308,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [runs-wait-fails-during-restore](bugs/fixed/cluster/bug-runs-wait-fails-during-restore.md): `runs wait` failed during a restore
 - [runtime-record-deleted-across-namespaces](bugs/fixed/cluster/bug-runtime-record-deleted-across-namespaces.md): A node deleted the runtime records of nodes in other mount namespaces
 - [runtime-record-test](bugs/fixed/cluster/bug-runtime-record-test.md): The runtime record's corruption test failed now and then
+- [second-forced-restore-reuses-versions](bugs/fixed/cluster/bug-second-forced-restore-reuses-versions.md): A second forced restore, from a newer backup, reused version numbers
 - [second-restore-adopts-abandoned-branch](bugs/fixed/cluster/bug-second-restore-adopts-abandoned-branch.md): A second restore adopted versions that the first had abandoned
 - [second-restore-drops-late-sites-decisions](bugs/fixed/cluster/bug-second-restore-drops-late-sites-decisions.md): A second restore drops a late site's withdrawal and revocation
 - [second-restore-loses-withdrawal](bugs/fixed/cluster/bug-second-restore-loses-withdrawal.md): A second restore lost a withdrawal that was made during the first
 - [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
+- [signing-key-not-rotated](bugs/fixed/cluster/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8)
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
@@ -339,6 +339,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [test-restarts-node-on-open-port](bugs/fixed/cluster/bug-test-restarts-node-on-open-port.md): A cluster test restarted a node whose port was still open
 - [tests-under-overload](bugs/fixed/cluster/bug-tests-under-overload.md): Three tests failed on an overloaded machine
 - [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
+- [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests
 - [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads

@@ -1,6 +1,7 @@
 """Access control and parser fuzzing, through the API of a real cluster on loopback."""
 
 import asyncio
+import base64
 import json
 import random
 import re
@@ -14,6 +15,7 @@ import pytest
 from tools.fault_test.api import Client, compute_hash
 from tools.fault_test.deployment import Deployment, enrol_sites
 from tools.fault_test.history import Recorder
+from tools.fault_test.site_history import EMPTY_CURSOR
 from tools.fault_test.task import LEARNER_SETTINGS
 from tools.fault_test.uploads import create_upload, get_upload_path
 from tools.harness.https import create_tls_context
@@ -180,8 +182,8 @@ def test_raft_port_answers_only_nodes(cluster):
             host, int(port) + 1, ssl=create_tls_context(credentials_directory), server_hostname="node.pessimist.invalid"
         )
         try:
-            # A frame of 3 bytes: protocol version 1, no sender address, and the request for the node's report.
-            writer.write(struct.pack(">IBBB", 3, 1, 0, 0))
+            # Protocol version 2, no sender address, the request for the node's report, no sender, no generations.
+            writer.write(struct.pack(">I5B", 5, 2, 0, 0, 0, 0))
             return await reader.read(4096)
         except OSError:
             return b""
@@ -316,37 +318,36 @@ def test_fuzzed_uploads_get_a_verdict_and_do_not_stop_the_rounds(fuzz_cluster):
     cluster.run_coroutine(cluster.deployment.run_operator_command("audit"))
 
 
-def test_fuzzed_manifests_do_not_change_the_history_during_a_restore(fuzz_cluster, binary):
+def test_fuzzed_decisions_do_not_change_the_history_during_a_recovery(fuzz_cluster, binary):
     cluster, generator = fuzz_cluster, random.Random(0)
+    deployment, site = cluster.deployment, cluster.sites[FUZZ_SITES[0]]
+    replicas = list(deployment.replicas.values())
+    cluster.run_coroutine(deployment.run_node_command(replicas[0], "backup", "backup"))
     cluster.start_run()
-    replicas = list(cluster.deployment.replicas.values())
-    config, backup = str(replicas[0].directory / "coordinator.toml"), str(cluster.deployment.directory / "backup")
-    cluster.run_coroutine(cluster.deployment.run_operator_command("backup", backup, "--config", config))
+    page = cluster.call_cluster(site, "POST", "/v1/poll", request={"decisions": EMPTY_CURSOR}).body["decisions"]
+    page, manifests = page["page"]["page"], cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"]
     for replica in replicas:
         replica.kill_process()
-    cluster.run_coroutine(cluster.deployment.run_operator_command("restore", backup, "--config", config))
+    cluster.run_coroutine(deployment.recover_cluster(deployment.directory / "backup"))
     for replica in replicas:
+        deployment.install_epoch(replica)
         replica.start_process()
-    cluster.wait_for_status(lambda status: status["state"]["restore"])
-    site = cluster.sites[FUZZ_SITES[0]]
-    [text] = cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"]
-    # A child with the right parent hash is adopted by design, so the fuzzed child names another one.
-    child = json.loads(text) | {
-        "version": 1,
-        "kind": "merged",
-        "parent_version": 0,
-        "parent_hash": "0" * 64,
-        "round": 1,
-    }
+    cluster.operator = cluster.create_client(create_tls_context(deployment.directory / "cluster/operator"))
+    site.tls_context.load_verify_locations(deployment.directory / "cluster/operator/ca.pem")
+    state = cluster.wait_for_status(lambda status: status["state"]["restore"])["state"]
+
+    def mutate_text(text):
+        original = base64.b64decode(text)
+        while (data := mutate_bytes(generator, original)) == original:
+            pass
+        return base64.b64encode(data).decode()
+
     for _ in range(500):
-        manifest = generator.choice([json.loads(text), child])
-        fuzzed_text = generator.choice(
-            [
-                json.dumps(mutate_json(generator, manifest)),
-                mutate_bytes(generator, json.dumps(manifest).encode()).decode(errors="replace"),
-            ]
-        )
-        reply = cluster.call_cluster(site, "POST", "/v1/restore/manifests", request={"manifests": [fuzzed_text]})
-        assert reply.status in (400, 409), fuzzed_text
-    assert cluster.call_cluster(site, "POST", "/v1/restore/manifests", request={"manifests": [text]}).status == 204
-    assert cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"] == [text]
+        key = generator.choice(["statement", "signature", "records"])
+        fuzzed = {"statement": dict(page["statement"]), "records": list(page["records"])}
+        container, key = (fuzzed[key], -generator.randint(1, 2)) if key == "records" else (fuzzed["statement"], key)
+        container[key] = mutate_text(container[key])
+        assert cluster.call_cluster(site, "POST", "/v1/recovery/decisions", request={"latest": fuzzed}).status < 500
+    assert cluster.call_cluster(cluster.operator, "GET", "/v1/status").body["state"]["chain"] == state["chain"]
+    assert cluster.call_cluster(site, "POST", "/v1/recovery/decisions", request={"latest": page}).status == 200
+    assert cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"] == manifests

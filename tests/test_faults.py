@@ -52,7 +52,7 @@ CAMPAIGNS = {
     "operator": (
         3,
         1,
-        ["restart_removed_worker", "revoke_site", "override_without_model", "force_restore"],
+        ["restart_removed_worker", "revoke_site", "recover_without_model", "force_restore"],
         {"certificate_lifetime_seconds": 60},
     ),
     "fleet": (
@@ -103,7 +103,7 @@ CAMPAIGNS = {
     "mistakes": (
         3,
         1,
-        ["start_epoch_beside_majority", "restore_on_removed_replica", "restore_on_two_replicas", "copy_data_directory"],
+        ["start_epoch_beside_majority", "verify_backup_beside_cluster", "recover_twice", "copy_data_directory"],
         {},
     ),
     "duplicates": (3, 1, ["duplicate_operator_requests"], {}),

@@ -24,12 +24,12 @@ def test_night_finishes_a_restore_and_keeps_the_later_release(binary: Path, tmp_
     night = run_night(binary, task, output, *options, "3")
     assert night.process.returncode == 0, night.read_log()
     policy, versions = (output / "policy.onnx").read_bytes(), night.read_json("ledger.json")["versions"]
-    subprocess.run([binary, "restore", backup, *config], check=True)
+    subprocess.run([binary, "recover", backup, "--directory", output / "state"], check=True)
 
     # The restore cannot end without south's agent.
     (task / "sites/south.csv").rename(task / "sites/west.csv")
     with Night(binary, task, output, *options, "3") as night:
-        night.wait_for_text("finish the restore")
+        night.wait_for_text("finish the recovery")
         night.process.send_signal(signal.SIGINT)
         night.wait_for_exit()
     assert (output / "policy.onnx").read_bytes() == policy

@@ -109,7 +109,7 @@ def check_endpoints(cluster: TimedCluster) -> Results:
         ("an upload longer than declared", "too_large", "site", "PUT", f"{upload_path}{query}8", body),
         ("an upload with a header of 1 EiB", "exceeds the limit", "site", "PUT", f"{upload_path}{query}8", bad_header),
         ("a poll of 32 MiB", "too_large", "site", "POST", "/v1/poll", body),
-        ("a manifest of 1 MiB", "limit is 65536", "site", "POST", "/v1/restore/manifests", {"manifests": [task_text]}),
+        ("unrequested decisions of 32 MiB", "at most 262144 bytes", "site", "POST", "/v1/recovery/decisions", body),
         ("a task of 1 MiB", "limit is 1048576", "operator", "POST", "/v1/runs", long_task),
         ("a token for 1,000 years", "30 years", "operator", "POST", "/v1/sites/a/token", {"lifetime_seconds": 3 << 34}),
     ]:

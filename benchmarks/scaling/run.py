@@ -9,6 +9,7 @@ Each figure is one run. `site` is timed within `local`, and `demo` has a fixed s
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -23,16 +24,17 @@ import pyarrow.csv
 import pyarrow.parquet
 from blake3 import blake3
 
+from tools.fault_test.site_history import EMPTY_CURSOR
 from tools.fault_test.uploads import create_upload
 from tools.harness.cluster import find_free_address
 
-from .cluster import SETTINGS, SITE, TimedCluster
+from .cluster import REPLICA_NAMES, SETTINGS, SITE, TimedCluster
 from .plant import time_plant_commands
 from .processes import Runner, Timings, time_commands
 
 OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
-# `enrol`, `nodes add`, `nodes remove` and `finish-restore` are timed instead.
-OPERATIONS_OF_COMMANDS = {"enrol_site", "add_node", "remove_node", "finish_restore"}
+# `enrol`, `nodes add`, `nodes remove` and `recover --force` are timed instead.
+OPERATIONS_OF_COMMANDS = {"enrol_site", "add_node", "remove_node", "finish_recovery"}
 
 
 class Size(NamedTuple):
@@ -133,15 +135,10 @@ class EndpointTimer:
             if method == "GET" and operation not in self.seconds:
                 self.call_operation(operation)
 
-    def call_hand_back(self) -> None:
-        self.call_operation("restore_manifests", self.call_operation("list_manifests"))
-        self.call_operation("restore_model", self.call_operation("download_model"))
-        view = self.cluster.send_request("site", "POST", "/v1/poll", {}).parse_json()
-        self.call_operation("restore_revocations", {"revocations": view["revocations"]})
-        spec = json.loads(self.call_operation("get_run_description"))["spec"]
-        self.call_operation("restore_task", {"task_text": spec["task_text"]})
-        self.call_operation("restore_outcome", json.loads(self.call_operation("list_site_uploads"))[0])
-        self.call_operation("report_history", {"round": 1, "release": 0})
+    def call_hand_back(self, page: object, model: bytes) -> None:
+        epoch = json.loads(self.call_operation("return_decisions", {"latest": page}))["epoch"]
+        self.call_operation("return_model", model)
+        self.call_operation("report_site", {"epoch": epoch, "history": {"round": 1, "release": 0}})
 
     def list_timings(self) -> Timings:
         assert self.routes.keys() - self.seconds.keys() == OPERATIONS_OF_COMMANDS
@@ -212,10 +209,15 @@ def time_cluster(runner: Runner, size: Size) -> Timings:
         yield from time_operator_commands(cluster)
         yield from time_own_removal(cluster)
         yield from time_commands(runner, f"backup | backup {config}")
-    yield from time_commands(runner, f"restore | backup {config}", f"override-quorum | {config}")
+        view = cluster.send_request("site", "POST", "/v1/poll", {"decisions": EMPTY_CURSOR}).parse_json()
+        model = endpoints.call_operation("download_model")
+    yield from time_commands(runner, "recover --verify | backup", "recover | backup")
+    for name in REPLICA_NAMES:
+        cluster.install_epoch(name)
+    shutil.copy(cluster.root / "cluster/operator/ca.pem", cluster.root / SITE / "credentials")
     with cluster.run_replicas():
-        endpoints.call_hand_back()
-        yield from time_commands(runner, "finish-restore | --force")
+        endpoints.call_hand_back(view["decisions"]["page"]["page"], model)
+        yield from time_commands(runner, "recover --force")
         yield "nodes resume-without", cluster.time_resumption()
     yield from time_commands(runner, "cluster rotate-authority")
     yield from endpoints.list_timings()

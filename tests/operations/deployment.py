@@ -6,6 +6,7 @@ import fcntl
 import json
 import os
 import random
+import shutil
 import time
 
 from tools.harness.cluster import Cluster, find_free_address, wait_until
@@ -128,6 +129,12 @@ class Deployment(Cluster):
         """Returns the status and the body of a GET request."""
         reply = send_request(self.addresses[name], self.root / credentials, "GET", path)
         return reply.status, reply.body.decode(errors="replace")
+
+    def call_as_site(self, name, method, path, body=None):
+        """Calls node a with a stopped agent's key, under the current authority."""
+        directory = shutil.copytree(self.root / name / "credentials", self.root / "caller", dirs_exist_ok=True)
+        shutil.copy(self.root / "cluster/operator/ca.pem", directory)
+        return send_request(self.addresses["a"], directory, method, path, body)
 
     def wait_for_problem(self, name, kind):
         """Returns the message of the node's problem of this kind."""

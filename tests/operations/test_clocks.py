@@ -169,7 +169,7 @@ def test_late_site_follows_a_restored_cluster_whose_clock_is_behind_the_lost_one
     destroy_replicas(cluster, REPLICAS)
     cluster.environments.clear()
     restore_cluster(cluster)
-    for arguments in (["finish-restore", "--force"], ["releases", "withdraw"], ["releases", "create", 2]):
+    for arguments in (["recover", "--force"], ["releases", "withdraw"], ["releases", "create", 2]):
         cluster.run_command(*arguments)
     cluster.start_agent("north")
     wait_until(lambda: read_policy()["latest"]["version"] == 2, "the restored cluster's release")
@@ -202,17 +202,7 @@ def test_replica_without_the_clusters_time_dates_no_schedule_and_no_deadline(clu
     assert cluster.run_command("runs", "list")[0]["finish_by_ms"] / 1000 < time.time() + 3610
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        "withdraw",
-        "rollback",
-        pytest.param(
-            "create 1",
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its time is earlier"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("command", ["withdraw", "rollback", "create 1"])
 def test_restore_keeps_the_successor_of_a_release_that_is_dated_in_the_future(cluster, command):
     def restart_replicas(offset):
         for name in REPLICAS:
@@ -233,5 +223,4 @@ def test_restore_keeps_the_successor_of_a_release_that_is_dated_in_the_future(cl
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    if cluster.run_command("releases", "list")[0]["release"] != 3:
-        pytest.fail("the restore ignored release 3")
+    assert cluster.run_command("releases", "list")[0]["release"] == 3

@@ -1,70 +1,112 @@
-"""The state that a restore replaces."""
+"""Earlier epochs and old disks."""
 
-import time
+import shutil
 
-from deployment import Deployment
+import pytest
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, list_version_hashes, restore_cluster
+from test_returned_decisions import has_policy
 
 from tools.harness.cluster import wait_until
 
-CONFIG = ("--config", "coordinator.toml")
+
+def stop_replicas(cluster):
+    for name in REPLICAS:
+        cluster.stop_process(name)
 
 
-def restore_cluster(fleet: Deployment, directory: object, machine: str) -> dict[str, object]:
-    for name in "abc":
-        fleet.stop_process(name)
-    summary: dict[str, object] = fleet.run_command("restore", directory, *CONFIG, machine=machine)
-    for name in "abc":
-        fleet.start_node(name)
-    fleet.wait_for_nodes(3)
-    wait_until(lambda: fleet.run_command("status")["state"]["restore"] is None, "the end of the restore")
-    return summary
+def reboot_with_copy(cluster, source, destination):
+    for name in REPLICAS:
+        cluster.lose_power(name)
+    for name in REPLICAS:
+        shutil.rmtree(cluster.root / name / destination, ignore_errors=True)
+        shutil.copytree(cluster.root / name / source, cluster.root / name / destination)
+        cluster.start_node(name)
 
 
-def test_state_that_a_restore_replaced_can_be_restored(fleet: Deployment) -> None:
-    fleet.run_command("backup", fleet.root / "backup", *CONFIG, machine="a")
+def test_state_that_a_recovery_replaced_can_be_recovered(fleet):
+    create_backup(fleet)
     fleet.complete_run()
-    fleet.run_command("sites", "suspend", "west")
-    releases = fleet.run_command("releases", "list")
+    uploads = fleet.run_command("uploads", "--round", 3)
     leader = fleet.run_command("status")["leader"]
+    stop_replicas(fleet)
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
 
-    restore_cluster(fleet, fleet.root / "backup", "a")
-    assert fleet.get_site("west")["status"] == "active"
     [archive] = (fleet.root / leader / "data").glob("consensus.replaced-*")
-    assert restore_cluster(fleet, archive, leader)["missing_models"] == []
-    assert fleet.get_site("west")["status"] == "suspended"
-    assert fleet.run_command("releases", "list") == releases
+    stop_replicas(fleet)
+    assert restore_cluster(fleet, archive)["missing_models"] == []
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    assert fleet.run_command("uploads", "--round", 3) == uploads
 
 
-def restore_and_start_other_replicas(fleet: Deployment) -> None:
-    for name in "abc":
-        fleet.stop_process(name)
-    fleet.run_command("restore", fleet.root / "backup", *CONFIG, machine="a")
-    for name in "bc":
-        fleet.start_node(name)
-    wait_until(lambda: fleet.run_process("runs", "list").returncode == 0, "the quorum of b and c")
+def test_cluster_on_reverted_disks_stops_until_a_recovery_returns_the_withdrawal(cluster):
+    for name in ("north", "south"):
+        cluster.add_site(name)
+    cluster.wait_for_policy("south", cluster.complete_run()["released_version"])
+    reboot_with_copy(cluster, "data", "snapshot")
+    cluster.wait_for_nodes(3)
+    cluster.stop_process("south")
+    cluster.run_command("releases", "withdraw")
+    cluster.wait_for_health("north", "release", lambda release: release == 2)
+    reboot_with_copy(cluster, "snapshot", "data")
+
+    wait_until(lambda: "pessimist recover" in cluster.run_process("status").stderr, "the report of the lost decision")
+    for arguments in (["status"], ["audit"], ["releases", "create", 2], ["runs", "start", "--rounds", 1]):
+        assert cluster.run_process(*arguments).returncode == 1
+    assert cluster.run_process("audit", "--config", "site.toml", machine="north").returncode == 1
+    assert not has_policy(cluster, "north")
+
+    stop_replicas(cluster)
+    restore_cluster(cluster, "a/data")
+    cluster.start_agent("south")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    wait_until(lambda: not has_policy(cluster, "south"), "the withdrawal at south")
+    cluster.run_command("audit")
 
 
-def test_restore_applies_although_the_interrupted_run_has_continued(fleet: Deployment) -> None:
-    fleet.run_command("backup", fleet.root / "backup", *CONFIG, machine="a")
-    fleet.start_run(1000)
-    restore_and_start_other_replicas(fleet)
-    version = fleet.run_command("status")["state"]["latest_version"]
-    wait_until(lambda: fleet.run_command("status")["state"]["latest_version"] != version, "a publication")
-    fleet.start_node("a")
-    fleet.wait_for_nodes(3)
-    assert fleet.run_command("status")["state"]["epoch"] > 0
+def test_earlier_cluster_gets_no_site_that_has_reported_to_a_recovery(cluster):
+    cluster.add_site("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    create_backup(cluster)
+    stop_replicas(cluster)
+    for name in [*REPLICAS, "cluster"]:
+        shutil.copytree(cluster.root / name, cluster.root / f"earlier-{name}")
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+
+    stop_replicas(cluster)
+    for name in REPLICAS:
+        cluster.start_node(f"earlier-{name}")
+    options = ("--credentials", "earlier-cluster/operator")
+    wait_until(lambda: cluster.run_process("releases", "withdraw", *options).returncode == 0, "the earlier cluster")
+    assert "not a replica of this" in cluster.run_process("audit", "--config", "site.toml", machine="north").stderr
+    assert has_policy(cluster, "north")
 
 
-def test_abandoned_restore_yields_to_a_later_run_after_a_crash(fleet: Deployment) -> None:
-    fleet.run_command("backup", fleet.root / "backup", *CONFIG, machine="a")
-    restore_and_start_other_replicas(fleet)
-    fleet.complete_run()
-    # A restart forgets the last 3 s.
-    path, minimum_time = fleet.root / "b/data/service-intervals", time.time() + 3
-    wait_until(lambda: path.stat().st_mtime > minimum_time, "the record of the run")
-    for name in "bc":
-        fleet.kill_process(name)
-    for name in "abc":
-        fleet.start_node(name)
-    fleet.wait_for_nodes(3)
-    assert fleet.run_command("status")["state"]["epoch"] == 0
+def test_each_forced_recovery_uses_new_version_numbers(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    hashes = {}
+    for _ in range(2):
+        cluster.stop_process("north")
+        destroy_replicas(cluster, REPLICAS)
+        restore_cluster(cluster)
+        cluster.run_command("recover", "--force")
+        cluster.start_agent("north")
+        cluster.complete_run()
+        for version, version_hash in list_version_hashes(cluster).items():
+            assert hashes.setdefault(version, version_hash) == version_hash
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the operator has the new epoch's credentials")
+def test_operator_reaches_the_cluster_after_an_abandoned_recovery(cluster):
+    create_backup(cluster)
+    stop_replicas(cluster)
+    shutil.copytree(cluster.root / "cluster/operator", cluster.root / "earlier")
+    cluster.run_command("recover", "backup")
+    for name in REPLICAS:
+        cluster.start_node(name)
+    wait_until(lambda: cluster.run_process("runs", "list", "--credentials", "earlier").returncode == 0, "a quorum")
+    if cluster.run_process("runs", "list").returncode != 0:
+        pytest.fail("the operator cannot reach the cluster")

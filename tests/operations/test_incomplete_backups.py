@@ -1,7 +1,15 @@
 """Operation after the restore of a backup that lacks a model, or has no version at all."""
 
 import pytest
-from test_recovery import CONFIG, REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_recovery import (
+    CONFIG,
+    REPLICAS,
+    create_backup,
+    destroy_replicas,
+    find_backup_blob,
+    get_restore,
+    restore_cluster,
+)
 from test_returned_decisions import has_policy
 
 from tools.harness.cluster import wait_until
@@ -18,7 +26,7 @@ def test_backup_succeeds_without_a_model_only_if_a_restore_lost_it(cluster):
     cluster.complete_run()
     create_backup(cluster)
     lost_hash = get_old_model_hash()
-    (cluster.root / "backup/blobs/versions" / lost_hash).write_bytes(b"corrupt")
+    find_backup_blob(cluster.root / "backup", lost_hash).write_bytes(b"corrupt")
     destroy_replicas(cluster, REPLICAS)
     assert restore_cluster(cluster)["missing_models"] == [lost_hash]
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
@@ -33,12 +41,12 @@ def test_backup_fails_without_a_model_of_the_current_epoch_until_it_is_copied_ba
     cluster.add_site("north")
     cluster.complete_run()
     cluster.stop_process("north")
-    create_backup(cluster)
     model_path = "blobs/versions/" + cluster.run_command("versions", "list")[-2]["manifest"]["model_hash"]
     paths = [cluster.root / name / "data" / model_path for name in REPLICAS]
     wait_until(lambda: all(path.exists() for path in paths), "a copy on each replica")
     for name in REPLICAS:
         cluster.stop_process(name)
+    model = paths[0].read_bytes()
     for path in paths:
         path.unlink()
     for name in REPLICAS:
@@ -46,7 +54,7 @@ def test_backup_fails_without_a_model_of_the_current_epoch_until_it_is_copied_ba
     cluster.wait_for_nodes(3)
     arguments = ("backup", cluster.root / "second", *CONFIG)
     assert "no replica supplied 1 models" in cluster.run_process(*arguments, machine="b").stderr
-    paths[0].write_bytes((cluster.root / "backup" / model_path).read_bytes())
+    paths[0].write_bytes(model)
     cluster.run_command(*arguments, machine="b")
 
 
@@ -60,7 +68,7 @@ def test_withdrawal_needs_no_version_after_a_restore(cluster, is_forced):
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     if is_forced:
-        cluster.run_command("finish-restore", "--force")
+        cluster.run_command("recover", "--force")
     cluster.run_command("releases", "withdraw")
     cluster.start_agent("north")
     wait_until(lambda: not has_policy(cluster, "north"), "the removal of the policy")

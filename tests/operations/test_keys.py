@@ -80,7 +80,7 @@ def test_bootstrap_flag_creates_no_empty_cluster_after_all_disks_are_lost(cluste
     for name in "abc":
         cluster.start_node(name, "--bootstrap")
     result = cluster.run_process("status")
-    assert result.returncode == 1 and result.stdout.count("`pessimist restore`") == 3
+    assert result.returncode == 1 and result.stdout.count("`pessimist recover`") == 3
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

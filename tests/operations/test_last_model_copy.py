@@ -1,7 +1,6 @@
 """`nodes remove` distinguishes an unreachable copy of a model from a lost one."""
 
 import pytest
-from test_recovery import CONFIG, REPLICAS, create_backup, destroy_replicas
 
 from tools.harness.cluster import find_free_address, wait_until
 
@@ -32,20 +31,12 @@ def test_removal_of_a_silent_replica_that_may_hold_the_last_copy_is_refused(clus
         assert find_model("b").read_bytes() == find_model("c").read_bytes() != b"corrupt"
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_node_that_never_joined_holds_no_copy_unless_a_restore_admitted_it(cluster, is_restored):
+def test_node_that_never_joined_holds_no_copy(cluster):
     cluster.add_site("north")
     cluster.complete_run()
     cluster.stop_process("north")
     manifest = cluster.run_command("versions", "list")[-2]["manifest"]
-    if is_restored:
-        create_backup(cluster)
-        destroy_replicas(cluster, REPLICAS)
-        cluster.run_command("restore", cluster.root / "backup", *CONFIG, machine="a")
-        for name in "ab":
-            cluster.start_node(name)
-        cluster.wait_for_nodes(2)
-    paths = [cluster.root / name / "data/blobs/versions" / manifest["model_hash"] for name in "abc"[: 3 - is_restored]]
+    paths = [cluster.root / name / "data/blobs/versions" / manifest["model_hash"] for name in "abc"]
     wait_until(lambda: all(path.exists() for path in paths), "a copy on each replica")
     cluster.start_process(".", "nodes", "add", f"d={find_free_address()}")
     wait_until(lambda: len(cluster.run_command("status")["nodes"]) == 4, "the admission of d")
@@ -54,5 +45,3 @@ def test_node_that_never_joined_holds_no_copy_unless_a_restore_admitted_it(clust
         path.write_bytes(b"corrupt")
 
     cluster.run_command("nodes", "remove", "d")
-    if is_restored:
-        assert "c may hold the last copy" in cluster.run_process("nodes", "remove", "c").stderr

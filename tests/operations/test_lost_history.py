@@ -1,11 +1,8 @@
 """What a restore recovers of the history after its backup, and what a later backup keeps."""
 
-import contextlib
-import json
 import os
 import shutil
 import subprocess
-import time
 
 import pytest
 from deployment import TASK
@@ -20,7 +17,6 @@ from test_recovery import (
 )
 
 from tools.harness.cluster import wait_until
-from tools.harness.https import send_request
 
 
 def complete_restore(cluster):
@@ -48,8 +44,7 @@ def backed_up_cluster(cluster):
     return cluster
 
 
-@pytest.mark.parametrize("first_contact", ["poll", "enrolment"])
-def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(backed_up_cluster, first_contact):
+def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(backed_up_cluster):
     cluster = backed_up_cluster
     cluster.stop_process("north")
     cluster.run_command("sites", "suspend", "north")
@@ -60,16 +55,9 @@ def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     cluster.start_agent("north")
-    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-
-    if first_contact == "poll":
-        assert cluster.run_process("site", "--config", "site.toml", machine="south").returncode == 77
-        assert get_restore(cluster)["awaited_sites"] == ["south"]
-    cluster.prepare_site("south")
-    cluster.enrol_site("south").check_returncode()
-    assert get_restore(cluster)["awaited_sites"] == ["south"]
     cluster.start_agent("south")
     wait_until(lambda: get_restore(cluster) is None, "the report of south")
+    assert cluster.get_site("north")["status"] == "suspended"
     cluster.complete_run()
     new_hashes = list_version_hashes(cluster)
     assert sorted(new_hashes) == list(range(10)) and hashes.items() <= new_hashes.items()
@@ -82,8 +70,9 @@ def test_site_that_was_offline_gets_the_withdrawal_that_the_backup_lacks(backed_
     cluster.stop_process("west")
     cluster.run_command("releases", "withdraw")
     wait_until(lambda: not show_policy(cluster, "north")["has_policy"], "the withdrawal at north")
-    complete_restore(cluster)
-    cluster.add_site("west")
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    cluster.start_agent("west")
     wait_until(lambda: not show_policy(cluster, "west")["has_policy"], "the withdrawal at west")
 
 
@@ -98,14 +87,14 @@ def test_restore_recovers_the_withdrawal_that_only_a_later_site_saw(backed_up_cl
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     cluster.start_agent("north")
-    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    cluster.add_site("south")
+    wait_until(lambda: "north" not in (get_restore(cluster) or {}).get("awaited_sites", []), "the report of north")
+    cluster.start_agent("south")
     wait_until(lambda: not show_policy(cluster, "north")["has_policy"], "the withdrawal at north")
 
 
 def test_restored_cluster_reports_what_may_be_outdated_and_blames_no_site(backed_up_cluster):
     def get_outdated_flags():
-        view = send_request(cluster.addresses["a"], cluster.root / "north/credentials", "POST", "/v1/poll", {})
+        view = cluster.call_as_site("north", "POST", "/v1/poll", {})
         return [view.parse_json()[key] for key in ["is_release_withheld", "is_diagnosis_outdated"]]
 
     cluster = backed_up_cluster
@@ -137,7 +126,7 @@ def test_backup_is_not_replaced_by_a_cluster_that_has_only_its_manifests(backed_
     cluster.run_command("backup", "../newer", *CONFIG, machine="b")
     complete_restore(cluster)
     result = cluster.run_process("backup", "../newer", *CONFIG, machine="b")
-    assert result.returncode == 1 and "an upload list of version 4 that the cluster lacks" in result.stderr
+    assert result.returncode == 1 and "that the cluster lacks" in result.stderr
     assert create_backup(cluster)["latest_version"] == 6
 
 
@@ -153,12 +142,13 @@ def test_backup_is_not_replaced_after_every_disk_has_reverted_to_a_snapshot(back
             cluster.start_node(name)
         cluster.wait_for_nodes(len(REPLICAS))
 
+    cluster.stop_process("north")
     reboot_with_copy("data", "snapshot")
     cluster.run_command("releases", "withdraw")
     cluster.run_command("backup", "../newer", *CONFIG, machine="b")
     reboot_with_copy("snapshot", "data")
     result = cluster.run_process("backup", "../newer", *CONFIG, machine="b")
-    assert result.returncode == 1 and "a release 2 that the cluster lacks" in result.stderr
+    assert result.returncode == 1 and "that the cluster lacks" in result.stderr
 
 
 def test_wait_for_the_next_run_skips_the_lost_runs(backed_up_cluster):
@@ -181,7 +171,7 @@ def test_write_protected_backup_is_not_replaced_by_one_that_holds_less(backed_up
     install_next_version(cluster)
     cluster.run_command("backup", "../newer", *CONFIG, machine="b")
     complete_restore(cluster)
-    (cluster.root / "newer/ledger.redb").chmod(0o400)
+    (cluster.root / "newer/backup.json").chmod(0o400)
     command = ["setpriv", "--bounding-set=-dac_override", cluster.binary, "backup", "../newer", *CONFIG]
     result = subprocess.run(command, cwd=cluster.root / "b", capture_output=True, text=True)
     assert result.returncode == 1 and "that the cluster lacks" in result.stderr
@@ -209,34 +199,3 @@ def test_restore_recovers_the_uploads_after_the_backup(backed_up_cluster):
     install_next_version(backed_up_cluster)
     complete_restore(backed_up_cluster)
     assert backed_up_cluster.get_site("north")["statistics"]["last_upload_round"] == 6
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a site takes a backup test for a real restore")
-def test_site_that_reached_a_backup_test_gets_the_clusters_withdrawal(backed_up_cluster):
-    cluster = backed_up_cluster
-    cluster.stop_process("north")
-    cluster.run_command("nodes", "remove", "c")
-    for name in "ab":
-        cluster.stop_process(name)
-    destroy_replicas(cluster, "c")
-    path = cluster.root / "c/coordinator.toml"
-    header, *entries = path.read_text().split("[[nodes]]")
-    path.write_text(f"{header}[[nodes]]{entries[-1]}")
-    cluster.run_command("restore", cluster.root / "backup", *CONFIG, machine="c")
-    cluster.start_node("c", "--sole-replica")
-    cluster.start_agent("north")
-
-    def has_restore_ended():
-        with contextlib.suppress(ConnectionError):
-            status, body = cluster.call_node("c", "/v1/status", "cluster/operator")
-            return status == 200 and json.loads(body)["state"]["restore"] is None
-
-    wait_until(has_restore_ended, "the report of north to the backup test")
-    for name in "ab":
-        cluster.start_node(name)
-    wait_until(lambda: cluster.run_process("releases", "withdraw").returncode == 0, "the withdrawal")
-    deadline = time.monotonic() + 10
-    while show_policy(cluster, "north")["has_policy"]:
-        if time.monotonic() > deadline:
-            pytest.fail("north keeps the withdrawn policy")
-        time.sleep(0.5)

@@ -226,18 +226,3 @@ def test_node_of_another_cluster_is_neither_added_nor_announced(cluster):
     cluster.wait_for_health("north", "agent_version")
     for directory in ("north/credentials", "cluster/operator"):
         assert read_addresses(cluster, directory) == {cluster.addresses[name] for name in "abc"}
-
-
-def test_new_credentials_ignore_a_node_that_tests_a_backup(cluster):
-    cluster.run_command("backup", "../backup", "--config", "coordinator.toml", machine="a")
-    cluster.addresses["d"] = find_free_address()
-    cluster.run_command("cluster", "create-node", f"d={cluster.addresses['d']}", "--task", "task")
-    cluster.copy_node_directory("d")
-    path = cluster.root / "d/coordinator.toml"
-    header, *entries = path.read_text().split("[[nodes]]")
-    path.write_text(f"{header}[[nodes]]{entries[-1]}")
-    cluster.run_command("restore", "../backup", "--config", "coordinator.toml", machine="d")
-    cluster.start_node("d")
-    wait_until((cluster.root / "d/credentials/joined.txt").exists, "the restored cluster")
-    cluster.run_command("cluster", "issue", "second", "--credentials", "second")
-    assert read_addresses(cluster, "second") == {cluster.addresses[name] for name in "abc"}

@@ -26,7 +26,7 @@ def test_waiver_is_refused_if_a_site_has_seen_what_only_the_silent_replica_has(c
     cluster.start_node("b")
     cluster.wait_for_problem("b", "awaited_replica")
     cluster.start_node("a")
-    remedy = "override-quorum" if is_disk_old else "resume-without c"
+    remedy = "pessimist recover" if is_disk_old else "resume-without c"
     wait_until(lambda: remedy in cluster.wait_for_problem("a", "awaited_replica"), f"the remedy {remedy}")
     if not is_disk_old:
         # Each running replica must accept the waiver, and b does so once its poll has reached a.

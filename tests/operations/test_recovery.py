@@ -1,4 +1,4 @@
-"""Backup, restore and the operator's override."""
+"""`pessimist backup` and `pessimist recover`."""
 
 import json
 import shutil
@@ -41,12 +41,17 @@ def destroy_replicas(fleet, names):
         shutil.rmtree(fleet.root / name / "data")
 
 
-def restore_cluster(fleet):
-    summary = fleet.run_command("restore", fleet.root / "backup", *CONFIG, machine="a")
+def restore_cluster(fleet, source="backup", *arguments):
+    summary = fleet.recover_cluster(source, *arguments)
     for name in REPLICAS:
-        fleet.start_node(name, "--bootstrap")
+        fleet.start_node(name)
     fleet.wait_for_nodes(3)
     return summary
+
+
+def find_backup_blob(directory, blob_hash):
+    [path] = directory.glob(f"blobs/encrypted/{blob_hash}-*")
+    return path
 
 
 def get_restore(fleet):
@@ -58,8 +63,9 @@ def test_restore_recovers_newer_versions_from_the_sites(fleet):
     assert create_backup(fleet)["latest_version"] == 3
     fleet.complete_run()
     models = {version["manifest"]["model_hash"] for version in fleet.run_command("versions", "list")}
-    assert create_backup(fleet) == {"epoch": 0, "latest_version": 6, "model_count": len(models), "missing_models": []}
-    assert models <= {path.name for path in (fleet.root / "backup/blobs/versions").iterdir()}
+    expected = {"epoch": 0, "latest_version": 6, "model_count": len(models), "missing_models": [], "is_encrypted": True}
+    assert create_backup(fleet) == expected
+    assert all(find_backup_blob(fleet.root / "backup", model) for model in models)
     hashes = complete_run_at_all_sites(fleet)
     destroy_replicas(fleet, REPLICAS)
 
@@ -71,7 +77,6 @@ def test_restore_recovers_newer_versions_from_the_sites(fleet):
     fleet.complete_run()
     new_hashes = list_version_hashes(fleet)
     assert sorted(new_hashes) == list(range(13)) and hashes.items() <= new_hashes.items()
-    # The restored replica was the only one with the old models, so this shows that the others copied them.
     fleet.stop_process("a")
     fleet.run_command("versions", "export", 2, "old.onnx")
     result = fleet.run_process("audit", "--json")
@@ -80,7 +85,7 @@ def test_restore_recovers_newer_versions_from_the_sites(fleet):
     fleet.run_command("audit", "--config", "site.toml", machine="north")
 
 
-def test_backup_alone_restores_the_cluster_with_the_outcomes_that_sites_were_told(fleet):
+def test_backup_and_root_restore_the_cluster_with_the_outcomes_that_sites_were_told(fleet):
     fleet.stop_process("south")
     fleet.stop_process("west")
     fleet.start_run(3)
@@ -91,12 +96,12 @@ def test_backup_alone_restores_the_cluster_with_the_outcomes_that_sites_were_tol
     fleet.wait_for_policy("north", fleet.run_command("runs", "wait", 1)["run"]["released_version"])
     for name in REPLICAS:
         fleet.stop_process(name)
+    (fleet.root / "cluster/root").rename(fleet.root / "safe")
     for name in [*REPLICAS, "cluster", "task"]:
         shutil.rmtree(fleet.root / name)
 
-    fleet.run_command("cluster", "create", "--from-backup", "backup")
-    for name in REPLICAS:
-        fleet.copy_node_directory(name)
+    assert "backup-key.txt" in fleet.run_process("recover", "backup").stderr
+    shutil.copytree(fleet.root / "safe", fleet.root / "cluster/root")
     restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
     [upload] = fleet.run_command("uploads", "--round", 1)
@@ -105,7 +110,6 @@ def test_backup_alone_restores_the_cluster_with_the_outcomes_that_sites_were_tol
     assert sorted(list_version_hashes(fleet)) == list(range(7))
     fleet.run_command("audit")
     fleet.run_command("audit", "--config", "site.toml", machine="north")
-    assert (fleet.root / "backup/authority/ca-key.pem").stat().st_mode & 0o077 == 0
 
 
 def test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked(deployment):
@@ -113,11 +117,12 @@ def test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked(dep
     deployment.run_command("cluster", "issue", "second", "--credentials", "second")
     deployment.run_command("keys", "revoke", "operator", "operator", "--credentials", "second")
     deployment.run_command("backup", deployment.root / "backup", *CONFIG, machine="a")
-    deployment.run_command("cluster", "create", "--from-backup", "backup", "--directory", "recreated")
-    deployment.run_command("versions", "list", "--credentials", "recreated/operator")
+    deployment.stop_process("a")
+    deployment.recover_cluster("backup")
+    deployment.start_node("a", "--sole-replica")
+    deployment.run_command("versions", "list")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a returned revocation removes no member")
 def test_restore_removes_a_replica_that_was_revoked_after_the_backup(cluster):
     cluster.add_site("north")
     cluster.complete_run()
@@ -127,15 +132,11 @@ def test_restore_removes_a_replica_that_was_revoked_after_the_backup(cluster):
     cluster.wait_for_health("north", "release", lambda installed: installed == release)
     cluster.stop_process("north")
     destroy_replicas(cluster, REPLICAS)
-    for name in REPLICAS:
-        shutil.rmtree(cluster.root / name)
-        cluster.copy_node_directory(name)
     restore_cluster(cluster)
     cluster.start_agent("north")
     wait_until(lambda: "node c" in cluster.run_command("keys", "list"), "the returned revocation")
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    if any(node["member"] and node["member"]["name"] == "c" for node in cluster.run_command("nodes", "list")):
-        pytest.fail("the revoked replica is a member")
+    wait_until(lambda: len(cluster.run_command("nodes", "list")) == 2, "the removal of the revoked replica")
 
 
 def test_restore_keeps_a_later_revocation_and_holds_releases(fleet):
@@ -162,23 +163,26 @@ def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
         fleet.stop_process(name)
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
-    path, history = "/v1/restore/history?epoch=1", {"round": 0, "release": 0}
-    assert send_request(fleet.addresses["a"], fleet.root / "north/credentials", "POST", path, history).status == 409
+    path, report = "/v1/recovery/reports", {"epoch": 9, "history": {"round": 0, "release": 0}}
+    assert fleet.call_as_site("north", "POST", path, report).status == 409
     assert get_restore(fleet)["awaited_sites"] == SITES
-    assert "3 sites have not reported" in fleet.run_process("finish-restore").stderr
+    finish = send_request(
+        fleet.addresses["a"], fleet.root / "cluster/operator", "POST", "/v1/restore/finish", {"force": False}
+    )
+    assert finish.status == 409
 
-    view = send_request(fleet.addresses["a"], fleet.root / "north/credentials", "POST", "/v1/poll", {}).parse_json()
+    view = fleet.call_as_site("north", "POST", "/v1/poll", {}).parse_json()
     assert (view["is_restoring"], view["latest_version"], view["latest_hash"]) == (True, None, None)
-    assert "a restore is in progress" in fleet.run_process("audit").stderr
+    assert "a recovery is in progress" in fleet.run_process("audit").stderr
     resumption = fleet.run_process("releases", "resume")
-    assert resumption.returncode == 1 and "a restore is in progress" in resumption.stderr
+    assert resumption.returncode == 1 and "a recovery is in progress" in resumption.stderr
 
-    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("recover", "--force")
     listed = [version["manifest"] for version in fleet.run_command("versions", "list", "--limit", 3)]
     assert [manifest["version"] for manifest in listed[:2]] == [2, 3] and listed[2]["kind"] == "restored"
     finish, restore = fleet.run_command("changes", "--limit", 2)
     assert (finish["operator"], finish["kind"]) == ("operator", "finish_restore")
-    assert restore["operator"].endswith(" on node a") and restore["kind"] == "restore"
+    assert restore["operator"].endswith(" with the root key") and restore["kind"] == "restore"
     for name in SITES:
         fleet.start_agent(name)
     fleet.complete_run()
@@ -187,18 +191,17 @@ def test_forced_restore_skips_the_numbers_that_silent_sites_have_seen(fleet):
     fleet.run_command("audit")
 
 
-def test_override_continues_from_the_last_replica(fleet):
+def test_recovery_continues_from_the_last_replica_without_its_merge_state(fleet):
     hashes = complete_run_at_all_sites(fleet)
+    merge_state = fleet.run_command("status")["state"]["merge_state"]
     fleet.stop_process("c")
     fleet.wait_for_nodes(2)
     fleet.run_command("status")
-    assert "leads a working cluster" in fleet.run_process("override-quorum", *CONFIG, machine="c").stderr
+    assert "the cluster is working" in fleet.run_process("recover", "c/data").stderr
     destroy_replicas(fleet, "ab")
+    (fleet.root / "c/data/blobs/versions" / merge_state).unlink(missing_ok=True)
 
-    fleet.run_command("override-quorum", *CONFIG, machine="c")
-    for name in REPLICAS:
-        fleet.start_node(name, "--bootstrap")
-    fleet.wait_for_nodes(3)
+    restore_cluster(fleet, "c/data")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
     fleet.complete_run()
     new_hashes = list_version_hashes(fleet)
@@ -207,7 +210,7 @@ def test_override_continues_from_the_last_replica(fleet):
 
 
 @pytest.mark.parametrize("holder", ["sites", "returning replica", None])
-def test_override_continues_although_the_last_replica_lacks_the_latest_model(fleet, holder):
+def test_recovery_continues_although_the_last_replica_lacks_the_latest_model(fleet, holder):
     hashes = complete_run_at_all_sites(fleet)
     model_hash = fleet.run_command("status")["latest_version"]["manifest"]["model_hash"]
     model_path = f"data/blobs/versions/{model_hash}"
@@ -223,16 +226,9 @@ def test_override_continues_although_the_last_replica_lacks_the_latest_model(fle
         shutil.rmtree(fleet.root / "b/data")
     (fleet.root / "c" / model_path).unlink(missing_ok=True)
 
-    fleet.run_command("override-quorum", *CONFIG, machine="c")
-    for name in REPLICAS:
-        fleet.start_node(name)
+    restore_cluster(fleet, "c/data", "--wait", "1h" if holder else "2s")
     for name in SITES:
         fleet.start_agent(name)
-    fleet.wait_for_nodes(3)
-    if holder is None:
-        wait_until(lambda: "has not been recovered" in fleet.run_process("finish-restore").stderr, "the lost model")
-        wait_until(lambda: "All sites have reported, but the model" in fleet.run_process("status").stdout, "the cause")
-        fleet.run_command("finish-restore", "--force")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
     fleet.complete_run()
     new_hashes = list_version_hashes(fleet)
@@ -248,7 +244,7 @@ def test_backup_is_never_replaced_by_an_unrelated_history(fleet):
         fleet.start_node(name, "--bootstrap")
     fleet.wait_for_nodes(3)
     result = fleet.run_process("backup", fleet.root / "backup", *CONFIG, machine="b")
-    assert result.returncode != 0 and "has a version 3 that the cluster lacks" in result.stderr
+    assert result.returncode != 0 and "that the cluster lacks" in result.stderr
 
     for name in REPLICAS:
         fleet.stop_process(name)
@@ -257,23 +253,27 @@ def test_backup_is_never_replaced_by_an_unrelated_history(fleet):
 
 
 def test_invalid_directories_are_refused_and_change_nothing(cluster):
-    def get_error(*arguments):
-        result = cluster.run_process(*arguments, *CONFIG, machine="a")
-        assert result.returncode == 1
+    def get_error(*arguments, machine="."):
+        result = cluster.run_process(*arguments, machine=machine)
+        assert result.returncode in (1, 2)
         return result.stderr
 
-    assert "neither empty nor a backup" in get_error("backup", "data")
-    assert "neither empty nor a backup" in get_error("backup", "../task")
-    assert "is not a backup" in get_error("restore", "../task")
+    assert "neither empty nor a backup" in get_error("backup", "data", *CONFIG, machine="a")
+    assert "neither empty nor a backup" in get_error("backup", "../task", *CONFIG, machine="a")
+    assert "it is a URL" in get_error("backup", "s3://bucket/backup", *CONFIG, machine="a")
+    assert not (cluster.root / "a/s3:").exists()
+    assert "neither a backup" in get_error("recover", "task")
     create_backup(cluster)
-    assert "a running replica uses" in get_error("restore", "../backup")
+    assert "`pessimist recover` restores a cluster" in get_error("restore", "../backup", *CONFIG, machine="a")
+    assert "the cluster is working" in get_error("recover", "backup")
+    assert "a running replica or backup uses" in get_error("recover", "a/data")
 
     for name in REPLICAS:
         cluster.stop_process(name)
-    assert "no replica is running" in get_error("backup", "../backup")
-    ledger_path = cluster.root / "backup/ledger.redb"
+    assert "no replica is running" in get_error("backup", "../backup", *CONFIG, machine="a")
+    ledger_path = cluster.root / "backup/ledger.encrypted"
     ledger_path.write_bytes(ledger_path.read_bytes()[:5000])
-    assert "corrupt" in get_error("restore", "../backup")
+    assert "damaged" in get_error("recover", "backup")
     for name in REPLICAS:
         cluster.start_node(name)
     cluster.wait_for_nodes(3)
@@ -282,17 +282,42 @@ def test_invalid_directories_are_refused_and_change_nothing(cluster):
 
 def test_backup_of_another_cluster_is_not_restored(cluster):
     create_backup(cluster)
-    cluster.run_command("cluster", "create", "--task", "task", "--directory", "other", "x=127.0.0.1:7400")
-    result = cluster.run_process("restore", "backup", "--config", "other/nodes/x/coordinator.toml")
-    assert result.returncode == 1 and "is a backup of cluster" in result.stderr
-    assert not (cluster.root / "other/nodes/x/data/consensus").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the authority names a backup's cluster")
-def test_backup_of_another_cluster_is_not_restored_without_its_authority(cluster):
-    """Backups of release 0.2.0 have no authority."""
-    create_backup(cluster)
-    shutil.rmtree(cluster.root / "backup/authority")
+    cluster.stop_process("a")
     cluster.run_command("cluster", "create", "--task", "task", "--directory", "other", f"x={find_free_address()}")
-    if cluster.run_process("restore", "backup", "--config", "other/nodes/x/coordinator.toml").returncode == 0:
-        pytest.fail("another cluster's backup was restored")
+    for source, expected in (("backup", "encrypted for another key"), ("a/data", "cluster")):
+        result = cluster.run_process("recover", source, "--directory", "other")
+        assert result.returncode == 1 and expected in result.stderr
+    assert [path.name for path in (cluster.root / "other/nodes").iterdir()] == ["x"]
+
+
+def test_backup_holds_no_plaintext_and_its_verification_needs_only_the_backup_key(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    contents = b"".join(path.read_bytes() for path in (cluster.root / "backup").rglob("*") if path.is_file())
+    model_hash = cluster.run_command("status")["latest_version"]["manifest"]["model_hash"]
+    model = (cluster.root / "b/data/blobs/versions" / model_hash).read_bytes()
+    assert not any(text in contents for text in (b"PRIVATE KEY", b"north", b"inflow", model[-64:]))
+
+    (cluster.root / "auditor/root").mkdir(parents=True)
+    shutil.copy(cluster.root / "cluster/root/backup-key.txt", cluster.root / "auditor/root")
+    arguments = ("recover", "backup", "--verify", "--directory", "auditor")
+    assert cluster.run_command(*arguments).items() >= {"latest_version": 3, "violations": []}.items()
+    find_backup_blob(cluster.root / "backup", model_hash).write_bytes(b"corrupt")
+    result = cluster.run_process(*arguments)
+    assert result.returncode == 1 and model_hash in result.stdout
+    assert cluster.run_command("status")["state"]["epoch"] == 0
+
+
+def test_recovery_ends_after_its_wait_with_a_majority_of_the_sites(fleet):
+    create_backup(fleet)
+    hashes = complete_run_at_all_sites(fleet)
+    fleet.stop_process("west")
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet, "backup", "--wait", "1s")
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    fleet.start_agent("west")
+    fleet.complete_run()
+    new_hashes = list_version_hashes(fleet)
+    assert hashes.items() <= new_hashes.items() and min(new_hashes.keys() - hashes.keys()) == 1_000_000
+    fleet.run_command("audit", "--config", "site.toml", machine="west")

@@ -1,12 +1,9 @@
 """A changed task after a restore that has lost the run of the released version."""
 
-import json
-
 from deployment import TASK
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
-from tools.harness.https import send_request
 
 
 def replace_cluster(cluster):
@@ -62,39 +59,3 @@ def test_rollback_installs_a_release_of_an_earlier_task_whose_run_is_lost(cluste
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     cluster.run_command("releases", "rollback")
     cluster.wait_for_policy("north", version)
-
-
-def return_document(cluster, route, body):
-    return send_request(
-        cluster.addresses["a"], cluster.root / "north/credentials", "POST", f"/v1/restore/{route}", body
-    )
-
-
-def test_false_returned_task_is_bounded_and_does_not_replace_a_better_release(cluster):
-    false_text = TASK + '\n[[constraints]]\nname = "high"\nexpression = "level"\nmax = 990.0\n'
-    task_text = false_text + "per_site = true\n"
-    cluster.add_site("north", "\n[limits]\nhigh = { max = 980.0 }\n")
-    create_backup(cluster)
-    cluster.activate_task({"task.toml": task_text})
-    run = cluster.complete_run()
-    cluster.wait_for_policy("north", run["released_version"])
-    manifests = json.loads(cluster.call_node("a", "/v1/manifests?from=0", "north/credentials")[1])
-    cluster.stop_process("north")
-    destroy_replicas(cluster, REPLICAS)
-    restore_cluster(cluster)
-    assert return_document(cluster, "manifests", manifests).status == 204
-    for text, expected_status in [
-        (false_text + "#" * 2**20, 400),
-        (f'inputs = [{{ name = "{"a" * 2000}", min = 0, max = 1, requires = {["a"] * 2000} }}]\n' + TASK, 400),
-        # The expressions of a task that no version has are not compiled.
-        (false_text.replace('expression = "level"', 'expression = "("'), 204),
-        (false_text.replace('expression = "level"', 'expression = "le vel"'), 400),
-        (false_text, 204),
-    ]:
-        assert return_document(cluster, "tasks", {"task_text": text}).status == expected_status
-    cluster.start_agent("north")
-    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    cluster.run_command("releases", "resume")
-    cluster.activate_task({"check.sh": f'grep -q {run["task_hash"]} "$1" && echo 2 || echo 1'})
-    cluster.activate_task({"task.toml": task_text.replace("discount = 0.9", "discount = 0.8")})
-    assert cluster.complete_run()["release_outcome"] == "not_better"

@@ -1,11 +1,10 @@
 """Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
 
-import json
 import shutil
-import time
 
 import pytest
 from deployment import SITES
+from test_keys import rotate_authority
 from test_recovery import (
     CONFIG,
     REPLICAS,
@@ -18,7 +17,6 @@ from test_recovery import (
 )
 
 from tools.harness.cluster import wait_until
-from tools.harness.https import send_request
 
 
 def has_policy(cluster, name):
@@ -40,7 +38,7 @@ def test_returned_reversal_applies_while_the_restore_waits_for_a_silent_site(fle
     fleet.start_agent("west")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
     assert "south" in get_restore(fleet)["awaited_sites"]
-    assert "Release 2 was withdrawn or rolled back" in fleet.run_process("status").stdout
+    assert fleet.run_command("releases", "list")[0]["release"] == 3
 
     fleet.start_agent("south")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
@@ -74,10 +72,13 @@ def test_status_names_a_plant_exactly_while_it_runs_an_undone_release(cluster):
     assert is_reported()
 
 
-def count_signing_keys(fleet):
-    reply = send_request(fleet.addresses["a"], fleet.root / "west/credentials", "POST", "/v1/poll", {})
-    # The member holds 64 hexadecimal digits for each key.
-    return len(json.loads(reply.parse_json()["revocations"])["signature"]) // 64
+def run_and_wait_until_stored(cluster, name, *arguments):
+    """Runs an operator's command, and waits until the site has appended it to its decision log."""
+    path = cluster.root / name / "data/decisions.bin"
+    wait_until(lambda: cluster.get_site(name)["health"], f"a poll of {name}")
+    size = path.stat().st_size
+    cluster.run_command(*arguments)
+    wait_until(lambda: path.stat().st_size != size, f"the decision at {name}")
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -92,10 +93,9 @@ def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet
     fleet.stop_process("north")
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
-    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("recover", "--force")
     if has_new_key:
-        fleet.run_command("keys", "revoke", "monitor", "monitor")
-        wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
+        rotate_authority(fleet)
     fleet.start_agent("west")
     fleet.start_agent("north")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
@@ -118,13 +118,12 @@ def test_late_withdrawal_ends_a_held_policy_after_a_release_of_the_restored_clus
     fleet.stop_process("north")
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
-    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("recover", "--force")
     fleet.run_command("releases", "create", 2)
     fleet.start_agent("west")
     wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
     assert has_policy(fleet, "west")
     fleet.start_agent("north")
-    # One signed list holds both the revocation and the withdrawal.
     wait_until(lambda: fleet.get_site("south")["status"] == "revoked", "the return of the list")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
     fleet.wait_for_policy("north", 2)
@@ -166,7 +165,7 @@ def test_withdrawal_after_a_forced_restore_ends_a_held_release_with_its_number(c
     cluster.stop_process("north")
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
-    cluster.run_command("finish-restore", "--force")
+    cluster.run_command("recover", "--force")
     if is_withdrawn:
         cluster.run_command("releases", "withdraw")
     cluster.run_command("releases", "create", 2)
@@ -188,14 +187,11 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     if is_withdrawn:
         fleet.run_command("releases", "withdraw")
         wait_until(lambda: not has_policy(fleet, "north"), "the removal of the policy at north")
-    fleet.run_command("sites", "revoke", "west")
-    path = fleet.root / "north/data/restore-revocations.bin"
-    wait_until(lambda: path.exists() and b"west" in path.read_bytes(), "the stored revocation")
+    wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["south"], "the reports of north and west")
+    run_and_wait_until_stored(fleet, "north", "sites", "revoke", "west")
     fleet.kill_process("west")
-    epoch = fleet.run_command("status")["state"]["epoch"]
-    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
     destroy_replicas(fleet, REPLICAS)
-    restore_cluster(fleet)
+    restore_cluster(fleet, "backup", "--wait", "1s")
     fleet.start_agent("south")
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore without west")
 
@@ -206,38 +202,29 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     assert fleet.run_command("status")["release"]["version"] == 1
     for name in ("north", "south"):
         fleet.wait_for_policy(name, 1)
-    wait_until(lambda: not path.exists(), "the removal of the returned list")
 
 
 @pytest.mark.parametrize("is_holder_late", [False, True])
-def test_forced_restore_with_a_new_key_keeps_the_withdrawal_of_an_unfinished_one(fleet, is_holder_late):
-    def has_text(file_name, text):
-        path = fleet.root / "north/data" / file_name
-        return path.exists() and text in path.read_bytes().replace(b"\\", b"")
-
+def test_forced_restore_keeps_the_withdrawal_of_an_unfinished_one(fleet, is_holder_late):
     fleet.wait_for_policy("north", fleet.complete_run()["released_version"])
     create_backup(fleet)
-    fleet.run_command("keys", "revoke", "monitor", "monitor")
-    wait_until(lambda: has_text("revocations.bin", b"monitor"), "the stored revocation")
+    run_and_wait_until_stored(fleet, "north", "keys", "revoke", "monitor", "monitor")
     fleet.stop_process("south")
     fleet.stop_process("west")
     destroy_replicas(fleet, REPLICAS)
-    epoch = restore_cluster(fleet)["epoch"]
+    restore_cluster(fleet)
     fleet.run_command("releases", "withdraw")
-    wait_until(lambda: has_text("restore-revocations.bin", b'"is_withdrawal":true'), "the stored withdrawal")
+    wait_until(lambda: not has_policy(fleet, "north"), "the withdrawal at north")
     if is_holder_late:
         fleet.stop_process("north")
-    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
     if not is_holder_late:
         wait_until(lambda: "north" not in get_restore(fleet)["awaited_sites"], "the report of north")
         fleet.stop_process("north")
-    fleet.run_command("finish-restore", "--force")
-    wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
+    fleet.run_command("recover", "--force")
     fleet.start_agent("north")
-    wait_until(lambda: not (fleet.root / "north/data/restore-revocations.bin").exists(), "the return of the list")
-    assert fleet.run_command("status")["release"] is None
+    wait_until(lambda: fleet.run_command("status")["release"] is None, "the returned withdrawal")
 
 
 @pytest.mark.parametrize("undone_version", [3, 1])
@@ -252,7 +239,7 @@ def test_rollback_after_a_forced_restore_keeps_a_held_release_that_precedes_its_
     cluster.stop_process("north")
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
-    cluster.run_command("finish-restore", "--force")
+    cluster.run_command("recover", "--force")
     for arguments in (["create", 2], ["create", undone_version], ["rollback"], ["create", 3]):
         cluster.run_command("releases", *arguments)
     cluster.start_agent("north")
@@ -270,18 +257,15 @@ def test_held_release_ends_after_a_withdrawal_between_two_forced_restores(fleet)
         fleet.stop_process(name)
     destroy_replicas(fleet, REPLICAS)
     restore_cluster(fleet)
-    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("recover", "--force")
     fleet.run_command("releases", "withdraw")
-    withdrawn_at = time.time()
     fleet.start_agent("north")
-    path = fleet.root / "north/data/revocations.bin"
-    wait_until(lambda: b'"is_withdrawal":true' in path.read_bytes(), "the stored withdrawal")
+    wait_until(lambda: not has_policy(fleet, "north"), "the withdrawal at north")
 
     destroy_replicas(fleet, REPLICAS)
-    wait_until(lambda: time.time() >= withdrawn_at + 1, "an epoch number after the withdrawal")
     restore_cluster(fleet)
     wait_until(lambda: "north" not in get_restore(fleet)["awaited_sites"], "the report of north")
-    fleet.run_command("finish-restore", "--force")
+    fleet.run_command("recover", "--force")
     fleet.run_command("releases", "create", 2)
     fleet.start_agent("west")
     wait_until(lambda: fleet.run_command("policy", "show", machine="west")["latest"]["version"] == 2, "the release")
@@ -292,10 +276,9 @@ def test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_r
     fleet.complete_run()
     create_backup(fleet)
     fleet.run_command("keys", "revoke", "monitor", "monitor")
-    wait_until(lambda: count_signing_keys(fleet) == 2, "the new signing key")
     fleet.run_command("backup", fleet.root / "newer", *CONFIG, machine="b")
     destroy_replicas(fleet, REPLICAS)
-    epoch = restore_cluster(fleet)["epoch"]
+    restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet) is None, "the end of the first restore")
     hashes = complete_run_at_all_sites(fleet)
     fleet.stop_process("south")
@@ -307,7 +290,6 @@ def test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_r
     destroy_replicas(fleet, REPLICAS)
     shutil.rmtree(fleet.root / "backup")
     (fleet.root / "newer").rename(fleet.root / "backup")
-    wait_until(lambda: time.time() >= epoch + 1, "a later epoch number")
     restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet) is None, "the end of the second restore")
     assert list_version_hashes(fleet) == hashes
@@ -327,4 +309,4 @@ def test_status_during_a_restore_names_the_release_that_followed_the_backups_wit
     restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["south"], "the reports of north and west")
     text = fleet.run_process("status").stdout
-    assert "Sites report release 3" in text and "own controllers" not in text
+    assert fleet.run_command("status")["release"]["release"] == 3 and "own controllers" not in text

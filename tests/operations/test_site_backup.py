@@ -297,7 +297,7 @@ def test_directory_with_backups_of_a_cluster_and_a_site_restores_both(cluster):
     cluster.kill_processes()
     for machine in ("a", "north"):
         shutil.rmtree(cluster.root / machine / "data")
-    assert cluster.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")["epoch"] > 0
+    assert cluster.run_command("recover", "backup")["epoch"] > 0
     assert cluster.run_command("restore", "../backup", *CONFIG, machine="north")["site"] == "north"
 
 

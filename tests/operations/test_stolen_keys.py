@@ -1,10 +1,10 @@
 """What a copy of a replica's keys can still do after they are replaced."""
 
-import json
 import shutil
 
 import pytest
 from test_keys import rotate_authority
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
 
@@ -24,23 +24,6 @@ def test_site_that_missed_a_rotation_refuses_a_node_of_the_replaced_authority(fl
         pytest.fail(f"west does not refuse the node of the replaced authority: {stderr}")
 
 
-def test_revocation_and_rotation_each_add_a_signing_key(fleet):
-    def count_signatures():
-        fleet.complete_run()
-        version = max(entry["manifest"]["version"] for entry in fleet.run_command("versions", "list"))
-        page = json.loads(fleet.call_node("a", f"/v1/manifests?from={version}", "cluster/operator")[1])
-        # The member holds 64 hexadecimal digits for each key.
-        return len(json.loads(page["manifests"][0])["signature"]) / 64
-
-    initial_count = count_signatures()
-    assert count_signatures() == initial_count == 1
-    rotate_authority(fleet)
-    assert count_signatures() == initial_count + 1
-    fleet.run_command("keys", "revoke", "node", "c")
-    wait_until(lambda: sum(bool(node["member"]) for node in fleet.run_command("nodes", "list")) == 2, "the removal")
-    assert count_signatures() == initial_count + 2
-
-
 def test_rotation_includes_replicas_whose_directories_were_moved(deployment):
     deployment.start_cluster()
     for name in "bc":
@@ -52,27 +35,62 @@ def test_rotation_includes_replicas_whose_directories_were_moved(deployment):
         assert (deployment.root / directory / "ca-key.pem").read_text() == expected_key
 
 
-def test_restore_after_a_rotation_waits_for_a_site_that_enrolled_after_the_backup(deployment):
-    config = ("--config", "coordinator.toml")
-    deployment.start_cluster()
-    deployment.run_command("backup", "../backup", *config, machine="a")
-    deployment.add_site("south")
-    for name in "abc":
-        deployment.lose_power(name)
-        shutil.rmtree(deployment.root / name / "data")
-    deployment.run_command("cluster", "rotate-authority")
-    for name in "abc":
-        source = deployment.root / "cluster/nodes" / name / "credentials"
-        shutil.copytree(source, deployment.root / name / "credentials", dirs_exist_ok=True)
-    deployment.run_command("restore", "../backup", *config, machine="a")
-    for name in "abc":
-        deployment.start_node(name)
-    deployment.wait_for_nodes(3)
+def test_recovery_after_a_rotation_keeps_a_site_that_enrolled_after_the_backup(cluster):
+    create_backup(cluster)
+    rotate_authority(cluster)
+    cluster.add_site("south")
+    cluster.wait_for_policy("south", cluster.complete_run()["released_version"])
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    assert cluster.complete_run()["best"]["version"] == 6
 
-    def list_awaited_sites():
-        return (deployment.run_command("status")["state"]["restore"] or {}).get("awaited_sites")
 
-    wait_until(lambda: list_awaited_sites() == ["south"], "the restore to wait for south")
-    wait_until(lambda: "authority that was replaced" in deployment.read_output("south"), "the refusal of south")
-    deployment.run_command("sites", "revoke", "south")
-    wait_until(lambda: list_awaited_sites() is None, "the end of the restore")
+def test_statement_of_a_replaced_authority_neither_stops_the_cluster_nor_revokes_a_site(fleet):
+    """A thief with a replica's disks and keys, and one site's key, signs a longer chain."""
+
+    def call_as_west(path, request):
+        return fleet.call_as_site("west", "POST", path, request)
+
+    def run_replicas(prefix):
+        for name in list(fleet.processes):
+            fleet.stop_process(name)
+        for name in REPLICAS:
+            fleet.start_node(prefix + name)
+        options = ("--credentials", f"{prefix}cluster/operator")
+        wait_until(lambda: fleet.run_process("releases", "hold", *options).returncode == 0, "a commit")
+        return options
+
+    fleet.complete_run()
+    run_replicas("")
+    for name in REPLICAS:
+        fleet.stop_process(name)
+    for name in [*REPLICAS, "cluster"]:
+        shutil.copytree(fleet.root / name, fleet.root / f"stolen-{name}")
+    options = run_replicas("stolen-")
+    for arguments in (["sites", "revoke", "north"], *[["releases", "create", version] for version in (1, 2, 3) * 3]):
+        fleet.run_command(*arguments, *options)
+    cursor = {"generation": {"epoch": 0, "rotation": 0}, "index": 0, "hash": "0" * 64, "roster_index": 0}
+    view = call_as_west("/v1/poll", {"decisions": cursor | {"records": {"count": 0, "hash": "0" * 64}}}).parse_json()
+    forged = {"latest": view["decisions"]["page"]["page"]}
+
+    for name in REPLICAS:
+        fleet.stop_process(f"stolen-{name}")
+        fleet.lose_power(name)
+    for name in REPLICAS:
+        fleet.start_node(name)
+    fleet.wait_for_nodes(3)
+    rotate_authority(fleet)
+    for name in ("north", "south"):
+        fleet.start_agent(name)
+    fleet.wait_for_policy("north", fleet.run_command("releases", "create", 2)["release"]["version"])
+    assert call_as_west("/v1/recovery/decisions", forged).status == 200
+    create_backup(fleet)
+
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    assert call_as_west("/v1/recovery/decisions", forged).status == 200
+    fleet.start_agent("west")
+    wait_until(lambda: get_restore(fleet) is None, "the end of the restore")
+    assert fleet.get_site("north")["status"] == "active"
+    assert [release["version"] for release in fleet.run_command("releases", "list")] == [2, 3]

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from deployment import NEW_SENSOR, TASK, create_rows, write_log
-from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_recovery import REPLICAS, create_backup, destroy_replicas, restore_cluster
 
 from tools.harness.cluster import wait_until
 
@@ -123,7 +123,8 @@ def test_backup_of_any_node_restores_the_active_tasks_files(cluster):
     shutil.rmtree(cluster.root / "task")
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
-    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    # Only the operator knows that no site enrolled after the backup.
+    cluster.run_command("recover", "--force")
     cluster.run_command("tasks", "export", "exported")
     assert {name: (cluster.root / "exported" / name).read_text() for name in files} == files
     cluster.add_site("north")

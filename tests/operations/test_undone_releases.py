@@ -128,24 +128,3 @@ def test_rollback_applies_while_the_history_cannot_be_extended(cluster):
     cluster.wait_for_health("north", "problem", lambda problem: "cannot append" in (problem or ""))
     cluster.run_command("releases", "rollback")
     wait_until(lambda: not has_policy(cluster), "the removal of the policy")
-
-
-def test_rollback_works_before_the_last_node_of_ledger_version_1_is_upgraded(cluster):
-    cluster.add_site("north")
-    versions = [cluster.complete_run()["released_version"] for _ in range(3)]
-
-    def report_version_1(path, body):
-        if path != "/v1/status":
-            return body
-        status = json.loads(body)
-        status["state"]["version"]["ledger"] = 1
-        return json.dumps(status).encode()
-
-    credentials = cluster.root / "cluster/operator"
-    with Relay(cluster, credentials) as relay:
-        relay.alter_reply = report_version_1
-        (credentials / "replicas.toml").write_text(f'format_version = 1\naddresses = ["{relay.address}"]\n')
-        for expected in (versions[1], versions[0]):
-            result = cluster.run_command("releases", "rollback")
-            assert (result["release"]["version"], result["held"]) == (expected, True)
-        assert not [head for head, _ in relay.requests if "/v1/releases/rollback" in head]

@@ -107,9 +107,11 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     fleet = released_fleet
     if source == "backup":
         shutil.rmtree(fleet.root / "a/data")
-        fleet.run_command("restore", "../backup", "--config", "coordinator.toml", machine="a")
+        fleet.recover_cluster("backup", f"a={fleet.addresses['a']}", "--task", "a/task")
     # Release 0.3.0 kept a runtime record, so a start without one counts as a reboot.
-    fleet.start_node("a", *["--sole-replica"] * (fleet.root / "a/data/service-intervals").exists())
+    fleet.start_node(
+        "a", *["--sole-replica"] * (source == "backup" or (fleet.root / "a/data/service-intervals").exists())
+    )
     for name in SITES:
         fleet.start_agent(name)
 
@@ -182,3 +184,12 @@ def test_first_rotation_introduces_the_root_which_the_sites_then_require(release
     fleet.start_node("stolen/nodes/a")
     wait_until(lambda: fleet.run_process("status", "--credentials", "stolen/operator").stdout, "the other node")
     assert "not a replica of this" in fleet.run_process("audit", "--config", "site.toml", machine="west").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the authority names a backup's cluster")
+@pytest.mark.parametrize("released_fleet", ["0.2.0"], indirect=True)
+def test_backup_of_another_cluster_is_not_restored_without_its_authority(released_fleet):
+    node = f"x={find_free_address()}"
+    released_fleet.run_command("cluster", "create", "--task", "task", "--directory", "other", node)
+    if released_fleet.run_process("recover", "backup", node, "--directory", "other").returncode == 0:
+        pytest.fail("another cluster's backup was restored")

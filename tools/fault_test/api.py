@@ -122,10 +122,10 @@ class Client:
                 method=method,
                 path=path,
                 query=query,
-                request=request,
+                request=None if path == "/v1/recovery/decisions" else request,
                 started=started,
                 status=reply.status,
-                body=reply.body,
+                body=reply.body | {"decisions": None} if path == "/v1/poll" and reply.body else reply.body,
                 body_hash=compute_hash(reply.data),
                 error=error,
             )

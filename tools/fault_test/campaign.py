@@ -50,7 +50,7 @@ COMMAND_FAULT_NAMES = {
     "cross_gate_boundary",
     "hang_reference_command",
     "break_reference_command",
-    "override_with_lost_model",
+    "recover_with_lost_model",
 }
 
 

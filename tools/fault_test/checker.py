@@ -166,7 +166,7 @@ class Checker:
         refusal_code = "forbidden" if call["client"].startswith("operator") else "site_revoked"
         if status == 0 or status >= 500:
             self.verdict.counts[f"requests with status {status}"] += 1
-        elif status == 403 and call["client"] != "operator" and body["code"] == refusal_code:
+        elif status == 403 and call["client"] != "operator" and self._restores.is_refusal(body, refusal_code):
             self.verdict.counts["requests with a revoked key"] += 1
         elif self._restores.is_expected_error(call):
             self.verdict.counts["requests for what a restore lost"] += 1
@@ -180,7 +180,7 @@ class Checker:
             self._require(False, "api", "the reply is not valid JSON")
         elif path == "/v1/poll":
             self._restores.observe_view(body["epoch"], body["is_restoring"], body)
-            if body["is_restoring"] and not (call["request"] or {}).get("highest_seen"):
+            if body["is_restoring"]:
                 version = body["latest_version"]
                 self._require(version is None, "P4", f"got version {version} of the restored state")
             else:

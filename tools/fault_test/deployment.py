@@ -5,6 +5,7 @@ import itertools
 import multiprocessing
 import os
 import re
+import shutil
 import time
 from collections import Counter
 from collections.abc import Awaitable
@@ -148,6 +149,16 @@ class Deployment:
         for replica in self.replicas.values():
             path = replica.directory / "coordinator.toml"
             path.write_text(re.sub(r"\[\[nodes]]\n(\w.*\n)*", "", path.read_text()) + tables)
+
+    async def recover_cluster(self, source: Path) -> None:
+        """Writes a new epoch for the current replicas into the cluster directory."""
+        nodes = [f"{name}={self._hosts[name]}:{RELAY_PORT}" for name in self.replicas]
+        await self.run_operator_command("recover", str(source), *nodes, "--wait", "1h", *self._list_creation_options())
+
+    def install_epoch(self, replica: Replica) -> None:
+        source = self.directory / "cluster/nodes" / replica.name
+        shutil.copytree(source / "credentials", replica.directory / "credentials", dirs_exist_ok=True)
+        shutil.copytree(source / "data", replica.data_directory, dirs_exist_ok=True)
 
     async def enrol_again(self, name: str) -> None:
         self.key_indices[name] += 1

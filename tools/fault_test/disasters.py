@@ -2,11 +2,10 @@
 
 import asyncio
 import time
+from pathlib import Path
 
-from .history import Json
 from .injector import Injector
 from .plants import expect_release_installed, read_installed_policy, release_new_version
-from .processes import Replica
 from .scenarios import Scenario, disturb_replicas, kill_processes, list_names, start_processes
 from .task import set_score_override
 
@@ -33,31 +32,24 @@ async def create_backup(injector: Injector) -> float:
 
 
 async def prepare_disaster(injector: Injector) -> None:
-    """A restore needs a correct clock, and the current replicas in `nodes`."""
+    """The operator's machine issues the new certificates, which a replica's clock must accept."""
     await injector.correct_clocks()
     injector.deployment.update_node_lists()
     await injector.wait_for_repair()
 
 
-async def start_epoch(injector: Injector, replica: Replica, saved_at: float, *command: str) -> None:
-    """Runs `command` on `replica` while all replicas are dead. The others return with or without their disks."""
-    others = injector.list_others([replica])
-    for other in others:
-        if injector.random.random() < 0.5:
-            other.wipe_disk()
-    async with injector.expect_completion("restore", f"a successful `pessimist {command[0]}`"):
-        await injector.deployment.run_node_command(replica, *command)
+async def start_epoch(injector: Injector, source: Path, saved_at: float) -> None:
+    """Recovers from `source` while all replicas are dead. Each returns with or without its disk."""
+    async with injector.expect_completion("restore", "a successful `pessimist recover`"):
+        await injector.deployment.recover_cluster(source)
+    for replica in injector.replicas:
+        if injector.random.random() < 0.5 and not source.is_relative_to(replica.directory):
+            replica.wipe_disk()
+        injector.deployment.install_epoch(replica)
+    injector.workload.trust_new_authority()
     injector.workload.recorder.record_event("restore", saved_at=saved_at)
-    start_processes([replica, *others])
+    start_processes(injector.replicas)
     await disturb_replicas(injector, 4)
-
-
-def is_recoverable(injector: Injector, status: Json) -> bool:
-    """Returns false if a site has a version whose manifest or model the recording sites do not have."""
-    history, latest = injector.workload.site_history, status["state"]["latest_version"]
-    return history.model_version >= max(latest, status["state"]["restore"]["highest_seen"]["version"]) and all(
-        version in history.manifests for version in range(latest + 1, history.model_version)
-    )
 
 
 async def force_end(injector: Injector) -> None:
@@ -66,18 +58,18 @@ async def force_end(injector: Injector) -> None:
 
 
 async def complete_restore(injector: Injector) -> None:
-    """Waits for the sites' reports, and forces the end only if they hold too little."""
+    """Waits for the sites' reports and for the end, which may skip numbers only if no site has the latest model."""
     workload = injector.workload
     async with injector.expect_completion("restore", "a report of every site", 60):
         await workload.wait_for_status(lambda status: not (status["state"]["restore"] or {}).get("awaited_sites"))
-        deadline = time.monotonic() + RESTORE_END_SECONDS
-        status = await workload.wait_for_status(
-            lambda status: not status["state"]["restore"] or time.monotonic() > deadline
-        )
-        if status["state"]["restore"]:
-            message = f"the sites returned everything, but the restore did not end: {status['state']}"
-            injector.require_condition(not is_recoverable(injector, status), "restore", message)
-            await force_end(injector)
+    async with injector.expect_completion("restore", "the end of the recovery", RESTORE_END_SECONDS):
+        status = await workload.wait_for_status(lambda status: not status["state"]["restore"])
+    manifest = status["latest_version"]["manifest"]
+    if manifest["kind"] == "restored" and manifest["epoch"] == status["state"]["epoch"]:
+        message = f"the sites returned everything, but the recovery skipped numbers: {status['state']}"
+        injector.require_condition(workload.site_history.model_version < manifest["parent_version"], "restore", message)
+        # The checker then expects what it expects after a forced end.
+        workload.recorder.record_event("force")
 
 
 async def resume_operation(injector: Injector) -> None:
@@ -120,19 +112,18 @@ async def restore_from_backup(injector: Injector, are_sites_silent: bool) -> Non
     workload = injector.workload
     await prepare_disaster(injector)
     saved_at = await create_backup(injector)
-    replica = injector.random.choice(injector.replicas)
     await injector.begin_fault(list_names(injector.replicas))
     async with workload.run_lock:
         kill_processes(injector.replicas)
         if are_sites_silent:
             await kill_all_sites(injector)
-        replica.wipe_disk()
-        await start_epoch(injector, replica, saved_at, "restore", str(injector.deployment.directory / "backup"))
+        await start_epoch(injector, injector.deployment.directory / "backup", saved_at)
         if are_sites_silent:
             async with injector.expect_completion("restore", "the forced end", 60):
                 await force_end(injector)
             start_all_sites(injector)
-        await complete_restore(injector)
+        else:
+            await complete_restore(injector)
         await resume_operation(injector)
 
 
@@ -150,7 +141,7 @@ async def restore_after_withdrawal(injector: Injector) -> None:
     await prepare_disaster(injector)
     await release_new_version(injector)
     saved_at = await create_backup(injector)
-    site, replica = workload.sites[-1], injector.random.choice(injector.replicas)
+    site = workload.sites[-1]
     await site.abort_cycles()
     async with injector.expect_completion("liveness", "a revocation and a withdrawal"):
         path = f"/v1/sites/{site.client.name}/status"
@@ -161,7 +152,7 @@ async def restore_after_withdrawal(injector: Injector) -> None:
     await injector.begin_fault(list_names(injector.replicas))
     async with workload.run_lock:
         kill_processes(injector.replicas)
-        await start_epoch(injector, replica, saved_at, "restore", str(deployment.directory / "backup"))
+        await start_epoch(injector, deployment.directory / "backup", saved_at)
         await complete_restore(injector)
         injector.random.choice(list(deployment.agents.values())).start_process()
         await injector.hold_fault(4, 5)
@@ -176,7 +167,7 @@ async def restore_after_withdrawal(injector: Injector) -> None:
         await resume_operation(injector)
 
 
-async def override_from_survivor(injector: Injector, lacks_model: bool, is_model_unseen: bool = False) -> None:
+async def recover_from_disk(injector: Injector, lacks_model: bool, is_model_unseen: bool = False) -> None:
     workload = injector.workload
     await prepare_disaster(injector)
     survivor, saved_at = injector.random.choice(injector.replicas), time.monotonic()
@@ -197,28 +188,34 @@ async def override_from_survivor(injector: Injector, lacks_model: bool, is_model
         if lacks_model and model_hash not in old_hashes:
             for replica in injector.replicas:
                 (replica.data_directory / "blobs/versions" / model_hash).unlink(missing_ok=True)
-        await start_epoch(injector, survivor, saved_at, "override-quorum")
+        await start_epoch(injector, survivor.data_directory, saved_at)
         if is_model_unseen:
             start_all_sites(injector)
         await complete_restore(injector)
         await resume_operation(injector)
 
 
-async def override_quorum(injector: Injector) -> None:
-    await override_from_survivor(injector, lacks_model=False)
+async def recover_from_survivor(injector: Injector) -> None:
+    await recover_from_disk(injector, lacks_model=False)
 
 
-async def override_without_model(injector: Injector) -> None:
+async def recover_without_model(injector: Injector) -> None:
     """A publication needs only f+1 copies, so the survivor may not have fetched the latest model yet."""
-    await override_from_survivor(injector, lacks_model=True)
+    await recover_from_disk(injector, lacks_model=True)
 
 
-async def override_with_lost_model(injector: Injector) -> None:
+async def recover_with_lost_model(injector: Injector) -> None:
     """No site has that model either, and it is the best one."""
-    await override_from_survivor(injector, lacks_model=True, is_model_unseen=True)
+    await recover_from_disk(injector, lacks_model=True, is_model_unseen=True)
 
 
 DISASTER_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
-    for scenario in (restore_backup, force_restore, override_quorum, override_without_model, override_with_lost_model)
+    for scenario in (
+        restore_backup,
+        force_restore,
+        recover_from_survivor,
+        recover_without_model,
+        recover_with_lost_model,
+    )
 }

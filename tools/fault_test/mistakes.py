@@ -1,7 +1,6 @@
-"""Scenarios in which the operator misuses a restore, an override or a copy. The cluster must keep its history."""
+"""Scenarios in which the operator misuses a recovery or a copy. The cluster must keep its history."""
 
 import asyncio
-import re
 import shutil
 
 from .disasters import complete_restore, create_backup, prepare_disaster, resume_operation, start_epoch
@@ -11,61 +10,45 @@ from .scenarios import Scenario, disturb_replicas, kill_processes, list_names
 
 
 async def start_epoch_beside_majority(injector: Injector) -> None:
-    """Both commands run on a stopped replica, with its own and with an empty disk, while the others work."""
+    """`recover` is given a stopped replica's disk, and then a backup, while the others work."""
     deployment = injector.deployment
     await prepare_disaster(injector)
     await create_backup(injector)
     replica = (await injector.choose_minority())[0]
     await injector.begin_fault([replica.name])
-    for disk in ("its own", "an empty"):
+    for source in (replica.data_directory, deployment.directory / "backup"):
         replica.kill_process()
-        if disk == "an empty":
-            replica.wipe_disk()
-        for command in (["override-quorum"], ["restore", str(deployment.directory / "backup")]):
-            try:
-                await deployment.run_node_command(replica, *command)
-            except RuntimeError:
-                continue
-            injector.require_condition(False, "restore", f"{command[0]} succeeded on {replica.name} with {disk} disk")
-        replica.start_process()
-        await expect_new_round_published(injector, f"after refused commands on {replica.name}")
+        try:
+            await deployment.recover_cluster(source)
+        except RuntimeError:
+            replica.start_process()
+            await expect_new_round_published(injector, f"after a refused recovery from {source}")
+        else:
+            injector.require_condition(False, "restore", f"a recovery from {source} succeeded")
 
 
-async def restore_on_removed_replica(injector: Injector) -> None:
-    """A backup is tested on a former replica, which the others' configurations still list."""
-    deployment = injector.deployment
+async def verify_backup_beside_cluster(injector: Injector) -> None:
     await prepare_disaster(injector)
     await create_backup(injector)
-    replica = (await injector.choose_minority())[0]
-    async with injector.expect_completion("liveness", f"the replacement of {replica.name}", 120):
-        await deployment.add_node()
-        await deployment.remove_node(replica.name, keeps_running=True)
-    # The recording clients must not take the test's history for the cluster's.
-    del deployment.addresses[replica.name]
-    await injector.begin_fault([replica.name])
-    replica.kill_process()
-    replica.wipe_disk()
-    path = replica.directory / "coordinator.toml"
-    path.write_text(re.sub(rf'\[\[nodes]]\n(?!name = "{replica.name}")(\w.*\n)*', "", path.read_text()))
-    async with injector.expect_completion("restore", "a successful `pessimist restore`"):
-        await deployment.run_node_command(replica, "restore", str(deployment.directory / "backup"))
-    replica.start_process("--sole-replica")
-    await disturb_replicas(injector, 4)
-    await expect_new_round_published(injector, f"beside the restored {replica.name}")
-    deployment.discard_node(replica.name)
+    await injector.begin_fault([])
+    faults = asyncio.create_task(disturb_replicas(injector, 4))
+    async with injector.expect_completion("restore", "a successful `pessimist recover --verify`"):
+        await injector.deployment.run_operator_command("recover", "backup", "--verify")
+    await faults
+    await expect_new_round_published(injector, "after the verification of a backup")
 
 
-async def restore_on_two_replicas(injector: Injector) -> None:
+async def recover_twice(injector: Injector) -> None:
+    """One replica has the files of both recoveries."""
     await prepare_disaster(injector)
-    saved_at = await create_backup(injector)
-    first, second = injector.random.sample(injector.replicas, 2)
-    command = "restore", str(injector.deployment.directory / "backup")
+    saved_at, source = await create_backup(injector), injector.deployment.directory / "backup"
     await injector.begin_fault(list_names(injector.replicas))
     async with injector.workload.run_lock:
         kill_processes(injector.replicas)
-        async with injector.expect_completion("restore", "a successful `pessimist restore`"):
-            await injector.deployment.run_node_command(first, *command)
-        await start_epoch(injector, second, saved_at, *command)
+        async with injector.expect_completion("restore", "a successful `pessimist recover`"):
+            await injector.deployment.recover_cluster(source)
+        injector.deployment.install_epoch(injector.random.choice(injector.replicas))
+        await start_epoch(injector, source, saved_at)
         await complete_restore(injector)
         await resume_operation(injector)
 
@@ -89,8 +72,8 @@ MISTAKE_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
         start_epoch_beside_majority,
-        restore_on_removed_replica,
-        restore_on_two_replicas,
+        verify_backup_beside_cluster,
+        recover_twice,
         copy_data_directory,
     )
 }

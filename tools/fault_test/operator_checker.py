@@ -72,7 +72,9 @@ class OperatorChecker:
 
     def process_call(self, call: Json) -> None:
         method, path, status, request, body = (call[key] for key in ("method", "path", "status", "request", "body"))
-        if call["client"] != "operator" and 0 < status < 500:
+        # Any key may return what a node has signed.
+        is_return = path.startswith("/v1/recovery/") or status == 409 and body["code"] == "decisions_required"
+        if call["client"] != "operator" and 0 < status < 500 and not is_return:
             is_refused = status == 403
             self._key_uses[call["client"]].append(
                 Access(call["started"], call["time"], call["key_index"], not is_refused)

@@ -1,12 +1,14 @@
 """Checks the promises of docs/operate.md about releases, rollbacks and withdrawals."""
 
 import bisect
+import itertools
 from collections.abc import Callable
 
 from .history import Json
 from .task import count_observations
 
 RELEASE_PATHS = ("/v1/releases", "/v1/releases/rollback", "/v1/releases/withdrawal")
+EPOCH_STRIDE = 1_000_000
 
 
 def is_trained(manifest: Json) -> bool:
@@ -23,6 +25,7 @@ class ReleaseChecker:
         self._releases: dict[int, Json] = {}
         self._highest_site_release = 0
         self._lost_releases: set[int] = set()
+        self._has_forced_recovery = False
         # Element n is the time at which a reply first announced release n + 1 or a later one.
         self._release_times: list[float] = []
         self._refusals: list[Json] = []
@@ -41,6 +44,7 @@ class ReleaseChecker:
 
     def process_force(self) -> None:
         """A silent site's release numbers are unknown to the cluster."""
+        self._has_forced_recovery = True
         self._highest_site_release = len(self._release_times)
         self._forget_releases(self._highest_site_release)
 
@@ -88,6 +92,9 @@ class ReleaseChecker:
     def check_final_state(self, ledger: Json, manifests: dict[int, Json], lost_versions: set[int]) -> None:
         releases = {release["release"]: release for release in ledger["releases"]}
         lost = self._lost_releases - set(releases)
+        for previous, number in itertools.pairwise([0, *releases]):
+            if self._has_forced_recovery and number > EPOCH_STRIDE and number % EPOCH_STRIDE == 1:
+                lost.update(range(previous + 1, number))
         expected_numbers = [number for number in range(1, max(releases, default=0) + 1) if number not in lost]
         self._require(list(releases) == expected_numbers, "P1", f"the releases are {list(releases)}")
         for number, release in self._releases.items():

@@ -66,9 +66,16 @@ class RestoreChecker:
         """Returns true if a version whose upload list was lost can have merged an upload with `base_version`."""
         return any(map(self.may_be_incomplete, range(base_version + 1, base_version + 4)))
 
+    def is_refusal(self, error: Json, expected_code: str) -> bool:
+        """A recovery replaces the authority, which a replaced key still has."""
+        is_replaced = self._restores and "authority that was replaced" in error["message"]
+        return error["code"] == expected_code or bool(is_replaced)
+
     def is_expected_error(self, call: Json) -> bool:
         """A site may ask for a lost run, and return a version after a gap or after the restore's end."""
-        is_affected = re.match(r"/v1/(restore/(manifests|models|revocations)|runs/\d+/description)", call["path"])
+        is_affected = re.match(r"/v1/(recovery/models|runs/\d+/description)", call["path"]) or (
+            call["status"] == 409 and call["body"]["code"] == "decisions_required"
+        )
         return bool(self._restores and is_affected and call["status"] in (404, 409))
 
     @staticmethod

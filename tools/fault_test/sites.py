@@ -1,14 +1,13 @@
 """A simulated site. It follows the API's cycle, and injects the client-side faults at random."""
 
 import asyncio
-import json
 import random
 from collections import Counter
 from collections.abc import AsyncIterator
 
 from .api import Client, compute_hash
 from .history import Json, Recorder
-from .site_history import SiteHistory
+from .site_history import DecisionLog, SiteHistory
 from .uploads import DEFECTS, create_upload, get_upload_path
 
 
@@ -31,6 +30,7 @@ class Site:
         self._random = random.Random(f"{seed}/{client.name}")
         self._is_reliable = is_reliable
         self._task: asyncio.Task[None] | None = None
+        self._decisions = DecisionLog()
         self.wipe_state()
 
     def wipe_state(self) -> None:
@@ -65,19 +65,20 @@ class Site:
                 self._sent_files = [*self._sent_files[-20:], self._outbox]
                 self._outbox = None
                 await self._revisit_upload(*self._random.choice(self._sent_files))
-            request: Json = {"revision": revision, "wait_ms": 2000}
+            request: Json = {"revision": revision, "wait_ms": 2000, "decisions": self._decisions.cursor}
             # Without `highest_seen`, P4 depends on the replica's linearizable read alone.
             if self._highest_seen and self._random.random() < 0.5:
                 request["highest_seen"] = self._highest_seen
             reply = await self.client.call_cluster("POST", "/v1/poll", request=request)
+            if reply.get_error_code() == "decisions_required":
+                await self._decisions.return_decisions(self.client, self._history)
             if reply.status != 200:
                 await asyncio.sleep(0.5)
                 continue
             view = reply.body
             revision = view["revision"]
-            self._history.record_view(view)
+            self._decisions.record_view(view)
             if view["is_restoring"]:
-                await self._history.return_history(self.client, view)
                 continue
             if view.get("latest_version") is not None:
                 self._highest_seen = {"epoch": view["epoch"], "version": view["latest_version"]}
@@ -92,9 +93,7 @@ class Site:
             if reply.status != 200:
                 return
             self._description = reply.body
-        reply = await self.client.call_cluster("GET", "/v1/manifests", {"from": version, "limit": 1})
-        for text in (reply.body or {}).get("manifests", []):
-            self._history.manifests[json.loads(text)["version"]] = text
+        await self.client.call_cluster("GET", "/v1/manifests", {"from": version, "limit": 1})
         if (reply := await self.client.call_cluster("GET", f"/v1/versions/{version}/model")).status == 200:
             self._history.record_model(version, reply.data)
         is_late = self.is_slow or (not self._is_reliable and self._draw_fault("late_upload"))

@@ -74,6 +74,13 @@ class Workload:
         self._start_site(self.replaced_sites[-1].client.name, seed=-key_index, is_reliable=False)
         self.sites[-1].client.key_index = key_index
 
+    def trust_new_authority(self) -> None:
+        """After a recovery, the operator has new credentials, and the sites keep theirs."""
+        directory = self._get_credentials_directory("operator")
+        self.operator.tls_context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        for client in [self.operator, *(site.client for site in self.sites + self.replaced_sites)]:
+            client.tls_context.load_verify_locations(directory / "ca.pem")
+
     async def renew_certificates(self, lifetime_seconds: int) -> None:
         """Renews each recording client's certificate three times in a lifetime, as the agents and nodes do."""
 
@@ -190,9 +197,13 @@ class Workload:
     async def record_audit(self, scores: dict[str, str]) -> None:
         """Asks each node for the ledger, and for every version's manifest, model, upload list and policy."""
         self.recorder.record_event("audit", nodes=list(self.operator.addresses), scores=scores, wall_time=time.time())
-        versions = [manifest["version"] for manifest in await self.list_manifests()]
+        manifests = await self.list_manifests()
+        versions = [manifest["version"] for manifest in manifests]
         for node in self.operator.addresses:
-            for first_number in range(0, (await self.get_status())["state"]["last_round"] + 1, 1000):
+            # A recovery can skip a million numbers.
+            numbers = [0, *versions, *(manifest["round"] or 0 for manifest in manifests)]
+            numbers.append((await self.get_status())["state"]["last_round"])
+            for first_number in sorted({number - number % 1000 for number in numbers}):
                 await self.download_file(node, "/v1/manifests", {"from": first_number})
                 await self.download_file(node, "/v1/rounds", {"from": first_number})
             for version in versions:

@@ -138,6 +138,19 @@ class Cluster:
         path = self.root / name / "coordinator.toml"
         path.write_text(f'{path.read_text()}\n[sandbox]\nallowed_paths = ["{self.control_directory}"]\n')
 
+    def recover_cluster(self, source: object, *arguments: object) -> Any:
+        """Copies the new epoch's credentials and data to the replicas, and returns the summary."""
+        summary = self.run_command("recover", source, *arguments)
+        for directory in summary["directories"]:
+            self.install_epoch(Path(directory).name)
+        return summary
+
+    def install_epoch(self, name: str) -> None:
+        if not (self.root / name).exists():
+            self.copy_node_directory(name)
+        for part in ("credentials", "data"):
+            shutil.copytree(self.root / "cluster/nodes" / name / part, self.root / name / part, dirs_exist_ok=True)
+
     @property
     def control_directory(self) -> Path:
         """The only directory that a reference command shares with its test."""

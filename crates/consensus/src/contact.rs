@@ -204,19 +204,19 @@ impl Consensus {
         if let Some(rolled_back_name) = &self.node.contact.lock_table().rolled_back_name {
             return Err(Error::InvalidRequest(format!(
                 "the disk of {rolled_back_name} is an old copy, and only a silent replica can have what it lacks; \
-                 start {name}, or run `pessimist override-quorum` if it is lost for good"
+                 start {name}, or run `pessimist recover` if it is lost for good"
             )));
         }
         if self.node.contact.lock_table().lacks_committed_entry() {
             return Err(Error::InvalidRequest(format!(
                 "a site has seen changes that no running replica has; start {name}, or run \
-                 `pessimist override-quorum` if it is lost for good"
+                 `pessimist recover` if it is lost for good"
             )));
         }
         if !contact.has_intact_majority {
             return Err(Error::InvalidRequest(format!(
                 "without {name}, no majority of the replicas has its state; start more of them, or run \
-                 `pessimist override-quorum` if they are lost for good"
+                 `pessimist recover` if they are lost for good"
             )));
         }
         tracing::warn!(name, "an operator resumed the cluster without a silent replica");

@@ -9,7 +9,7 @@ use crate::network::Call;
 use crate::poll::{POLL_INTERVAL, poll_until};
 use crate::recovery::{refresh_fence, request_barrier};
 use crate::session::Session;
-use crate::succession::{check_epoch, copy_origin};
+use crate::startup::check_epoch;
 use crate::supervisor::{RETRY_DELAY, Restart};
 use crate::{Consensus, Error, Member, Phase, Role};
 
@@ -28,7 +28,6 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
             _ = status.wait_for(|status| status.leader.is_some() && status.leader != leader) => continue,
         };
         check_epoch(node, &poll, &session.storage)?;
-        copy_origin(&poll, &session.storage).await?;
         // Registration adds an unknown ID as a learner. An ID that has a log may have been removed, and must not return.
         let is_new_or_member = session.storage.log.get_last_log_id().is_none()
             || poll.get_voters(identity.cluster).iter().any(|voter| voter.id == identity.node_id)

@@ -6,7 +6,7 @@
 //! 1. `startup` opens the storage, and finds or creates the cluster.
 //! 2. `recovery` obtains the fence that [`rules`] defines, unless the runtime record proves that the disk is current.
 //! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
-//! 4. `monitor` reacts to a stopped leader, a removal and a newer epoch, about which `succession` decides.
+//! 4. `monitor` reacts to a stopped leader and to a removal.
 //! 5. `exclusion` prepares for power losses while a minority stays silent.
 //!
 //! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
@@ -30,12 +30,10 @@ mod node;
 mod poll;
 mod recovery;
 pub mod rules;
-mod service_history;
 mod session;
 mod startup;
 mod status;
 mod storage;
-mod succession;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -43,7 +41,7 @@ mod types;
 
 pub use config::{BlobHook, Config, Peer, Role};
 pub use contact::Contact;
-pub use epoch::{download_ledger, open_ledger_file, override_quorum, restore_ledger};
+pub use epoch::{create_epoch, download_ledger, open_ledger_file};
 pub use error::Error;
 pub use exclusion::DEFAULT_EXCLUSION_DELAY;
 pub use handle::Consensus;

@@ -14,8 +14,8 @@ use crate::node::{HEARTBEAT_INTERVAL, Node};
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes, poll_until};
 use crate::recovery::{refresh_fence, request_barrier};
 use crate::session::{CALL_TIMEOUT, Session};
+use crate::startup::check_epoch;
 use crate::storage::Fault;
-use crate::succession::{check_epoch, copy_origin};
 use crate::supervisor::Restart;
 use crate::types::list_members;
 
@@ -66,7 +66,6 @@ pub async fn watch_membership(node: &Node, session: &Session) -> Result<std::con
         sleep(MEMBERSHIP_CHECK_INTERVAL).await;
         let poll = poll_nodes(node).await;
         check_epoch(node, &poll, &session.storage)?;
-        copy_origin(&poll, &session.storage).await?;
         let metrics = session.get_metrics();
         if !metrics.state.is_leader() {
             if session.is_leaderless(MEMBERSHIP_CHECK_INTERVAL) {

@@ -6,13 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::NodeId;
-use pessimist_protocol::runtime::get_system_time_ms;
 use tokio::sync::watch;
 
 use crate::contact::ContactTable;
 use crate::exclusion::Exclusion;
 use crate::network::{NodeReport, Transport};
-use crate::service_history::ServiceHistory;
 use crate::session::Session;
 use crate::storage::{DataDirectory, Storage};
 use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
@@ -45,7 +43,6 @@ pub struct Node {
     pub contact: ContactTable,
     /// The last ID of this node whose committed entries a leader contradicted.
     pub diverged_id: watch::Sender<Option<NodeId>>,
-    service_history: Mutex<ServiceHistory>,
     /// The state, and an incarnation that changes whenever the storage is closed.
     state: Mutex<(State, u64)>,
     /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.
@@ -62,7 +59,6 @@ impl Node {
             callers: Mutex::default(),
             contact: ContactTable::default(),
             diverged_id: watch::Sender::default(),
-            service_history: ServiceHistory::read_file(&config.data_directory).unwrap_or_default().into(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),
             state: Mutex::new((State::Closed, generate_id())),
             config,
@@ -75,10 +71,6 @@ impl Node {
 
     fn lock_state(&self) -> MutexGuard<'_, (State, u64)> {
         self.state.lock().expect("no holder panics")
-    }
-
-    pub fn lock_service_history(&self) -> MutexGuard<'_, ServiceHistory> {
-        self.service_history.lock().expect("no holder panics")
     }
 
     /// Returns the previous state.
@@ -217,11 +209,7 @@ impl Node {
         let (last_log_id, membership) = storage.get_log_position()?;
         let (replicas, workers) =
             list_members(membership.membership()).into_iter().partition(|member| member.role == Role::Voter);
-        let change_age_ms = self.lock_service_history().get_change_age_ms();
-        let service_intervals = self.lock_service_history().list_intervals(storage.identity.cluster, Instant::now());
         Ok(NodeReport {
-            service_intervals,
-            change_age_ms,
             possible_voters: storage.list_possible_voters()?,
             node_id: storage.identity.node_id,
             cluster: Some(storage.identity.cluster),
@@ -234,8 +222,6 @@ impl Node {
                 .read_state(|state| state.find_forgotten_log_id(last_log_id)),
             replicas,
             workers,
-            origin: storage.log.get_origin(),
-            system_time_ms: get_system_time_ms(),
             exclusion,
             ..report
         })

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 
 use crate::exclusion::Exclusion;
-use crate::network::{Call, NodeReport, is_closed_reply};
+use crate::network::{Call, NodeReport};
 use crate::node::Node;
 use crate::types::Cluster;
 use crate::{Error, Member, rules};
@@ -28,8 +28,6 @@ pub struct Poll {
     configured_names: Vec<String>,
     has_unique_names: bool,
     waived_names: BTreeSet<String>,
-    /// The nodes that answered, but whose storage is closed.
-    closed_addresses: BTreeSet<String>,
     /// This node's, when the last report arrived.
     exclusion: Exclusion,
 }
@@ -39,8 +37,7 @@ pub async fn poll_nodes(node: &Node) -> Poll {
     poll_until(node, |_| false).await
 }
 
-/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds, unless
-/// a replica seems to have left for another epoch.
+/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds.
 pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> Poll {
     let start = Instant::now();
     let mut poll = Poll {
@@ -48,7 +45,6 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
         configured_names: node.config.peers.iter().map(|peer| peer.name.clone()).collect(),
         has_unique_names: node.config.has_unique_names,
         waived_names: BTreeSet::new(),
-        closed_addresses: BTreeSet::new(),
         exclusion: Exclusion::default(),
     };
     let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
@@ -66,12 +62,12 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
             .filter(|address| polled_addresses.insert(address.clone()))
             .collect();
         for address in addresses {
-            requests.push(async move { node.transport.fetch_report(&address).await.map_err(|error| (address, error)) });
+            requests.push(async move { node.transport.fetch_report(&address).await });
         }
         if deadline.is_none() && is_sufficient(&poll) {
             deadline = Some(Instant::now() + node.transport.scale_timeout(STRAGGLER_TIMEOUT));
         }
-        let result = match deadline.filter(|_| !poll.has_departed_replica()) {
+        let result = match deadline {
             Some(deadline) => timeout_at(deadline.into(), requests.next()).await,
             None => Ok(requests.next().await),
         };
@@ -81,11 +77,7 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
                 node.directory.runtime_record.update_state(|state| state.merge_generations(generations));
                 poll.reports.push(report);
             }
-            Ok(Some(Err((address, error)))) => {
-                if is_closed_reply(&error) {
-                    poll.closed_addresses.insert(address);
-                }
-            }
+            Ok(Some(Err(_))) => {}
             Ok(None) => {
                 let identity = node.find_storage().map(|storage| storage.identity);
                 if let Some(cluster) = identity.map(|own| own.cluster).or_else(|| poll.select_cluster(node)) {
@@ -122,12 +114,6 @@ impl Poll {
             report.peer == voter.peer || self.has_unique_names && report.peer.name == voter.peer.name
         };
         self.reports.iter().find(|report| report.node_id == voter.id).or_else(|| self.reports.iter().find(is_successor))
-    }
-
-    /// Whether there are several replicas, including those that have not joined yet, and all of them answered.
-    pub fn has_all_admitted_replicas(&self, cluster: Cluster) -> bool {
-        let replicas = self.get_replicas(cluster);
-        replicas.len() > 1 && replicas.iter().all(|replica| self.find_report(replica).is_some())
     }
 
     /// Whether a leader answered that is in contact with a majority, or is the one that this node follows.
@@ -189,9 +175,8 @@ impl Poll {
 
     /// Returns the names of the replicas that a fence waits for.
     ///
-    /// These are the silent required replicas. A single voter, as after a restore, also waits until half of the admitted
-    /// replicas, and half of the configured ones, have left any older epoch, which no majority can then continue.
-    /// A pending override also waits for each answering replica that has, or may have, a more recent log.
+    /// These are the silent required replicas. A single voter also waits for half of the admitted replicas, and half of
+    /// the configured ones, since the cluster may have grown since its disk was written.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
         let silent =
             self.list_required_replicas(cluster).into_iter().filter(|replica| self.find_report(replica).is_none());
@@ -209,18 +194,6 @@ impl Poll {
                 if 2 * missing.len() > group.len() {
                     names.extend(missing);
                 }
-            }
-            if let Some(origin) = self.find_origin(cluster).filter(|_| !self.is_established(cluster)) {
-                let is_ahead = |report: &&NodeReport| {
-                    admitted_names.contains(&report.peer.name)
-                        && report.find_position().is_some_and(|position| origin.omits_entries(&position))
-                };
-                names.extend(self.reports.iter().filter(is_ahead).map(|report| report.peer.name.clone()));
-                let is_closed = |member: &&Member| {
-                    origin.is_override() && self.closed_addresses.contains(&member.peer.consensus_address)
-                };
-                names
-                    .extend(self.get_replicas(cluster).iter().filter(is_closed).map(|member| member.peer.name.clone()));
             }
         }
         names.difference(&self.waived_names).cloned().collect()

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 
-use pessimist_protocol::runtime::get_system_time_ms;
 use tokio::time::sleep;
 
 use crate::exclusion::{Exclusion, set_stage};
@@ -10,15 +9,11 @@ use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
 use crate::poll::{POLL_INTERVAL, Poll, poll_until};
 use crate::rules::{self, BarrierDecision, ExclusionStage, Fence, Report};
-use crate::startup::SOLE_PEER_DELAY;
+use crate::startup::{SOLE_PEER_DELAY, check_epoch};
 use crate::storage::{Fault, Storage, StorageResult};
-use crate::succession::{Origin, check_epoch};
-use crate::supervisor::{RETRY_DELAY, Restart};
+use crate::supervisor::Restart;
 use crate::types::{Identity, LeaderId, LogId, Vote};
 use crate::{Member, Phase};
-
-/// A new epoch begins without a replica only after this many timeouts, since a slow one may hold a more recent log.
-const PENDING_EPOCH_POLL_COUNT: usize = 5;
 
 type NodeFence = Fence<Option<LeaderId>, Option<LogId>>;
 
@@ -42,21 +37,6 @@ pub async fn load_exclusion(node: &Node, storage: &Storage) -> StorageResult<()>
 
 /// Returns when the node may handle Raft messages under its stored ID.
 pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
-    loop {
-        match verify_disk(node, storage).await {
-            Err(Restart::Replaced) => node.set_phase(Phase::Removed),
-            result => break result?,
-        }
-        sleep(RETRY_DELAY).await;
-    }
-    if let Some(origin) = storage.log.get_origin().filter(|origin| origin.established_at_ms.is_none()) {
-        let established_at_ms = Some(get_system_time_ms().max(origin.created_at_ms));
-        storage.log.write_origin(Origin { established_at_ms, ..origin }).await?;
-    }
-    Ok(())
-}
-
-async fn verify_disk(node: &Node, storage: &Storage) -> Result<(), Restart> {
     let runtime_record = &node.directory.runtime_record;
     if runtime_record.read_state(|state| state.is_recovered) {
         return confirm_runtime_record(node, storage).await;
@@ -73,23 +53,19 @@ async fn verify_disk(node: &Node, storage: &Storage) -> Result<(), Restart> {
     Ok(())
 }
 
-/// The runtime record covers only this machine. A majority knows of a newer epoch, or of a recovery on another machine.
+/// The runtime record covers only this machine. A majority knows of a recovery on another machine.
 async fn confirm_runtime_record(node: &Node, storage: &Storage) -> Result<(), Restart> {
     let cluster = storage.identity.cluster;
     let is_sufficient = |poll: &Poll| {
-        let is_restoring = poll.get_voters(cluster).len() == 1 && !poll.list_awaited_names(cluster).is_empty();
-        poll.has_leader(cluster, None) || poll.has_majority(cluster, |_| true) && !is_restoring
+        let may_have_grown = poll.get_voters(cluster).len() == 1 && !poll.list_awaited_names(cluster).is_empty();
+        poll.has_leader(cluster, None) || poll.has_majority(cluster, |_| true) && !may_have_grown
     };
-    let is_pending = storage.log.get_origin().is_some_and(|origin| origin.established_at_ms.is_none());
-    let is_complete = |poll: &Poll| is_sufficient(poll) && (!is_pending || poll.has_all_admitted_replicas(cluster));
-    let mut sufficient_poll_count = 0;
     loop {
-        let poll = poll_until(node, is_complete).await;
+        let poll = poll_until(node, is_sufficient).await;
         check_not_duplicate(node, &poll, storage.identity)?;
         check_epoch(node, &poll, storage)?;
         check_not_superseded(node)?;
-        sufficient_poll_count = if is_sufficient(&poll) { sufficient_poll_count + 1 } else { 0 };
-        if is_complete(&poll) || sufficient_poll_count == PENDING_EPOCH_POLL_COUNT {
+        if is_sufficient(&poll) {
             return Ok(());
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_awaited_names(cluster) });
@@ -164,10 +140,8 @@ fn may_trust_reports(node: &Node, poll: &Poll, identity: Identity) -> bool {
     let is_upgrade =
         node.directory.runtime_record.read_state(|state| state.transaction_id.is_none() && state.generation == 0);
     let is_confirmed = node.config.is_sole_replica || !node.contact.list_waived_names().is_empty() || is_upgrade;
-    // A restore admits the other replicas itself. If all of them answer and none has a newer log, none has joined.
-    let is_restoring = identity.cluster.epoch > 0 && poll.has_all_admitted_replicas(identity.cluster);
     let voter_ids = poll.get_voters(identity.cluster).into_iter().map(|voter| voter.id);
-    is_confirmed || is_restoring || !rules::is_sole_voter(identity.node_id, voter_ids)
+    is_confirmed || !rules::is_sole_voter(identity.node_id, voter_ids)
 }
 
 /// A copy of a running node's directory would otherwise take over its vote, or be told that its own log is too short.

@@ -7,11 +7,13 @@ use std::time::Duration;
 use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::NodeId;
 use pessimist_protocol::runtime::run_blocking;
+use serde_bytes::ByteBuf;
 use tokio::time::sleep;
 
 use crate::node::{Node, State};
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
-use crate::storage::{StateMachine, StorageResult};
+use crate::storage::{StateMachine, Storage, StorageResult};
+use crate::supervisor::Restart;
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, generate_id};
 use crate::{Config, Peer, Phase, Role};
 
@@ -44,7 +46,10 @@ pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
         }
         if let Some(membership) = decide_bootstrap(&node.config, &poll) {
             tracing::info!("creating a cluster");
-            break (Cluster { id: generate_id(), epoch: 0 }, Some(membership));
+            break (
+                Cluster { id: generate_id(), epoch: node.config.credentials.get_generation().epoch },
+                Some(membership),
+            );
         }
         node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_names() });
         sleep(POLL_INTERVAL).await;
@@ -54,10 +59,10 @@ pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
         let identity = Identity { cluster, node_id };
         if is_reused && membership.is_none() {
             // The disk may be an old copy of one that went on to vote under this ID, so the node recovers as such.
-            return node.directory.write_storage(identity, None, |_| Ok(())).map(drop);
+            return node.directory.write_storage(identity, |_| Ok(())).map(drop);
         }
-        node.directory.create_storage(identity, None, |state_machine| match membership {
-            Some(membership) => apply_initial_entries(state_machine, [EntryPayload::Membership(membership)]),
+        node.directory.create_storage(identity, |state_machine| match membership {
+            Some(membership) => apply_initial_entries(state_machine, [EntryPayload::Membership(membership)]).map(drop),
             None => Ok(()),
         })
     })
@@ -76,25 +81,70 @@ fn decide_bootstrap(config: &Config, poll: &Poll) -> Option<Membership> {
     let creator = reports.iter().filter(|report| report.has_bootstrap_flag).map(|report| &report.peer.name).min()?;
     (config.role == Role::Voter && *creator == config.node.name).then(|| {
         let peers: BTreeMap<_, _> = reports.iter().map(|report| (report.node_id, report.peer.clone())).collect();
-        create_membership(peers.keys().copied().collect(), peers)
+        create_membership(peers)
     })
 }
 
-pub fn create_membership(voters: BTreeSet<NodeId>, replicas: BTreeMap<NodeId, Peer>) -> Membership {
-    let create_record = |id, peer| NodeRecord { peer, role: Role::Voter, is_placeholder: !voters.contains(&id) };
-    let records: BTreeMap<_, _> = replicas.into_iter().map(|(id, peer)| (id, create_record(id, peer))).collect();
-    Membership::new(vec![voters], records).expect("every voter has a record")
+pub fn create_membership(voters: BTreeMap<NodeId, Peer>) -> Membership {
+    let voter_ids = BTreeSet::from_iter(voters.keys().copied());
+    let create_record = |(id, peer)| (id, NodeRecord { peer, role: Role::Voter, is_placeholder: false });
+    Membership::new(vec![voter_ids], BTreeMap::from_iter(voters.into_iter().map(create_record)))
+        .expect("every voter has a record")
 }
 
 /// Begins a history with entries that are in the ledger but in no log, so that other nodes receive them in a snapshot.
 pub fn apply_initial_entries(
     state_machine: &StateMachine,
     payloads: impl IntoIterator<Item = openraft::alias::EntryPayloadOf<crate::types::TypeConfig>>,
-) -> StorageResult<()> {
+) -> StorageResult<Vec<Option<ByteBuf>>> {
     let first_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
     // This sorts below every vote.
     let leader_id = LeaderId { term: 0, node_id: 0 };
     let entries =
         (first_index..).zip(payloads).map(|(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload });
-    state_machine.apply_entries(entries.collect()).map(drop)
+    state_machine.apply_entries(entries.collect())
+}
+
+/// A poll shows several clusters only after separate bootstraps, or after a restore of release 0.3.0 or earlier. A
+/// recovered cluster has another authority, and so never meets its predecessor.
+impl Poll {
+    fn list_clusters(&self) -> impl Iterator<Item = Cluster> {
+        self.reports.iter().filter_map(|report| report.cluster)
+    }
+
+    fn admits_node(&self, cluster: Cluster, node: &Node) -> bool {
+        self.find_latest_report(cluster).is_some_and(|report| report.lists_member(&node.config.node))
+    }
+
+    /// Returns the cluster that a node without a log joins.
+    pub fn select_cluster(&self, node: &Node) -> Option<Cluster> {
+        self.list_clusters().max_by_key(|&cluster| {
+            let (has_members, report_count) =
+                (!self.get_replicas(cluster).is_empty(), self.list_reports(cluster).count());
+            (
+                has_members,
+                self.admits_node(cluster, node),
+                cluster.epoch,
+                self.has_leader(cluster, None),
+                report_count,
+                cluster,
+            )
+        })
+    }
+
+    /// Whether a node that is out of `cluster` should open its storage again, to decide about another history.
+    pub fn has_other_admission(&self, node: &Node, cluster: Cluster) -> bool {
+        self.list_clusters().any(|other| other != cluster && self.admits_node(other, node))
+    }
+}
+
+/// Returns an error if this node must leave its history for a working one that it prefers.
+pub fn check_epoch(node: &Node, poll: &Poll, storage: &Storage) -> Result<(), Restart> {
+    let (cluster, is_empty) = (storage.identity.cluster, storage.get_log_position()?.0.is_none());
+    let is_successor = |other: Cluster| {
+        other != cluster
+            && poll.has_leader(other, None)
+            && (is_empty || other.epoch > cluster.epoch && poll.admits_node(other, node))
+    };
+    if poll.select_cluster(node).is_some_and(is_successor) { Err(Restart::Leave) } else { Ok(()) }
 }

@@ -14,11 +14,8 @@ use crate::node::{HEARTBEAT_INTERVAL, LEADER_LEASE, Node, State};
 use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
-use crate::succession::PendingOverride;
 use crate::types::{Identity, Raft};
-use crate::{
-    Consensus, Phase, Status, contact, epoch, exclusion, joining, latency, monitor, recovery, service_history, startup,
-};
+use crate::{Consensus, Phase, Status, contact, exclusion, joining, latency, monitor, recovery, startup};
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
@@ -36,10 +33,6 @@ pub enum Restart {
     Discard(String),
     /// The Raft state belongs to another history or another node. It is archived, and the node joins under a new ID.
     Leave,
-    /// This node's log is more recent than the one from which an override continues.
-    Override(Box<PendingOverride>),
-    /// An epoch that does not admit this node has replaced its own. It keeps its state, and waits.
-    Replaced,
     /// The node is neither a member nor admitted. It keeps its state, and asks again.
     Removed(Identity),
     /// openraft reads its timeouts only when it starts.
@@ -84,10 +77,7 @@ pub async fn supervise_node(consensus: &Consensus) {
         loop {
             let Err(restart) = run_node(consensus).await;
             // These leave the disk with all that it acknowledged, which excludes a write that failed for lack of space.
-            if !matches!(
-                restart,
-                Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged | Restart::Replaced
-            ) {
+            if !matches!(restart, Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged) {
                 node.directory.require_recovery();
             }
             prepare_restart(node, restart).await;
@@ -102,14 +92,22 @@ pub async fn supervise_node(consensus: &Consensus) {
 
 async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
     let node = &consensus.node;
+    let epoch = node.config.credentials.get_generation().epoch;
     let storage = loop {
         let directory_owner = node.clone();
         if let Some(storage) = run_blocking(move || directory_owner.directory.open_storage()).await? {
             break storage;
         }
-        startup::create_identity(node).await?;
+        let directory_owner = node.clone();
+        if !run_blocking(move || directory_owner.directory.take_recovered_state(epoch)).await? {
+            startup::create_identity(node).await?;
+        }
     };
     let identity = storage.identity;
+    if identity.cluster.epoch < epoch {
+        tracing::warn!(epoch, "the node's authority is from a recovery, which has replaced its Raft state");
+        return Err(Restart::Leave);
+    }
     if let Some(owner) = storage.find_owner_name()?.filter(|owner| *owner != node.config.node.name) {
         tracing::warn!(owner, "the data directory holds the Raft state of another node");
         return Err(Restart::Leave);
@@ -141,7 +139,6 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
         result = exclusion::maintain_exclusion(node, &storage) => Ok(result?),
         never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
-        never = service_history::record_service(consensus, &session) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
     }
 }
@@ -180,7 +177,6 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
         Restart::TimeoutsChanged | Restart::Superseded => {
             close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await
         }
-        Restart::Replaced => close_node(node, Phase::Removed).await,
         Restart::Leave => {
             // A state without a log holds nothing, and must not fill the disk with archives.
             let is_empty =
@@ -190,10 +186,6 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
                 false => node.directory.archive_storage(),
             })
             .await
-        }
-        Restart::Override(pending) => {
-            tracing::warn!("repeating the override from this replica's log, which is more recent");
-            replace_storage(node, move |node| epoch::repeat_override(node, &pending)).await
         }
         Restart::Removed(identity) => {
             close_node(node, Phase::Removed).await;

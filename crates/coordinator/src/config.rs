@@ -67,6 +67,11 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    pub(crate) fn to_peer(&self) -> pessimist_consensus::Peer {
+        let Self { name, api_address, raft_address: consensus_address, .. } = self.clone();
+        pessimist_consensus::Peer { name, api_address, consensus_address }
+    }
+
     /// Returns the file in memory-backed storage that proves the node's disk current after a restart of its process.
     pub fn get_runtime_record_path(&self) -> PathBuf {
         get_runtime_record_path(&get_runtime_directory(), &self.raft_address)

@@ -27,7 +27,7 @@ fn describe_wait(contact: &Contact) -> String {
     let remedy = if contact.has_intact_majority {
         format!("otherwise run `pessimist nodes resume-without {}`", names.join(" "))
     } else {
-        "only if a majority is lost for good, run `pessimist override-quorum`".into()
+        "only if a majority is lost for good, run `pessimist recover`".into()
     };
     format!("waiting for {0} (start {0}; {remedy})", names.join(", "))
 }
@@ -191,7 +191,7 @@ fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProb
         Phase::Recovering { .. } => create_problem(
             NotJoined,
             "recovering; no majority has a state (a new cluster needs --bootstrap, and one that lost its disks \
-             `pessimist override-quorum` or `pessimist restore`)",
+             `pessimist recover`)",
         ),
         Phase::Unconfirmed => create_problem(NotJoined, Phase::UNCONFIRMED_MESSAGE),
         Phase::Joining => create_problem(NotJoined, "joining the cluster"),

@@ -30,7 +30,8 @@ mod tasks;
 
 pub use allocator::configure_allocator;
 pub use api::generate_openapi_json;
-pub use backup::{BackupSummary, ClusterBackup, create_backup, override_quorum, restore_backup};
+pub use backup::{BackupSummary, RecoverySource, create_backup};
 pub use blob::{BlobKey, BlobStore};
 pub use config::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig};
+pub use maintenance::write_joined_marker;
 pub use server::run_coordinator;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use pessimist_consensus::{Consensus, Peer, Role};
+use pessimist_consensus::{Consensus, Role};
 use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
 use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::task::JoinSet;
@@ -42,6 +42,7 @@ pub async fn run_coordinator(
     let bootstrap = bootstrap && !marker_path.exists();
     let (hook, membership_requests) = MembershipHook::new();
     let consensus = Consensus::start_node(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
+    crate::backup::record_cluster_id(&config.data_directory, &credentials.compute_cluster_id());
     let listener = TlsListener::new(listener, &credentials);
     let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
     // A killed node leaves the directories of its reference commands.
@@ -83,19 +84,14 @@ pub(crate) fn create_consensus_config(
     credentials: &Credentials,
     bootstrap: bool,
 ) -> anyhow::Result<pessimist_consensus::Config> {
-    let convert_node = |node: &NodeConfig| Peer {
-        name: node.name.clone(),
-        api_address: node.api_address.clone(),
-        consensus_address: node.raft_address.clone(),
-    };
     let own_node = config.get_own_node()?;
     Ok(pessimist_consensus::Config {
         data_directory: config.data_directory.clone(),
         runtime_directory: pessimist_consensus::get_runtime_directory(),
         listen_address: config.raft_listen_address,
-        node: convert_node(own_node),
+        node: own_node.to_peer(),
         role: if own_node.worker { Role::Worker } else { Role::Voter },
-        peers: config.nodes.iter().filter(|node| !node.worker).map(convert_node).collect(),
+        peers: config.nodes.iter().filter(|node| !node.worker).map(NodeConfig::to_peer).collect(),
         bootstrap,
         is_sole_replica: config.is_sole_replica,
         has_unique_names: config.has_unique_names,

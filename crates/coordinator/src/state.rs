@@ -61,6 +61,8 @@ pub struct Coordinator {
     pub failed_store_count: AtomicU32,
     /// See `update_wait_revision`.
     pub wait_revision: Mutex<Option<u64>>,
+    /// Held while this node proposes the records that a site has returned.
+    pub record_offers: tokio::sync::Mutex<()>,
     pub metrics: Metrics,
 }
 
@@ -110,6 +112,7 @@ impl Coordinator {
             leadership_transfers: Mutex::default(),
             failed_store_count: AtomicU32::new(0),
             wait_revision: Mutex::default(),
+            record_offers: Default::default(),
             metrics: Metrics::default(),
         })
     }
@@ -123,6 +126,11 @@ impl Coordinator {
     pub async fn wait_for_read_barrier(&self) -> Result<()> {
         self.consensus.wait_for_read_barrier().await?;
         self.require_own_version()
+    }
+
+    pub fn require_no_lost_decision(&self) -> Result<()> {
+        let lost_decision = self.read_ledger(|ledger| ledger.get_state())?.lost_decision;
+        lost_decision.map_or(Ok(()), |lost| Err(Error::new(ErrorCode::Unavailable, lost)))
     }
 
     /// Waits until `condition` holds for the local ledger.

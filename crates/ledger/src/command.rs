@@ -5,9 +5,9 @@ use utoipa::ToSchema;
 
 use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
-    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RefusalReason,
-    Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule, ScoredVersion,
-    SigningKey, Site, SiteCertificate, SiteHistory, SiteId, SiteLeaseCommand, SiteStatus, TaskCommand, Upload,
+    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RecoveryCommand,
+    RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule,
+    ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus, TaskCommand, Upload,
     UploadHeader, Version,
 };
 
@@ -130,28 +130,11 @@ pub enum Command {
         now_ms: u64,
     },
 
-    /// Begins a restore and cancels the active run. Use Unix seconds as `epoch`, so that two restores of one backup differ.
-    StartEpoch {
-        epoch: u64,
-        now_ms: u64,
-    },
-    /// During a restore, records what a site has seen.
-    ReportHistory {
-        site: SiteId,
-        history: SiteHistory,
-    },
-    /// During a restore, appends a manifest (its exact bytes) whose parent is the latest version, or supplies the model
-    /// of a known one. Returns `Version`.
-    AdoptVersion {
-        manifest: Vec<u8>,
-        model: Option<Blob>,
-    },
-    /// Ends a restore. Without `force`, every site must have reported and every reported version must be adopted. With
-    /// it, an incomplete restore skips all numbers that the lost history can have used.
-    FinishRestore {
-        force: bool,
-        now_ms: u64,
-    },
+    /// Each retired command belonged to the restore before ledger version 5, and stops a replica that must apply it.
+    RetiredStartEpoch,
+    RetiredReportHistory,
+    RetiredAdoptVersion,
+    RetiredFinishRestore,
 
     /// Rejects an upload that cannot be scored, so that it no longer counts toward the open round's quorum. Does
     /// nothing if the upload is sealed or resolved.
@@ -166,10 +149,7 @@ pub enum Command {
         revision: u64,
         command: Box<Command>,
     },
-    /// During a restore, records that no node has the model `hash`, so that a site can supply it again.
-    ForgetModel {
-        hash: Hash,
-    },
+    RetiredForgetModel,
 
     /// Moves the cluster from the version `previous` to `version`, and cancels the active run.
     /// `schedule_spec` replaces the schedule's.
@@ -180,7 +160,7 @@ pub enum Command {
         schedule_spec: Option<RunSpec>,
         now_ms: u64,
     },
-    /// Does nothing if the ledger has a key.
+    /// Only in logs before version 5, like `RotateSigningKey`. Does nothing if the ledger has a key.
     SetSigningKey {
         key: SigningKey,
     },
@@ -192,8 +172,8 @@ pub enum Command {
         target: u64,
         now_ms: u64,
     },
-    /// Returns the plants to their own controllers, and holds releases. Returns `Release`. During a restore it has
-    /// a higher number than `release`.
+    /// Returns the plants to their own controllers, and holds releases. Returns `Release`. During a recovery it
+    /// has a higher number than `release`.
     WithdrawRelease {
         release: u64,
         now_ms: u64,
@@ -208,10 +188,7 @@ pub enum Command {
     RevokeIdentity {
         identity: String,
     },
-    /// During a restore, repeats the revocations in a list from `Queries::get_signed_revocations`.
-    AdoptRevocations {
-        list: String,
-    },
+    RetiredAdoptRevocations,
 
     /// Applies `command`, and records a `Change` if it had an effect. Returns what `command` returns.
     ByOperator {
@@ -225,43 +202,24 @@ pub enum Command {
         request: NodeRequest,
         node: String,
     },
-    /// During a restore, gives an upload that was pending in the restored state the outcome that its site was told.
-    AdoptOutcome(Upload),
+    RetiredAdoptOutcome,
     /// Like `ByOperator`, but refused if the operator is revoked or the command's subject has changed since the
     /// request's revision. A duplicate gets the first response.
     OperatorRequest(OperatorRequest),
-    /// Makes the restore wait for a site that it did not know of. A restore that has ended begins again, if
-    /// `Queries::can_await_site` allows it.
-    AwaitSite {
-        site: SiteId,
-        now_ms: u64,
-    },
+    RetiredAwaitSite,
     /// Adds a signing key, unless the newest has the same `access_hash`, which identifies the authority and the
     /// revoked identities.
     RotateSigningKey {
         key: SigningKey,
         access_hash: Hash,
     },
-    /// Like `AdoptRevocations`, once for each site for which `Queries::is_site_unreported` holds. The list needs only
-    /// the signatures of the keys that the restore had.
-    AdoptLateDecisions {
-        site: SiteId,
-        list: String,
-    },
-    /// Records that `site` holds `document`, a manifest or a signed list, if `Queries::needs_attestation` holds. Once a
-    /// majority of the sites has attested its epoch, that epoch's documents need only the signatures that they have.
-    AttestSigner {
-        site: SiteId,
-        document: String,
-    },
-    /// During a restore, stores the task of a recovered version. The caller has verified `task_hash`.
-    AdoptTask {
-        task_hash: Hash,
-        task_text: String,
-    },
+    RetiredAdoptLateDecisions,
+    RetiredAttestSigner,
+    RetiredAdoptTask,
 
     Task(TaskCommand),
     SiteLease(SiteLeaseCommand),
+    Recovery(RecoveryCommand),
 }
 
 impl Command {
@@ -448,9 +406,9 @@ pub enum CommandError {
     NoQuorum { actual: u32, required: u32 },
     #[error("the candidate does not pass the gate: {0:?}")]
     GateFailed(RefusalReason),
-    #[error("a restore is in progress; finish it first")]
+    #[error("a recovery is in progress; see `pessimist status`")]
     Restoring,
-    #[error("the restore is incomplete: {0}")]
+    #[error("the recovery is incomplete: {0}")]
     RestoreIncomplete(String),
     #[error("another request changed the same setting at the same time; repeat this one")]
     ConcurrentUpdate,

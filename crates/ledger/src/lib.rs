@@ -25,8 +25,9 @@ mod schedule;
 mod signing;
 mod store;
 mod tables;
+mod verification;
 
-pub use apply::{apply_command, describe_restore_gap};
+pub use apply::apply_command;
 pub use codec::{FORMAT_VERSION, decode_value, encode_value};
 pub use command::*;
 pub use export::export_ledger;
@@ -40,3 +41,4 @@ pub use rules::*;
 pub use schedule::ScheduledStart;
 pub use signing::SigningKey;
 pub use store::*;
+pub use verification::list_ledger_violations;

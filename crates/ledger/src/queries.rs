@@ -2,17 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crate::release_history::{
-    count_version_1_releases, follows_restored_release, has_later_reversal, list_effective_reversals,
-    list_returnable_releases, summarize_restored_releases, trace_rollback_targets,
-};
-use crate::signing::Keyring;
+use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, ChangeKind, EvidenceQueries, Hash, LedgerState, MergedUpload, Node, Order, ReadStore,
-    Receipt, Release, RestoredReleases, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule,
-    SignedDecisions, Site, SiteId, SiteStatus, StoreError, StoreResult, Subject, Upload, Version, VersionKind,
-    decompress_upload_list, is_fleet_check, is_stale,
+    Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
+    Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError, StoreResult, Subject,
+    Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -93,14 +88,6 @@ pub trait Queries: ReadStore {
     /// Returns the text that a site returned for `task_hash`. Only the fields that the hash covers are authentic.
     fn get_returned_task_text(&self, task_hash: Hash) -> StoreResult<Option<String>> {
         tables::RETURNED_TASKS.get_record(self, &task_hash)
-    }
-
-    /// Tells whether `Command::AdoptTask` has an effect. A schedule can be replaced, so its task counts as lost.
-    fn is_task_lost(&self, task_hash: Hash) -> StoreResult<bool> {
-        Ok(self.get_state()?.restore.is_some()
-            && tables::RETURNED_TASKS.get_record(self, &task_hash)?.is_none()
-            && self.list_runs(None, usize::MAX)?.iter().all(|run| run.task_hash != task_hash)
-            && self.list_versions(0, usize::MAX)?.iter().any(|version| version.manifest.task_hash == task_hash))
     }
 
     /// Lists runs, newest first.
@@ -244,57 +231,10 @@ pub trait Queries: ReadStore {
         Ok(self.list_releases(None, 1)?.pop().filter(|release| !release.is_withdrawal))
     }
 
-    /// Lists all releases, newest first. A restore records the returned ones only when it ends, which a withdrawal or
-    /// rollback must not wait for. They are therefore included if they hold one, and are from `min_epoch` or later.
-    fn list_known_releases(&self, min_epoch: u64) -> StoreResult<Vec<Release>> {
-        let recorded = self.list_releases(None, usize::MAX)?;
-        let last = recorded.first().copied().unwrap_or_default();
-        let (epoch, mut releases) = tables::RETURNED_RELEASES.get_record(self, &())?.unwrap_or_default();
-        if epoch < min_epoch || !has_later_reversal(&releases, &last) {
-            return Ok(recorded);
-        }
-        releases.retain(|release| follows_restored_release(release, &last));
-        releases.extend(recorded);
-        releases.dedup_by_key(|release| release.release);
-        Ok(releases)
-    }
-
     /// Tells whether sites must not newly install the last release, since a restore may have lost its withdrawal.
     fn is_release_withheld(&self) -> StoreResult<bool> {
         let Some(Release { release, .. }) = self.get_release()? else { return Ok(false) };
-        Ok(release < self.get_state()?.last_release || tables::WITHHELD_RELEASE.get_record(self, &())? >= Some(release))
-    }
-
-    /// Tells whether `Command::AwaitSite` has an effect. After a restore it has, until the epoch's first version.
-    fn can_await_site(&self, site: &SiteId) -> StoreResult<bool> {
-        let is_awaited = self.get_state()?.restore.is_some_and(|restore| restore.awaited_sites.contains(site));
-        Ok(!is_awaited && self.can_adopt_versions()?)
-    }
-
-    /// Tells whether a restore is in progress or can begin again.
-    fn can_adopt_versions(&self) -> StoreResult<bool> {
-        let state = self.get_state()?;
-        Ok(state.restore.is_some()
-            || (tables::FINISHED_RESTORE.get_record(self, &())?.is_some()
-                && self.get_latest_version()?.is_none_or(|latest| latest.manifest.epoch < state.epoch)))
-    }
-
-    /// Tells whether the refused key `hash` is from an enrolment of `id` that a restore lost, and is not revoked.
-    fn has_lost_enrolment(&self, id: &SiteId, hash: Hash) -> StoreResult<bool> {
-        let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
-        let has_key =
-            |entry: &Revocation| matches!(entry, Revocation::SiteKey { key_hash, .. } if *key_hash == Some(hash));
-        if revocations.iter().any(has_key) {
-            return Ok(false);
-        }
-        let Some(site) = self.get_site(id)?.filter(|site| site.status != SiteStatus::Invited) else { return Ok(true) };
-        // A revocation in this epoch is later than every lost enrolment.
-        let current_epoch = self.get_state()?.epoch;
-        let is_current = |entry: &Revocation| matches!(entry, Revocation::SiteKey { site, epoch, .. } if site == id && *epoch == current_epoch);
-        Ok(site.status == SiteStatus::Revoked
-            && site.certificate.is_some_and(|certificate| certificate.key_hash != hash)
-            && site.previous_key_hash != Some(hash)
-            && !revocations.iter().any(is_current))
+        Ok(tables::WITHHELD_RELEASE.get_record(self, &())? >= Some(release))
     }
 
     /// Returns the withdrawal that is in effect.
@@ -319,41 +259,14 @@ pub trait Queries: ReadStore {
         Ok(targets)
     }
 
-    fn has_signing_key(&self) -> StoreResult<bool> {
-        Ok(tables::SIGNING_KEY.get_record(self, &())?.is_some())
-    }
-
-    /// Tells whether `Command::RotateSigningKey` has an effect.
-    fn is_key_rotation_due(&self, access_hash: Hash) -> StoreResult<bool> {
-        let rotated = tables::ROTATED_KEYS.get_record(self, &())?.unwrap_or_default();
-        // A new key would refuse the versions that sites may still return.
-        Ok(rotated.access_hash != Some(access_hash) && self.has_signing_key()? && !self.can_adopt_versions()?)
-    }
-
     fn list_revoked_identities(&self) -> StoreResult<Vec<String>> {
         let get_identity = |revocation| match revocation {
             Revocation::Identity(identity) => Some(identity),
             Revocation::SiteKey { .. } => None,
         };
         let list = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default();
-        Ok(list.revocations.into_iter().filter_map(get_identity).collect())
-    }
-
-    /// Tells whether `text` is a signed list of an earlier epoch with a revocation, withdrawal or rollback that this
-    /// ledger lacks. A site can return one after the restore has ended without it.
-    fn has_lost_decisions(&self, text: &str) -> StoreResult<bool> {
-        Keyring::load_keys(self)?.map_or(Ok(false), |keys| verify_lost_decisions(self, &keys, text))
-    }
-
-    /// Tells whether `document` is of a cluster that lacked a signing key, and `site` can attest that cluster.
-    fn needs_attestation(&self, site: &SiteId, document: &str) -> StoreResult<bool> {
-        Ok(find_attested_signer(self, site, document)?.is_some())
-    }
-
-    /// Tells whether a restore ended without `site`, which has returned no list since.
-    fn is_site_unreported(&self, site: &SiteId) -> StoreResult<bool> {
-        let (_, sites) = tables::UNREPORTED_SITES.get_record(self, &())?.unwrap_or_default();
-        Ok(sites.contains(site) && self.get_state()?.restore.is_none())
+        let earlier = list.revocations.into_iter().filter_map(get_identity);
+        Ok(earlier.chain(tables::REVOKED_IDENTITIES.list_all(self)?).collect())
     }
 
     /// Lists the withdrawals and rollbacks that a site returned after a later release. No policy that they undid may run.
@@ -361,57 +274,9 @@ pub trait Queries: ReadStore {
         Ok(tables::LOST_REVERSALS.get_record(self, &())?.unwrap_or_default())
     }
 
-    /// Summarizes `releases`, newest first, for each restore that one of them follows.
-    fn list_restored_releases(&self, releases: &[Release]) -> StoreResult<Vec<RestoredReleases>> {
-        let first_releases = tables::FIRST_RELEASES.get_record(self, &())?.unwrap_or_default().into_iter();
-        Ok(first_releases.filter_map(|(epoch, first)| summarize_restored_releases(releases, epoch, first)).collect())
-    }
-
-    /// Lists the reversals that a site must compare by time: the lost ones, and those among `releases` that precede
-    /// the first known restore. These may be of a restored cluster that was lost in turn.
-    fn list_unordered_reversals(&self, releases: &[Release]) -> StoreResult<Vec<Release>> {
-        let mut reversals = self.list_lost_reversals()?;
-        if self.get_state()?.epoch > 0 {
-            let first_release = tables::FIRST_RELEASES.get_record(self, &())?.and_then(|map| map.into_values().next());
-            let index = releases.partition_point(|release| first_release.is_some_and(|first| release.release >= first));
-            reversals.extend(list_effective_reversals(&releases[index..]));
-        }
-        Ok(reversals)
-    }
-
-    /// Returns the text that sites keep for `Command::AdoptRevocations`.
-    fn get_signed_revocations(&self) -> StoreResult<Option<String>> {
-        let revocations = tables::REVOCATIONS.get_record(self, &())?.unwrap_or_default().revocations;
-        let releases = list_returnable_releases(&self.list_releases(None, usize::MAX)?);
-        if revocations.is_empty() && releases.is_empty() {
-            return Ok(None);
-        }
-        let mut enrolled_sites = BTreeSet::new();
-        for revocation in &revocations {
-            if let Revocation::SiteKey { site: id, .. } = revocation
-                && self.get_site(id)?.is_some_and(|site| site.status != SiteStatus::Revoked)
-            {
-                enrolled_sites.insert(id.clone());
-            }
-        }
-        let LedgerState { epoch, restore, .. } = self.get_state()?;
-        let (lost_reversals, is_restoring) = (self.list_lost_reversals()?, restore.is_some());
-        let decisions = SignedDecisions { revocations, epoch, releases, enrolled_sites, lost_reversals, is_restoring };
-        let bytes = serde_json::to_vec(&decisions).expect("the decisions have no maps");
-        let signed = Keyring::load_keys(self)?.map(|keys| keys.sign_json(bytes));
-        Ok(signed.map(|bytes| String::from_utf8(bytes).expect("JSON is UTF-8")))
-    }
-
     /// Lists the operators' changes, newest first.
     fn list_changes(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
         tables::CHANGES.list_before(self, before.as_ref(), limit)
-    }
-
-    /// Tells whether a restore, and no operator since, admitted the member `node`. Its disk may then hold earlier blobs.
-    fn is_admitted_by_restore(&self, node: &str) -> StoreResult<bool> {
-        let (changes, addition) = (self.list_changes(None, usize::MAX)?, Change::describe_node_addition(node));
-        let mut changes = changes.iter().take_while(|change| change.kind != ChangeKind::Restore);
-        Ok(self.get_state()?.epoch > 0 && changes.all(|change| change.description != addition))
     }
 
     /// Lists the operators' changes in ascending order.
@@ -426,56 +291,6 @@ pub trait Queries: ReadStore {
 }
 
 impl<S: ReadStore + ?Sized> Queries for S {}
-
-/// `Queries::has_lost_decisions`, with the keys that must have signed `text`.
-pub(crate) fn verify_lost_decisions(
-    store: &(impl ReadStore + ?Sized),
-    keys: &Keyring,
-    text: &str,
-) -> StoreResult<bool> {
-    let state = store.get_state()?;
-    let list = keys.verify_json(text.as_bytes()).then(|| serde_json::from_str::<SignedDecisions>(text).ok()).flatten();
-    let Some(list) = list.filter(|list| list.epoch < state.epoch && state.version.ledger >= 3) else {
-        return Ok(false);
-    };
-    let known = tables::REVOCATIONS.get_record(store, &())?.unwrap_or_default().revocations;
-    Ok(list.revocations.iter().any(|entry| !known.contains(entry))
-        || !list_unknown_reversals(store, [list.releases, list.lost_reversals].concat())?.is_empty())
-}
-
-/// Returns the epoch of `document` and the number of its valid signatures, if `Queries::needs_attestation` holds.
-pub(crate) fn find_attested_signer(
-    store: &(impl ReadStore + ?Sized),
-    site: &SiteId,
-    document: &str,
-) -> StoreResult<Option<(u64, usize)>> {
-    let state = store.get_state()?;
-    let epoch = serde_json::from_str::<serde_json::Value>(document).ok().and_then(|value| value["epoch"].as_u64());
-    let (Some(epoch), Some(keys)) = (epoch, Keyring::load_keys(store)?) else { return Ok(None) };
-    let key_count = keys.count_valid_signatures(document.as_bytes());
-    // Within the epoch of the first missing key, a document without it is older than this ledger or forged.
-    let Some(key_index) = (key_count as u64).checked_sub(1) else { return Ok(None) };
-    let key_epoch = tables::KEY_EPOCHS.get_record(store, &key_index)?;
-    let is_foreign = key_epoch.is_some_and(|key_epoch| (key_epoch + 1..state.epoch).contains(&epoch));
-    // Connected sites return their lists before the epoch's first round. Later, only a forger would return another.
-    let precedes_rounds =
-        |Version { manifest, .. }| manifest.epoch < state.epoch || manifest.kind == VersionKind::Restored;
-    let is_expected = store.get_latest_version()?.is_none_or(precedes_rounds) || store.is_site_unreported(site)?;
-    Ok((is_foreign && is_expected).then_some((epoch, key_count)))
-}
-
-/// Returns the withdrawals and rollbacks among the `returned` releases that are neither recorded nor listed as lost.
-pub(crate) fn list_unknown_reversals(
-    store: &(impl ReadStore + ?Sized),
-    mut returned: Vec<Release>,
-) -> StoreResult<Vec<Release>> {
-    // A restore can change the other fields of a record.
-    let get_key = |release: &Release| (release.release, release.released_at_ms);
-    let known = [store.list_releases(None, usize::MAX)?, store.list_lost_reversals()?].concat();
-    let known_keys: BTreeSet<_> = known.iter().map(get_key).collect();
-    returned.retain(|release| release.is_reversal() && !known_keys.contains(&get_key(release)));
-    Ok(returned)
-}
 
 /// Returns a version that another record refers to.
 pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {

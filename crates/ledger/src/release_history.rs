@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Change, Release, RestoredReleases, Run};
+use crate::{Change, Release, Run};
 
 /// Returns the inclusive ranges of the release numbers that a withdrawal or rollback undid, and whose version was not
 /// released again, newest first. The ranges include the numbers whose records a restore lost.
@@ -37,62 +37,6 @@ pub fn list_undone_releases(releases: &[Release]) -> Vec<[u64; 2]> {
         }
     }
     ranges
-}
-
-/// Returns the withdrawals and rollbacks back to the last withdrawal, which undoes the most.
-pub(crate) fn list_effective_reversals(releases: &[Release]) -> Vec<Release> {
-    let mut reversals = Vec::from_iter(releases.iter().copied().filter(Release::is_reversal));
-    reversals.truncate(reversals.iter().position(|release| release.is_withdrawal).map_or(usize::MAX, |last| last + 1));
-    reversals
-}
-
-/// Returns the releases that sites keep for a restore: the last one, the reversals, and the undone releases of a version
-/// that was released repeatedly. Only their records show that a rollback undid that version's earlier releases.
-pub(crate) fn list_returnable_releases(releases: &[Release]) -> Vec<Release> {
-    let mut release_counts = BTreeMap::<u64, usize>::new();
-    // A withdrawal undoes every earlier release without its record.
-    for release in releases.iter().take_while(|release| !release.is_withdrawal) {
-        *release_counts.entry(release.version).or_default() += usize::from(!release.is_reversal());
-    }
-    let undone_ranges = list_undone_releases(releases);
-    let is_returnable = |release: &Release| {
-        Some(release) == releases.first()
-            || release.is_reversal()
-            || release_counts.get(&release.version).is_some_and(|count| *count > 1)
-                && undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release))
-    };
-    releases.iter().copied().filter(is_returnable).collect()
-}
-
-/// Returns `None` if there is no release from `first_release` on.
-pub(crate) fn summarize_restored_releases(
-    releases: &[Release],
-    epoch: u64,
-    first_release: u64,
-) -> Option<RestoredReleases> {
-    let releases = &releases[..releases.partition_point(|release| release.release >= first_release)];
-    let (mut reversals, ranges) = (list_effective_reversals(releases), list_undone_releases(releases));
-    reversals.retain(|reversal| reversal.is_withdrawal || reversal.get_origin() < first_release);
-    // The last withdrawal undoes every lost release, so the versions before it would only lengthen the list.
-    let has_withdrawal = reversals.iter().any(|reversal| reversal.is_withdrawal);
-    let is_undone = |release: &&Release| ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release));
-    let undone = releases.iter().filter(|_| !has_withdrawal).filter(is_undone);
-    let undone_versions = undone.map(|release| release.version).collect();
-    (!releases.is_empty()).then_some(RestoredReleases { epoch, first_release, reversals, undone_versions })
-}
-
-/// Tells whether `release`, which a site returned, follows `last`, the last release of the restored ledger.
-///
-/// A higher number with an earlier time is from a history that an earlier restore abandoned. The same number
-/// with a later time shows that `last` is from the uncommitted end of an overridden log.
-pub(crate) fn follows_restored_release(release: &Release, last: &Release) -> bool {
-    release.release > last.release && release.released_at_ms >= last.released_at_ms
-        || release.release == last.release && release.released_at_ms > last.released_at_ms
-}
-
-/// Tells whether a withdrawal or rollback among the `returned` releases follows `last`.
-pub(crate) fn has_later_reversal(returned: &[Release], last: &Release) -> bool {
-    returned.iter().any(|release| release.is_reversal() && follows_restored_release(release, last))
 }
 
 /// Counts the oldest releases that may have been made under ledger version 1. The ledger does not record when it was

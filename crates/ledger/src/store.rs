@@ -11,6 +11,11 @@ pub enum StoreError {
     Corrupt(String),
     #[error("ledger data has format version {found}, but this build reads up to {supported}; upgrade this replica")]
     NewerFormat { found: u8, supported: u8 },
+    #[error(
+        "the log has a restore that an earlier release had not saved when it was killed; start that release on all \
+         replicas, stop it with SIGTERM, and upgrade again"
+    )]
+    UnappliedRestore,
 }
 
 pub type StoreResult<T> = Result<T, StoreError>;

@@ -2,22 +2,21 @@
 //!
 //! | Prefixes | Tables |
 //! |---|---|
-//! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads. |
-//! | 60 to 69 | `records/task.rs` |
+//! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads, and the other gaps are retired. |
+//! | 60 to 69 | `records/task.rs`. The chain of decisions records 60 to 64. |
 //! | 70 to 79 | `records/site_lease.rs` |
 //! | 128 | Reserved for further tasks: the length of the task's name, the name, and then a key of this layout. The first task's keys have no such prefix, so its history never moves. |
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::signing::{Attestations, RotatedKeys};
+use crate::signing::RotatedKeys;
 use crate::{
-    Blob, BlobKind, Change, Hash, LedgerState, Node, Order, ReadStore, Receipt, Release, Response, Restore,
-    RevocationList, Round, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteId, Store, StoreError,
-    StoreResult, Subject, Upload, decode_value, encode_value,
+    Blob, BlobKind, Change, Generation, Hash, LedgerState, Node, Order, ReadStore, Receipt, Recovery, Release,
+    Response, Restore, RevocationList, RosterEntry, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site,
+    SiteHistory, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value, encode_value,
 };
 
 pub const ROTATED_KEYS: Table<(), RotatedKeys> = Table::new(0);
@@ -48,13 +47,9 @@ pub const REVOCATIONS: Table<(), RevocationList> = Table::new(21);
 pub const CHANGES: Table<u64, Change> = Table::new(22);
 /// The sites that the active round counts, and that were suspended or revoked since it opened.
 pub const DEPARTED_SITES: Table<SiteId, SiteId> = Table::new(23);
-/// The uploads that were pending in a restored state, until their sites report the outcomes or the restore ends.
+/// The uploads that were pending in a restored state, until the recovery ends.
 pub const INTERRUPTED: Table<(u64, SiteId), Receipt> = Table::new(24);
-/// The epoch of each site's last enrolment, unless that is 0.
-pub const ENROLMENT_EPOCHS: Table<SiteId, u64> = Table::new(25);
-/// The newest list of releases that a site has returned in the current restore, with the epoch that signed it.
-pub const RETURNED_RELEASES: Table<(), (u64, Vec<Release>)> = Table::new(26);
-/// The restore that began the current epoch, if it ended without skipping numbers.
+/// Before version 5: the restore that began the current epoch, if it ended without skipping numbers.
 pub const FINISHED_RESTORE: Table<(), Restore> = Table::new(27);
 /// The last release number before a restore, until the operator resumes releases.
 pub const WITHHELD_RELEASE: Table<(), u64> = Table::new(28);
@@ -68,25 +63,68 @@ pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 /// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
 pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
-/// The number of the withdrawal that an operator made during the current restore.
-pub const RESTORE_WITHDRAWAL: Table<(), u64> = Table::new(34);
-/// The withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
+/// Before version 5: the withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
 pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
-/// The number of signing keys at the end of the last restore, and the sites that a restore awaited at its end and that
-/// have returned no list outside a restore since.
-pub const UNREPORTED_SITES: Table<(), (usize, BTreeSet<SiteId>)> = Table::new(36);
-/// Keyed by the attested epoch.
-pub const ATTESTATIONS: Table<u64, Attestations> = Table::new(37);
-/// The first release number after each restore that has ended, by its epoch.
-pub const FIRST_RELEASES: Table<(), BTreeMap<u64, u64>> = Table::new(38);
-/// The withdrawals and rollbacks in the lists of unfinished restores that sites have returned in the current one.
-pub const DEFERRED_REVERSALS: Table<(), Vec<Release>> = Table::new(39);
-/// The texts of the tasks whose runs a restore lost, by their hashes. Sites returned them.
+/// Before version 5: the texts of the tasks whose runs a restore lost, by their hashes.
 pub const RETURNED_TASKS: Table<Hash, String> = Table::new(40);
-/// The epoch in which each key of `ROTATED_KEYS` was added, by its index. Earlier builds recorded none.
-pub const KEY_EPOCHS: Table<u64, u64> = Table::new(41);
-/// Overrides the number of keys in `UNREPORTED_SITES` for the sites that have been in it since an earlier restore.
-pub const EARLIER_KEY_COUNTS: Table<(), BTreeMap<SiteId, usize>> = Table::new(42);
+/// Keyed by the identity. Before version 5, `REVOCATIONS` held them.
+pub const REVOKED_IDENTITIES: Table<String, String> = Table::new(43);
+/// `STATE`, without the fields that are no decisions.
+pub const DECIDED_STATE: Table<(), LedgerState> = Table::new(48);
+/// The latest generation of each epoch.
+pub const GENERATIONS: Table<u64, Generation> = Table::new(49);
+/// `ChainHead::hash`, by index.
+pub const CHAIN_HASHES: Table<u64, Hash> = Table::new(50);
+/// The exact bytes of each `DecisionRecord`, numbered from 1.
+pub const DECISION_RECORDS: Table<u64, Vec<u8>> = Table::new(51);
+/// What each record has overwritten, so that a recovery can undo it.
+pub const REPLACED_ROWS: Table<u64, Vec<Row>> = Table::new(52);
+/// Keyed by `RosterEntry::compute_key`.
+pub const ROSTER: Table<Hash, RosterEntry> = Table::new(53);
+pub const RECOVERY: Table<(), Recovery> = Table::new(54);
+/// The sites that have reported to the last recovery, by the hash of their key and their name.
+pub const REPORTS: Table<(Hash, SiteId), (SiteId, Hash, SiteHistory)> = Table::new(55);
+/// The latest entry that the statements of each generation have returned for each site.
+pub const RETURNED_ROSTER: Table<(Generation, SiteId), (Generation, RosterEntry)> = Table::new(56);
+/// The keys and values of the releases and revocations in chains that have lost, by the hash of the entry.
+pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::new(57);
+/// The number and time of each lost withdrawal or rollback that this epoch has repeated.
+pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);
+/// The earlier state of the decision rows that a recovery has written itself, by their keys.
+pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
+
+/// Tells whether the chain records each write of `key`. Every site stores the chain, so the size of these tables must
+/// not depend on the number of sites.
+pub fn is_decision_key(key: &[u8]) -> bool {
+    const PREFIXES: [u8; 10] = [
+        SCHEDULE.prefix,
+        RUNS.prefix,
+        RUN_SPECS.prefix,
+        RUNS_BY_TRIGGER.prefix,
+        MANIFESTS.prefix,
+        RELEASES.prefix,
+        WITHHELD_RELEASE.prefix,
+        REVOKED_IDENTITIES.prefix,
+        DECIDED_STATE.prefix,
+        GENERATIONS.prefix,
+    ];
+    key.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=64).contains(prefix))
+}
+
+/// Tells whether `key` is one of the decision rows that can end a policy or an access.
+pub fn is_restriction_key(key: &[u8]) -> bool {
+    RELEASES.has_key(key) || REVOKED_IDENTITIES.has_key(key)
+}
+
+/// Lists the rows for which [`is_decision_key`] holds, in the order of their keys.
+pub fn list_decision_rows(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<Row>> {
+    let mut rows = Vec::new();
+    for prefix in (0..u8::MAX).filter(|&prefix| is_decision_key(&[prefix])) {
+        let entries = store.scan_range(&[prefix], &[prefix + 1], Order::Ascending, usize::MAX)?;
+        rows.extend(entries.into_iter().map(|(key, value)| (key, Some(value))));
+    }
+    Ok(rows)
+}
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {
@@ -124,6 +162,18 @@ impl Key for SiteId {
 impl Key for String {
     fn append_to(&self, bytes: &mut Vec<u8>) {
         bytes.extend(self.as_bytes());
+    }
+}
+
+impl Key for Vec<u8> {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self);
+    }
+}
+
+impl Key for Generation {
+    fn append_to(&self, bytes: &mut Vec<u8>) {
+        (self.epoch, self.rotation).append_to(bytes);
     }
 }
 
@@ -189,6 +239,16 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 
     pub fn delete_record(&self, store: &mut (impl Store + ?Sized), key: &K) -> StoreResult<()> {
         store.delete_key(&self.encode_key(key))
+    }
+
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        key.first() == Some(&self.prefix)
+    }
+
+    /// Empties the table, and returns its values.
+    pub fn take_all(&self, store: &mut (impl Store + ?Sized)) -> StoreResult<Vec<V>> {
+        let entries = store.scan_range(&[self.prefix], &[self.prefix + 1], Order::Ascending, usize::MAX)?;
+        entries.iter().map(|(key, bytes)| store.delete_key(key).and_then(|()| decode_value(bytes))).collect()
     }
 
     /// Lists the values between two encoded keys. An absent bound is the table's own.

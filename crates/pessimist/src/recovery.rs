@@ -1,59 +1,52 @@
-//! Commands that back up, restore and repair a cluster or a site.
+//! Commands that back up a cluster or a site, and restore a site.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use pessimist_coordinator::{ClusterBackup, CoordinatorConfig, create_backup, override_quorum, restore_backup};
+use pessimist_coordinator::{CoordinatorConfig, create_backup};
 use pessimist_site::backup as site_backup;
-use serde_json::json;
 
-use crate::operator::{Connection, run_to_completion};
+use crate::operator::run_to_completion;
 use crate::output::{Output, format_time};
 
 const SECRECY_ADVICE: &str = "It holds private keys, so keep it secret.";
-const NEXT_STEPS: &str = "Start all replicas. Runs resume when the sites have returned newer versions; see `pessimist status`. \
-     Releases are then held until `pessimist releases resume`.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Copy the running cluster, or a site, into a directory; the copy holds private keys
+    /// Copy the running cluster, or a site, into a directory; only a cluster's copy is encrypted
     Backup {
         /// A new directory, or that of an earlier backup to update
+        #[arg(value_parser = parse_local_path)]
         directory: PathBuf,
         #[command(flatten)]
         machine: Machine,
     },
-    /// Restore a site on a new PC, or the cluster on one replica while all are stopped
+    /// Restore a site on a new PC; `recover` restores a cluster
     Restore {
-        /// The directory that `pessimist backup` wrote, or a replica's `consensus.replaced-*`
+        /// The directory that `pessimist backup` wrote
+        #[arg(value_parser = parse_local_path)]
         directory: PathBuf,
         #[command(flatten)]
         machine: Machine,
-    },
-    /// Continue from one stopped replica's disk after a majority is lost for good; recent uploads may be lost
-    OverrideQuorum(Machine),
-    /// End a restore or an override that waits for sites
-    FinishRestore {
-        /// Do not wait for silent sites, and skip every version number that they may have seen
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        connection: Connection,
-        #[command(flatten)]
-        output: Output,
     },
 }
 
 #[derive(clap::Args)]
 pub struct Machine {
-    /// A replica's coordinator.toml or, for backup and restore, a site.toml
+    /// A site.toml or, for backup, a replica's coordinator.toml
     #[arg(long)]
     config: PathBuf,
     #[command(flatten)]
     output: Output,
 }
 
-fn describe_versions(latest_version: Option<u64>) -> String {
+/// A URL would otherwise become a directory such as `s3:` on this machine's own disk.
+pub fn parse_local_path(text: &str) -> anyhow::Result<PathBuf> {
+    ensure!(!text.contains("://"), "it is a URL; use a directory, on which other storage may be mounted");
+    Ok(text.into())
+}
+
+pub fn describe_versions(latest_version: Option<u64>) -> String {
     latest_version.map_or("a ledger without versions".into(), |version| format!("the ledger up to version {version}"))
 }
 
@@ -100,18 +93,19 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Backup { directory, machine } if is_site_config(&machine.config) == Some(true) => {
                 back_up_site(&directory, &machine)
             }
-            // `directory` can hold backups of both kinds.
-            Command::Restore { directory, machine }
-                if is_site_config(&machine.config).unwrap_or_else(|| site_backup::is_site_backup(&directory)) =>
-            {
-                ensure!(site_backup::is_site_backup(&directory), "{} is not the backup of a site", directory.display());
-                // A replica's config may be absent or mistyped, so only the conventional name selects the site.
+            Command::Restore { directory, machine } => {
+                ensure!(
+                    site_backup::is_site_backup(&directory) && is_site_config(&machine.config) != Some(false),
+                    "{} is not the backup of a site, or --config is a replica's; `pessimist recover` restores a cluster",
+                    directory.display()
+                );
+                // Release 0.3.0 restored a cluster with this command, so only the conventional name selects the site.
                 ensure!(
                     machine.config.exists()
                         || machine.config.ends_with("site.toml")
-                        || ClusterBackup::load_authority(&directory).is_err(),
-                    "{} does not exist, and {} holds the backups of a cluster and of a site; set --config to a \
-                     replica's existing config, or to a file named site.toml",
+                        || !directory.join("blobs").exists(),
+                    "{} does not exist, and {} also holds a cluster's backup; run `pessimist recover`, or set --config \
+                     to a file named site.toml",
                     machine.config.display(),
                     directory.display()
                 );
@@ -120,39 +114,24 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             Command::Backup { directory, machine } => {
                 let summary = create_backup(&CoordinatorConfig::load_file(&machine.config)?, &directory).await?;
                 let (versions, model_count) = (describe_versions(summary.latest_version), summary.model_count);
-                let format_text = || {
-                    format!("Saved {versions} and {model_count} models in {}. {SECRECY_ADVICE}", directory.display())
+                let advice = match summary.is_encrypted {
+                    true => "Only the cluster's `root` directory can decrypt it.",
+                    false => {
+                        "It holds private keys unencrypted until `pessimist cluster rotate-authority` creates a root."
+                    }
                 };
+                let format_text =
+                    || format!("Saved {versions} and {model_count} models in {}. {advice}", directory.display());
                 machine.output.print_result(&summary, format_text)?;
                 for hash in &summary.lost_models {
-                    tracing::warn!(%hash, "the backup omits this model, which was lost in a restore");
+                    tracing::warn!(%hash, "the backup omits this model, which was lost in a recovery");
                 }
                 let missing_count = summary.missing_models.len() - summary.lost_models.len();
                 ensure!(
                     missing_count == 0,
-                    "no replica supplied {missing_count} models; repeat the backup when all run and no restore is in \
-                     progress, or copy the models from `blobs/versions` of an earlier backup to a replica's"
+                    "no replica supplied {missing_count} models; repeat the backup when all run and no recovery is in progress"
                 );
-                ClusterBackup::load_authority(&directory).map(drop)
-            }
-            Command::Restore { directory, machine } => {
-                let summary = restore_backup(&CoordinatorConfig::load_file(&machine.config)?, &directory).await?;
-                for hash in &summary.missing_models {
-                    tracing::warn!(%hash, "the backup has no valid copy of this model; another replica may have one");
-                }
-                let versions = describe_versions(summary.latest_version);
-                let format_text = || format!("Restored {versions} as epoch {}.\n{NEXT_STEPS}", summary.epoch);
-                machine.output.print_result(&summary, format_text)
-            }
-            Command::OverrideQuorum(machine) => {
-                let epoch = override_quorum(&CoordinatorConfig::load_file(&machine.config)?).await?;
-                machine
-                    .output
-                    .print_result(&json!({"epoch": epoch}), || format!("Started epoch {epoch}.\n{NEXT_STEPS}"))
-            }
-            Command::FinishRestore { force, connection, output } => {
-                connection.create_client().await?.finish_restore(force).await?;
-                output.print_result(&json!({"is_restoring": false}), || "No restore is in progress now.".into())
+                Ok(())
             }
         }
     })

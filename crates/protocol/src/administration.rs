@@ -3,7 +3,6 @@
 use reqwest::Method;
 
 use crate::pki::Identity;
-use crate::wire::SiteView;
 use crate::{Client, ClientError};
 
 impl Client {
@@ -18,15 +17,5 @@ impl Client {
     /// Makes the node at `address` stop waiting for the silent replica `name`.
     pub async fn waive_replica(&self, address: &str, name: &str) -> Result<(), ClientError> {
         self.pin_address(address).begin_waiver().await?.send_command(Method::POST, "/v1/waived-replicas", &name).await
-    }
-}
-
-impl SiteView {
-    /// Returns the argument of `Credentials::add_revoked_identities`, so that the site refuses a revoked node.
-    pub fn list_revoked_identities(&self) -> Vec<String> {
-        let list: serde_json::Value =
-            serde_json::from_str(self.revocations.as_deref().unwrap_or("")).unwrap_or_default();
-        let entries = list["revocations"].as_array().into_iter().flatten();
-        entries.filter_map(|entry| Some(entry["Identity"].as_str()?.to_owned())).collect()
     }
 }

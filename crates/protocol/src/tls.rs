@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME};
+use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME, Role};
 use crate::runtime::{convert_to_ms, get_now_ms};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -135,16 +135,19 @@ impl ServerCertVerifier for NodeVerifier {
     ) -> Result<ServerCertVerified, rustls::Error> {
         let name = ServerName::try_from(NODE_SERVER_NAME).expect("the constant is a DNS name");
         let info = CertificateInfo::from_der(certificate).ok();
-        if info.as_ref().is_some_and(|info| self.credentials.is_revoked(&info.identity)) {
-            return Err(CertificateError::Revoked.into());
-        }
+        let is_revoked = info.as_ref().is_some_and(|info| self.credentials.is_revoked(&info.identity));
         let now = info
             .filter(|_| !self.checks_validity_period)
             .map_or(now, |info| UnixTime::since_unix_epoch(Duration::from_millis(convert_to_ms(info.not_before))));
         let verify_issuer =
             |roots| create_server_verifier(roots).verify_server_cert(certificate, &[], &name, ocsp_response, now);
         let trust = self.credentials.get_trust();
-        verify_issuer(trust.current_root.clone()).or_else(|error| {
+        let result = verify_issuer(trust.current_root.clone());
+        // A later authority of the root outranks what its predecessor's nodes have revoked.
+        if is_revoked && (result.is_ok() || self.credentials.get_identity().role != Role::Site) {
+            return Err(CertificateError::Revoked.into());
+        }
+        result.or_else(|error| {
             // webpki would accept an earlier authority under the same root too.
             let mut roots = RootCertStore::empty();
             let (_, successor) = trust.find_successor(intermediates.iter().rev());

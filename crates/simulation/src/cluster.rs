@@ -283,9 +283,6 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
     Ok(Some(SiteView {
         diagnosis: None,
         undone_releases: Vec::new(),
-        returned_release: None,
-        lost_reversals: Vec::new(),
-        restored_releases: Vec::new(),
         revision: SiteView::compute_revision(&state, site_status),
         epoch: state.epoch,
         is_restoring: state.restore.is_some(),

@@ -8,6 +8,7 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use pessimist_ledger::RoundTiming;
 use pessimist_simulation::PlantedBug;
 use pessimist_simulation::faults::simulate_faults;
+use pessimist_simulation::recovery::chain::ChainModel;
 use pessimist_simulation::recovery::membership::MembershipModel;
 use pessimist_simulation::recovery::stages::StageModel;
 use pessimist_simulation::recovery::{RecoveryModel, Verdict, check_model};
@@ -43,6 +44,8 @@ enum Command {
     Membership(MembershipModel),
     /// Model-check the exclusion of one voter of five, or two of seven.
     Stages(StageModel),
+    /// Model-check `pessimist recover`.
+    Chain(ChainModel),
 }
 
 #[derive(Args)]
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
             true
         }
         Command::Recovery(model) => print_verdict(check_model(model, rayon::current_num_threads())),
+        Command::Chain(model) => print_verdict(check_model(model, rayon::current_num_threads())),
         Command::Stages(model) => print_verdict(check_model(model, rayon::current_num_threads())),
         Command::Membership(model) => print_verdict(check_model(model, rayon::current_num_threads())),
     };

@@ -160,7 +160,6 @@ impl Agent {
             None => {}
         }
         match &step {
-            Step::ReturnHistory => unreachable!("the simulation does not restore backups"),
             Step::SendOutbox { .. } => self.send_outbox().await?,
             Step::FetchManifests { from } => {
                 let manifests = world.query_cluster(|store| {

@@ -2,6 +2,7 @@
 //! larger ones.
 
 use clap::ValueEnum;
+use pessimist_simulation::recovery::chain::{ChainFlaw, ChainModel};
 use pessimist_simulation::recovery::membership::{MembershipFlaw, MembershipModel, parse_node_set};
 use pessimist_simulation::recovery::stages::{StageFlaw, StageModel};
 use pessimist_simulation::recovery::{Flaw, RecoveryModel, check_model};
@@ -125,4 +126,41 @@ fn exclusion_of_two_of_seven_needs_each_of_its_rules() {
         let verdict = check_model(StageModel { partner_count: 5, flaw }, 4);
         assert_eq!(verdict.violation.is_some(), flaw.is_some(), "{flaw:?}: {verdict:?}");
     }
+}
+
+fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
+    ChainModel {
+        version_limit,
+        recovery_limit,
+        enrolled_count: 3,
+        roster_change_limit: 0,
+        has_lying_site: false,
+        has_outdated_root: false,
+        flaw: None,
+    }
+}
+
+#[test]
+fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
+    let lying = ChainModel { has_lying_site: true, ..create_chain_model(1, 1) };
+    let enrolling = ChainModel { enrolled_count: 2, roster_change_limit: 1, ..create_chain_model(1, 1) };
+    for (model, flaw) in [
+        (create_chain_model(1, 1), ChainFlaw::NoMajority),
+        (create_chain_model(1, 1), ChainFlaw::NoSkip),
+        (create_chain_model(2, 1), ChainFlaw::NoReportedNumbers),
+        (create_chain_model(2, 1), ChainFlaw::NoFence),
+        (create_chain_model(1, 2), ChainFlaw::NoEpochRank),
+        (lying, ChainFlaw::NoRotationRank),
+        (enrolling, ChainFlaw::BackupRoster),
+    ] {
+        assert_eq!(check_model(model, 4).violation, None, "{flaw:?}");
+        assert!(check_model(ChainModel { flaw: Some(flaw), ..model }, 4).violation.is_some(), "{flaw:?} is harmless");
+    }
+}
+
+#[test]
+#[should_panic(expected = "assertion")]
+fn recovery_is_correct_if_no_reporting_site_knows_two_enrolments() {
+    let model = ChainModel { enrolled_count: 1, roster_change_limit: 2, ..create_chain_model(1, 1) };
+    assert_eq!(check_model(model, 4).violation, None);
 }

@@ -13,13 +13,14 @@ use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest,
 use pessimist_protocol::{Client, ClientError};
 use serde::Serialize;
 
+use crate::decisions::show_last_decision;
 use crate::history::read_history;
 use crate::state::Record;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Bounds the entries of the upload lists in flight, so that each site of a large fleet audits over one connection.
 const CONCURRENT_ENTRY_COUNT: usize = 2048;
-const RESTORE_MESSAGE: &str = "a restore is in progress, so the history is incomplete; repeat the audit afterwards";
+const RESTORE_MESSAGE: &str = "a recovery is in progress, so the history is incomplete; repeat the audit afterwards";
 
 #[derive(Debug, Default, Serialize)]
 pub struct AuditReport {
@@ -47,6 +48,7 @@ pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Resul
     let status = client.get_status().await?;
     ensure!(status.state.restore.is_none(), RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, status.state.epoch).await?;
+    audit.report.violations.extend(status.state.lost_decision.as_ref().map(ToString::to_string));
     for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
         audit.compare_replica(&node.name, &node.address).await;
     }
@@ -110,6 +112,7 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
         }
         Ok(())
     })?;
+    show_last_decision(client, data_directory).await?;
     let recorded_uploads = list_site_uploads(client, &site).await?;
     let request = PollRequest { is_from_command: true, ..PollRequest::default() };
     let SiteView { epoch, is_restoring, .. } = client.poll_cluster(&request).await?;

@@ -1,7 +1,6 @@
 //! The long poll that brings the cluster's state and carries the site's heartbeat. It runs beside training.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use pessimist_protocol::{Client, ClientError};
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
+use crate::decisions::DecisionKeeper;
 use crate::lease::BootTime;
 use crate::policy_store::PolicyStore;
 use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
@@ -54,26 +54,6 @@ impl WarningLimiter {
     }
 }
 
-/// A new epoch may be a test of a backup, so the site keeps the way back until it has verified a version of that epoch.
-fn select_addresses(announced: &[String], stored: Vec<String>, is_epoch_verified: bool) -> Vec<String> {
-    let kept = stored.into_iter().filter(|_| !is_epoch_verified);
-    Vec::from_iter(BTreeSet::from_iter(kept.chain(announced.iter().cloned())))
-}
-
-/// Sends the stored lists that predate `epoch`. A restore that ended without this site may lack their decisions.
-async fn return_earlier_revocations(client: &Client, storage: &Storage, epoch: u64) -> Result<(), ClientError> {
-    let storage = storage.clone();
-    let lists = run_blocking(move || anyhow::Ok(storage.list_revocations())).await.unwrap_or_default();
-    for (_, text) in lists.into_iter().filter(|(stored_epoch, _)| *stored_epoch < epoch) {
-        match client.restore_revocations(text).await {
-            // The cluster refuses a list that adds nothing.
-            Ok(()) | Err(ClientError::Refused(_)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
-}
-
 async fn wait_for_health_change(report: &RefCell<Report>, sent_health: &SiteHealth) {
     while report.borrow().create_health() == *sent_health {
         tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
@@ -87,11 +67,11 @@ pub(crate) async fn run_heartbeat(
     data_directory: &Path,
     storage: &Storage,
     store: &PolicyStore,
+    mut decisions: DecisionKeeper,
     views: watch::Sender<Option<SiteView>>,
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();
-    let (mut revision, mut stored_revocations) = (None, None);
-    let mut returned_epoch = 0;
+    let mut revision = None;
     let mut retry_delay = Duration::ZERO;
     let instance_id = Some(rand::random());
     // The poll after an interrupted one neither waits nor is interrupted, so a health that keeps changing blocks no view.
@@ -102,7 +82,7 @@ pub(crate) async fn run_heartbeat(
             let report = report.borrow();
             PollRequest {
                 revision: revision.take(),
-                wait_ms: if was_interrupted {
+                wait_ms: if was_interrupted || decisions.is_behind {
                     0
                 } else {
                     report.progress.compute_poll_wait_ms(&report.timing, Instant::now())
@@ -111,7 +91,7 @@ pub(crate) async fn run_heartbeat(
                 progress: report.progress.estimate_progress(Instant::now()),
                 health: report.create_health(),
                 instance_id,
-                revocations_epoch: None,
+                decisions: Some(decisions.get_cursor()),
                 is_from_command: false,
                 stored_releases: store.list_stored_releases(),
                 hold: store.states.select_reported_hold(),
@@ -132,10 +112,21 @@ pub(crate) async fn run_heartbeat(
                 continue;
             }
         };
-        let view = match result {
+        let mut view = match result {
             Ok(view) => view,
             Err(ClientError::Refused(error)) if error.code == ErrorCode::SiteRevoked => {
-                return Err(SiteRevoked(error).into());
+                // A ledger that has lost this site's enrolment must notice that, and then refuses every call.
+                match decisions.return_decisions(client, storage, request.highest_seen).await {
+                    Err(cause) if matches!(cause.downcast_ref(), Some(ClientError::Unavailable(_))) => continue,
+                    _ => return Err(SiteRevoked(error).into()),
+                }
+            }
+            Err(ClientError::Refused(error)) if error.code == ErrorCode::DecisionsRequired => {
+                if let Err(error) = decisions.return_decisions(client, storage, request.highest_seen).await {
+                    warnings.log_warning(error.context("cannot return the decisions to the cluster"));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                continue;
             }
             Err(error) => {
                 retry_delay = compute_retry_delay(Some(&error), retry_delay);
@@ -153,41 +144,28 @@ pub(crate) async fn run_heartbeat(
         if request.revision.is_none() {
             tracing::info!(status = ?view.site_status, view.latest_version, "connected to the cluster");
         }
+        let credentials = client.get_credentials();
         if !view.node_addresses.is_empty() {
-            let credentials = client.get_credentials();
-            let is_epoch_verified = view.epoch == report.borrow().highest_seen.map_or(0, |seen| seen.epoch);
-            let addresses =
-                select_addresses(&view.node_addresses, credentials.get_stored_addresses(), is_epoch_verified);
-            if let Err(error) = credentials.set_replica_addresses(&addresses) {
-                warnings.log_warning(error);
-            }
+            credentials.set_replica_addresses(&view.node_addresses).unwrap_or_else(|error| warnings.log_warning(error));
         }
+        credentials
+            .add_revoked_identities(view.revoked_nodes.clone())
+            .unwrap_or_else(|error| warnings.log_warning(error));
         revision = Some(view.revision.clone());
-        if !view.is_restoring && returned_epoch < view.epoch {
-            match return_earlier_revocations(client, storage, view.epoch).await {
-                Ok(()) => returned_epoch = view.epoch,
-                Err(error) => {
-                    warnings.log_warning(error);
-                    revision = None;
-                }
-            }
-        }
-        let may_store_list = view.is_restoring || returned_epoch >= view.epoch;
-        // Only the first view of a revision has the list, and the main loop may skip that view.
-        let list = view.revocations.clone().map(|text| (text, view.is_restoring));
-        if let Some((text, is_restoring)) = list.clone().filter(|_| may_store_list && list != stored_revocations) {
-            let (storage, epoch) = (storage.clone(), view.epoch);
-            match run_blocking(move || storage.write_revocations(epoch, text, is_restoring)).await {
-                Ok(()) => stored_revocations = list,
-                Err(error) => warnings.log_warning(error),
-            }
-        }
-        if let Err(error) = client.get_credentials().add_revoked_identities(view.list_revoked_identities()) {
-            warnings.log_warning(error);
+        decisions.observe_view(&view);
+        let mut update = view.decisions.take();
+        let is_update_required = decisions.is_update_required(update.as_ref());
+        if is_update_required {
+            let result = decisions.store_update(update.take()).await;
+            view.round.take_if(|_| result.is_err() || !decisions.has_current_epoch());
+            result.unwrap_or_else(|error| warnings.log_warning(error));
         }
         views.send_replace(Some(view));
         // Lets the main loop start its cycle, so that the next heartbeat already reports it.
         tokio::task::yield_now().await;
+        if !is_update_required {
+            decisions.store_update(update).await.unwrap_or_else(|error| warnings.log_warning(error));
+        }
     }
 }
 
@@ -221,20 +199,5 @@ pub(crate) async fn run_renewal(client: &Client, report: &RefCell<Report>) -> an
                 break;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn addresses_of_a_new_epoch_replace_the_others_only_after_its_first_version() {
-        let stored = Vec::from(["a:1", "b:1", "c:1"].map(String::from));
-        assert_eq!(
-            select_addresses(&["c:1".into(), "d:1".into()], stored.clone(), false),
-            ["a:1", "b:1", "c:1", "d:1"]
-        );
-        assert_eq!(select_addresses(&["c:1".into()], stored, true), ["c:1"]);
     }
 }

@@ -10,6 +10,7 @@ mod background;
 pub mod backup;
 mod clearance;
 mod config;
+mod decisions;
 mod heartbeat;
 mod history;
 mod known_tasks;
@@ -32,7 +33,7 @@ mod trainer;
 mod trial_log;
 mod upgrade;
 
-pub use agent::{RestartRequired, announce_history, create_client, lock_credentials, run_agent};
+pub use agent::{RestartRequired, create_client, lock_credentials, run_agent};
 pub use config::SiteConfig;
 pub use heartbeat::SiteRevoked;
 pub use history::read_history;

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use pessimist_ledger::{
-    ManifestError, Receipt, Release, RestoredReleases, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version,
-    is_stale, should_train,
+    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, is_stale,
+    should_train,
 };
 use pessimist_protocol::wire::{SiteView, VersionMark};
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,6 @@ pub enum Record {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    /// Return newer versions and report [`AgentState::get_history`]. Then call `finish_history_return`.
-    ReturnHistory,
     /// Send the outbox. Record the reply, or call `discard_outbox` after a final refusal.
     SendOutbox { round: u64 },
     /// Fetch the manifests from this version on, and record what `verify_manifests` returns.
@@ -48,21 +46,6 @@ pub enum Step {
 /// Returns the release or withdrawal that is in effect.
 pub fn get_current_release(view: &SiteView) -> Option<Release> {
     view.release.or(view.withdrawal)
-}
-
-/// Compares two releases, each with the epoch in which the site learned of it. A restore that never heard from this
-/// site may have used the known release's number again. `restores` is from the view that has `release`.
-pub(crate) fn is_later_release(
-    (release, epoch): (&Release, u64),
-    (known, known_epoch): (&Release, u64),
-    restores: &[RestoredReleases],
-) -> bool {
-    let is_between = |restore: &RestoredReleases| {
-        (known_epoch + 1..=epoch).contains(&restore.epoch) && release.release >= restore.first_release
-    };
-    release.release > known.release
-        || restores.iter().any(is_between)
-        || (epoch > known_epoch && release.released_at_ms > known.released_at_ms)
 }
 
 /// True if the run of `round` has ended, or if its base version is stale.
@@ -87,7 +70,6 @@ pub struct AgentState {
     highest_announced_version: Option<u64>,
     highest_round: u64,
     skipped_round: u64,
-    history_return_epoch: u64,
     is_release_lost: bool,
     attempts: Attempts,
 }
@@ -98,7 +80,6 @@ struct Attempts {
     revision: String,
     followed_round: u64,
     has_tried_release: bool,
-    has_tried_history_return: bool,
 }
 
 impl AgentState {
@@ -125,7 +106,7 @@ impl AgentState {
 
     /// Refuses a view that contradicts the verified history (P1, P4). Otherwise returns what it adds to the history.
     pub fn observe_view(&mut self, view: &SiteView) -> Result<Option<Record>, String> {
-        if let Some(head) = &self.head {
+        if let Some(head) = self.head.as_ref().filter(|_| !view.is_restoring) {
             let (epoch, version) = (head.manifest.epoch, head.manifest.version);
             if (view.epoch, view.latest_version) < (epoch, Some(version)) {
                 return Err(format!(
@@ -138,10 +119,6 @@ impl AgentState {
         }
         self.highest_announced_version = self.highest_announced_version.max(view.latest_version);
         self.highest_round = self.highest_round.max(view.round.as_ref().map_or(0, |round| round.round));
-        if !view.is_restoring {
-            // A restore can begin again within its epoch.
-            self.history_return_epoch = 0;
-        }
         if self.attempts.revision != view.revision {
             self.attempts = Attempts { revision: view.revision.clone(), ..Attempts::default() };
         }
@@ -159,8 +136,7 @@ impl AgentState {
             .filter(|release| self.is_release_due(release, view));
 
         if view.is_restoring {
-            let is_done = self.history_return_epoch == view.epoch || self.attempts.has_tried_history_return;
-            if is_done { Step::Wait } else { Step::ReturnHistory }
+            Step::Wait
         } else if let Some(round) = self.outbox_round.filter(|_| due_release.is_none()) {
             // A rollback or withdrawal goes first, since a transfer can take minutes.
             Step::SendOutbox { round }
@@ -304,19 +280,13 @@ impl AgentState {
         self.is_release_lost = true;
     }
 
-    /// An incomplete return is repeated when another site has advanced the restored history.
-    pub fn finish_history_return(&mut self, epoch: u64, is_complete: bool) {
-        self.attempts.has_tried_history_return = true;
-        if is_complete {
-            self.history_return_epoch = epoch;
-        }
-    }
-
     fn is_release_due(&self, release: &Release, view: &SiteView) -> bool {
         !self.attempts.has_tried_release
             && self.release.is_none_or(|(installed, installed_epoch)| {
-                self.is_release_lost
-                    || is_later_release((release, view.epoch), (&installed, installed_epoch), &view.restored_releases)
+                // A recovery that has missed this site can have used the installed release's number again.
+                let is_reused =
+                    view.epoch > installed_epoch && *release != installed && release.release == installed.release;
+                self.is_release_lost || release.release > installed.release || is_reused
             })
     }
 }

@@ -1,6 +1,5 @@
 //! The files of the data directory, other than the history.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -31,10 +30,6 @@ pub(crate) enum Slot {
     ReleasedModel,
     /// The task of the released model, numbered like it.
     ReleasedTask,
-    /// The cluster's signed list of revoked sites. A restored cluster gets it back.
-    Revocations,
-    /// The lists that were signed during restores whose end the site has not seen, as a JSON object by epoch.
-    RestoreRevocations,
 }
 
 #[derive(Clone)]
@@ -64,8 +59,6 @@ impl Storage {
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
             Slot::ReleasedTask => "released-task.bin",
-            Slot::Revocations => "revocations.bin",
-            Slot::RestoreRevocations => "restore-revocations.bin",
         })
     }
 
@@ -114,29 +107,6 @@ impl Storage {
                 .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         };
         result.with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    /// A list that is signed during a restore can lack decisions of the lost history, so it replaces no other epoch's.
-    pub(crate) fn write_revocations(&self, epoch: u64, text: String, is_restoring: bool) -> anyhow::Result<()> {
-        if is_restoring {
-            let mut lists = self.read_restore_revocations()?;
-            lists.insert(epoch, text);
-            return self.write_slot(Slot::RestoreRevocations, epoch, &serde_json::to_vec(&lists)?);
-        }
-        self.write_slot(Slot::Revocations, epoch, text.as_bytes())?;
-        Ok(self.remove_slot(Slot::RestoreRevocations)?)
-    }
-
-    /// Returns each stored list that is readable, with its epoch. Those of unfinished restores are first.
-    pub(crate) fn list_revocations(&self) -> Vec<(u64, String)> {
-        let list = self.read_slot(Slot::Revocations).ok().flatten();
-        let list = list.map(|(epoch, text)| (epoch, String::from_utf8_lossy(&text).into()));
-        self.read_restore_revocations().unwrap_or_default().into_iter().chain(list).collect()
-    }
-
-    pub(crate) fn read_restore_revocations(&self) -> anyhow::Result<BTreeMap<u64, String>> {
-        let Some((_, json)) = self.read_slot(Slot::RestoreRevocations)? else { return Ok(BTreeMap::new()) };
-        Ok(serde_json::from_slice(&json)?)
     }
 
     pub(crate) fn remove_slot(&self, slot: Slot) -> io::Result<()> {

@@ -121,9 +121,6 @@ fn restore_may_fork_the_chain_only_under_higher_numbers() {
     let chain = create_chain(4);
     let mut state = create_state(&chain[3]);
     let restoring = SiteView { epoch: 7, is_restoring: true, round: None, ..create_view(&chain[1]) };
-    assert_eq!(decide_step(&mut state, &restoring), Step::ReturnHistory);
-    assert_eq!(state.get_history().version, Some(3));
-    state.finish_history_return(7, true);
     assert_eq!(decide_step(&mut state, &restoring), Step::Wait);
 
     let reused = create_manifest(2, Some(&chain[1]), 7);

@@ -1,7 +1,7 @@
 # An abandoned restore later replaced a working cluster (partly open)
 
-**Known issue (lost or forked data).** An abandoned `restore` on a stopped replica still takes effect at its start, if the others
-have since only continued an interrupted run.
+**Known issue (lost or forked data).** `recover` cannot be abandoned: the `cluster` directory then has only the new epoch's credentials. Keep a copy of the directory, or
+finish the recovery.
 
 Cases: `abandoned-restore-replaces-live-cluster`, `pending-restore-reverts-later-work`, `abandoned-restore-wins-after-crash`,
 `restore-dropped-if-its-replica-is-late`. **Found by** three testers of the unreleased 0.3.0.
@@ -21,4 +21,4 @@ read the ledger, which after a crash is an old checkpoint. The time is now kept 
 **Cost.** One appended field in a report, and three ledger reads for each heartbeat. A restore must be repeated if the other replicas start first,
 and a scheduled run begins and publishes.
 
-**Remains.** A restore still wins against the rest of an interrupted run, and against replicas that were killed within 3 s of the command.
+**Since the [decision log](../../decisions/cluster/decision-log.md),** which replaced the code and tests above: no replica changes until its files are copied, and none follows another epoch. The expected failure is `test_operator_reaches_the_cluster_after_an_abandoned_recovery`.

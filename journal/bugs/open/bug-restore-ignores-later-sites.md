@@ -1,7 +1,7 @@
 # A restore reused the versions of sites that its backup lacked (partly open)
 
-**Known issue (lost or forked data).** After a restore, version numbers that only a later-enrolled, silent site has seen are used
-again.
+**Known issue (lost or forked data).** If no reporting site knows of the last two enrolments or revocations, a recovery can use version numbers again that only
+the silent sites have seen.
 
 **Found by** a tester of release 0.2.0: `restore-ignores-later-sites`.
 
@@ -24,5 +24,4 @@ tests, and the first test of `tests/operations/test_lost_history.py`.
 
 **Cost.** A silent suspended site needs `sites revoke` or `finish-restore --force`. A late site cancels the first run.
 
-**Still open.** The versions of a later site that stays silent get second manifests. The expected failure is
-`restore_reuses_no_number_that_only_a_silent_later_site_has_seen`.
+**Since the [decision log](../../decisions/cluster/decision-log.md),** which replaced the code and tests above: a recovery waits for the sites of the winning chain, and sites store a change of the roster before they train. The expected failure of the rest is `recovery_is_correct_if_no_reporting_site_knows_two_enrolments`.

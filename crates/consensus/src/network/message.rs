@@ -9,8 +9,6 @@ use serde_bytes::ByteBuf;
 
 use crate::exclusion::Exclusion;
 use crate::rules::Barrier;
-use crate::service_history::ServiceInterval;
-use crate::succession::{Origin, Position};
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Member, Peer, Role};
 
@@ -127,13 +125,8 @@ pub struct NodeReport {
     /// The replicas that are not voters in this log, but may be in another one.
     pub possible_voters: Vec<Member>,
     pub workers: Vec<Member>,
-    pub origin: Option<Origin>,
-    pub system_time_ms: u64,
-    pub service_intervals: Vec<ServiceInterval>,
     /// The last entry that the node wrote, if its runtime record shows that its disk was rolled back since.
     pub forgotten_log_id: Option<LogId>,
-    /// The time since the last operator's change, or the start of the last run that has published.
-    pub change_age_ms: Option<u64>,
     pub generation: Option<u64>,
 }
 
@@ -141,10 +134,6 @@ impl NodeReport {
     pub fn lists_member(&self, peer: &Peer) -> bool {
         let mut peers = self.replicas.iter().chain(&self.workers).map(|member| &member.peer);
         peers.any(|other| other.name == peer.name && other.consensus_address == peer.consensus_address)
-    }
-
-    pub fn find_position(&self) -> Option<Position> {
-        Some(Position::from_log(self.cluster?, self.origin, self.last_log_id))
     }
 
     pub fn get_identity(&self) -> Option<Identity> {

@@ -9,6 +9,4 @@ mod transport;
 pub use message::{BarrierReply, Call, MembershipChange, NodeBarrier, NodeReport, ProposalResult};
 pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};
-#[cfg(test)]
-pub use transport::REPORT_TIMEOUT;
 pub use transport::{Transport, is_closed_reply};

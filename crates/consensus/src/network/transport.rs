@@ -162,15 +162,6 @@ impl Transport {
         self.send_request::<NodeReport>(address, &Request::GetReport, duration).await.is_ok()
     }
 
-    /// Tells whether a TLS server runs at `address`, even one that refuses this side's certificate.
-    pub async fn is_listening(&self, address: &str) -> bool {
-        match timeout(REPORT_TIMEOUT, self.get_connection(address)).await {
-            Ok(Ok(_)) => true,
-            Ok(Err(error)) => error.kind() == io::ErrorKind::InvalidData,
-            Err(_) => false,
-        }
-    }
-
     async fn start_transfer(&self, address: &str, request: &Request, duration: Duration) -> Result<Connection, Error> {
         let result = self.exchange_messages::<()>(address, request, duration).await;
         let (connection, reply) = result.map_err(|error| describe_error(address, &error))?;

@@ -38,7 +38,7 @@ impl DataDirectory {
         sync_parent_directory(&path)?;
         tracing::warn!(
             path = %path.display(),
-            "kept the replaced Raft state, which may hold later changes; `pessimist restore` accepts it as a backup"
+            "kept the replaced Raft state, which may hold later changes; `pessimist recover` accepts it as a backup"
         );
         Ok(())
     }

@@ -20,7 +20,6 @@ use super::fault::{Fault, FaultLatch, StorageResult};
 use super::runtime_record::RuntimeRecord;
 use super::table::{Database, ReadRows, Row, create_index_key, decode_record, delete_rows, encode_record, put_row};
 use crate::exclusion::Exclusion;
-use crate::succession::Origin;
 use crate::types::{Entry, Identity, LogId, StoredMembership, TypeConfig, Vote};
 
 const IDENTITY_KEY: &[u8] = b"identity";
@@ -29,7 +28,6 @@ const PURGED_KEY: &[u8] = b"purged";
 const EXCLUSION_KEY: &[u8] = b"exclusion-v1";
 /// The random IDs of the last two transactions. A process can die after a commit, before it updates the runtime record.
 const TRANSACTION_IDS_KEY: &[u8] = b"transaction-ids-v1";
-const ORIGIN_KEY: &[u8] = b"origin-v1";
 const ENTRY_PREFIX: u8 = 0;
 /// Bounds a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -39,7 +37,6 @@ struct LogContents {
     vote: Option<Vote>,
     last_purged: Option<LogId>,
     exclusion_at_open: Option<Exclusion>,
-    origin: Option<Origin>,
     entries: BTreeMap<u64, Entry>,
 }
 
@@ -81,11 +78,10 @@ pub struct LogStore {
 
 impl LogStore {
     /// Returns the ID of the first transaction.
-    pub fn create_file(path: &Path, identity: Identity, origin: Option<Origin>) -> StorageResult<u64> {
+    pub fn create_file(path: &Path, identity: Identity) -> StorageResult<u64> {
         let transaction_id = rand::random();
         Database::create_file(path)?.run_transaction(Durability::Immediate, |table| {
             put_row(table, TRANSACTION_IDS_KEY, &encode_record(&[transaction_id; 2]))?;
-            put_row(table, ORIGIN_KEY, &encode_record(&origin))?;
             put_row(table, IDENTITY_KEY, &encode_record(&identity))
         })?;
         Ok(transaction_id)
@@ -105,7 +101,6 @@ impl LogStore {
             vote: table.get_record(VOTE_KEY)?,
             last_purged: table.get_record(PURGED_KEY)?,
             exclusion_at_open: table.get_record(EXCLUSION_KEY)?.flatten(),
-            origin: table.get_record(ORIGIN_KEY)?.flatten(),
             entries: BTreeMap::new(),
         };
         for row in table.scan_rows(&[ENTRY_PREFIX], &[ENTRY_PREFIX + 1])? {
@@ -149,13 +144,6 @@ impl LogStore {
             .is_some_and(|LogId { index, .. }| index <= applied_index || has_commit_proof(entries, index))
     }
 
-    /// Returns the last entry that may be a ledger command, which any purged entry may.
-    pub fn find_last_command_id(&self) -> Option<LogId> {
-        let contents = self.lock_contents();
-        let command = contents.entries.values().rfind(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
-        command.map(|entry| entry.log_id).or(contents.last_purged)
-    }
-
     /// Returns the membership entries from `start_index` on.
     pub fn list_memberships(&self, start_index: u64) -> Vec<StoredMembership> {
         let find_membership = |entry: &Entry| match &entry.payload {
@@ -184,15 +172,6 @@ impl LogStore {
     pub async fn write_vote(&self, vote: Vote) -> StorageResult<()> {
         self.lock_contents().vote = Some(vote);
         self.write_durably(None, vec![(VOTE_KEY.into(), encode_record(&vote))]).await
-    }
-
-    pub fn get_origin(&self) -> Option<Origin> {
-        self.lock_contents().origin
-    }
-
-    pub async fn write_origin(&self, origin: Origin) -> StorageResult<()> {
-        self.lock_contents().origin = Some(origin);
-        self.write_durably(None, vec![(ORIGIN_KEY.into(), encode_record(&Some(origin)))]).await
     }
 
     pub fn get_exclusion_at_open(&self) -> Exclusion {

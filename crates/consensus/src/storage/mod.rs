@@ -27,9 +27,8 @@ pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::LogStore;
 pub use self::runtime_record::{RuntimeRecord, get_runtime_directory, get_runtime_record_path};
 pub use self::state_machine::{Snapshot, SnapshotData, StagedLedger, StateMachine};
-pub use self::table::{Database, Row, decode_record, encode_record};
+pub use self::table::{Database, Row};
 pub use self::view::LedgerView;
-use crate::succession::Origin;
 use crate::types::{Identity, LogId, StoredMembership, list_members};
 use crate::{Config, Error, Member, Role};
 
@@ -140,14 +139,13 @@ impl DataDirectory {
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
 
-    /// Replaces the Raft state with an empty log and a copy of the ledger in `source`, which `initialize` may then change.
+    /// Replaces the Raft state with an empty log and an empty ledger, which `initialize` may then change.
     pub fn create_storage(
         &self,
         identity: Identity,
-        source: Option<(&LedgerView, Origin)>,
         initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
     ) -> StorageResult<()> {
-        let transaction_id = self.write_storage(identity, source, initialize)?;
+        let transaction_id = self.write_storage(identity, initialize)?;
         // A new ID has made no promises.
         self.runtime_record.update_state(|state| {
             (state.node_id, state.transaction_id) = (identity.node_id, Some(transaction_id));
@@ -161,26 +159,27 @@ impl DataDirectory {
     pub fn write_storage(
         &self,
         identity: Identity,
-        source: Option<(&LedgerView, Origin)>,
         initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
     ) -> StorageResult<u64> {
-        let (ledger, origin) = source.unzip();
         let directory = self.path.join("consensus.new");
-        remove_directory(&directory)?;
-        fs::create_dir(&directory)?;
-        let transaction_id = LogStore::create_file(&directory.join(LOG_FILE), identity, origin)?;
-        let ledger_path = directory.join(LEDGER_FILE);
-        let staged =
-            StagedLedger::create_file(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
-        let state_machine =
-            StateMachine::new(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
-        initialize(&state_machine)?;
-        state_machine.make_durable()?;
-        drop(state_machine);
+        let transaction_id = write_state(&directory, identity, None, initialize)?;
         self.archive_storage()?;
         fs::rename(&directory, self.get_state_path())?;
         sync_parent_directory(&directory)?;
         Ok(transaction_id)
+    }
+
+    /// Without a Raft state, takes the one that a recovery has written for `epoch`. Returns whether there was one.
+    ///
+    /// An operator may have copied it twice, so it recovers like any old disk.
+    pub fn take_recovered_state(&self, epoch: u64) -> StorageResult<bool> {
+        let path = get_recovered_path(&self.path, epoch);
+        let is_present = path.try_exists()?;
+        if is_present {
+            fs::rename(&path, self.get_state_path())?;
+            sync_parent_directory(&path)?;
+        }
+        Ok(is_present)
     }
 
     /// Moves aside a Raft state that its cluster no longer needs. An operator can still inspect it, and it prevents a later bootstrap.
@@ -203,6 +202,39 @@ impl DataDirectory {
         fs::rename(self.get_state_path(), &directory)?;
         remove_directory(&directory)
     }
+}
+
+fn get_recovered_path(data_directory: &Path, epoch: u64) -> PathBuf {
+    data_directory.join(format!("consensus.epoch-{epoch}"))
+}
+
+/// Writes the state for [`DataDirectory::take_recovered_state`]: a copy of `ledger`, which `initialize` may then change.
+pub fn write_recovered_state(
+    data_directory: &Path,
+    identity: Identity,
+    ledger: &LedgerView,
+    initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
+) -> StorageResult<()> {
+    write_state(&get_recovered_path(data_directory, identity.cluster.epoch), identity, Some(ledger), initialize)
+        .map(drop)
+}
+
+/// Returns the ID of the log's transaction.
+fn write_state(
+    directory: &Path,
+    identity: Identity,
+    ledger: Option<&LedgerView>,
+    initialize: impl FnOnce(&StateMachine) -> StorageResult<()>,
+) -> StorageResult<u64> {
+    remove_directory(directory)?;
+    fs::create_dir_all(directory)?;
+    let transaction_id = LogStore::create_file(&directory.join(LOG_FILE), identity)?;
+    let ledger_path = directory.join(LEDGER_FILE);
+    let staged = StagedLedger::create_file(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
+    let state_machine = StateMachine::new(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
+    initialize(&state_machine)?;
+    state_machine.make_durable()?;
+    Ok(transaction_id)
 }
 
 fn remove_directory(path: &Path) -> StorageResult<()> {
@@ -231,12 +263,6 @@ impl Storage {
         let membership =
             self.log.list_memberships(applied.last_log_id.next_index()).pop().unwrap_or(applied.last_membership);
         Ok((self.log.get_last_log_id().max(applied.last_log_id), membership))
-    }
-
-    /// Like the ID of [`Self::get_log_position`], but ignores trailing entries that only concern Raft.
-    pub fn find_last_command_id(&self) -> StorageResult<Option<LogId>> {
-        let last_log_id = self.get_log_position()?.0;
-        Ok(if last_log_id > self.log.get_last_log_id() { last_log_id } else { self.log.find_last_command_id() })
     }
 
     /// Returns the name under which the membership lists this storage's node ID.
@@ -275,7 +301,7 @@ mod tests {
             let temporary = TempDir::new().unwrap();
             let directory = DataDirectory::acquire_lock(temporary.path()).unwrap();
             let identity = Identity { cluster: Cluster { id: 1, epoch: 0 }, node_id: 1 };
-            directory.create_storage(identity, None, |_| Ok(())).unwrap();
+            directory.create_storage(identity, |_| Ok(())).unwrap();
             let storage = directory.open_storage().unwrap().unwrap();
             Ok((temporary, storage.log, storage.state_machine))
         }

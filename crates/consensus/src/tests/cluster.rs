@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pessimist_ledger::{Command, NodeId, Queries, Response};
-use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME};
+use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Root};
 use tempfile::TempDir;
 use tokio::sync::watch;
 
@@ -45,6 +45,7 @@ pub struct TestCluster {
     pub exclusion_delay: Duration,
     /// If false, every stop is a power loss.
     pub keeps_runtime_records: bool,
+    pub root: Root,
     authority: Authority,
     /// A loopback address of this cluster's own, so that no other test takes the port of a stopped node.
     host: Ipv4Addr,
@@ -55,6 +56,7 @@ impl TestCluster {
     pub fn new(voter_count: usize) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
+        let (root, authority) = Root::generate_cluster().unwrap();
         let mut cluster = Self {
             configs: Vec::new(),
             nodes: Vec::new(),
@@ -63,7 +65,8 @@ impl TestCluster {
             directory: TempDir::new().unwrap(),
             runtime_directory: TempDir::new_in("/dev/shm").unwrap(),
             keeps_runtime_records: false,
-            authority: Authority::generate_self_signed().unwrap(),
+            root,
+            authority,
             host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
         };
         for _ in 0..voter_count {

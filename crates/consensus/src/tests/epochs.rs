@@ -1,11 +1,14 @@
-//! Restore and override.
+//! The first state of a recovered epoch.
 
-use pessimist_ledger::{Blob, Command, Hash, Queries, RoundTiming, RunSpec, RunTrigger};
+use std::path::{Path, PathBuf};
+
+use pessimist_ledger::{Blob, Command, Hash, Queries, RecoveryCommand, RoundTiming, RunSpec, RunTrigger};
+use pessimist_protocol::pki::{DEFAULT_CERTIFICATE_LIFETIME, Generation};
 use tokio::time::timeout;
 
 use super::cluster::TestCluster;
 use super::recovery::ELECTION_DURATION;
-use crate::{Phase, download_ledger, open_ledger_file, override_quorum, restore_ledger};
+use crate::{Phase, apply_archived_log, create_epoch, download_ledger, open_ledger_file};
 
 async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
     for index in cluster.list_running_indexes() {
@@ -15,39 +18,78 @@ async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
     assert_eq!(cluster.get_node(0).read_ledger(|ledger| ledger.get_state()).unwrap().unwrap().epoch, epoch);
 }
 
-#[tokio::test]
-async fn restore_replaces_the_state_of_every_replica() {
-    let mut cluster = TestCluster::start_voters(3).await;
-    cluster.commit_site(0, "saved").await;
+/// Gives the nodes `indexes` an authority of `epoch`, and that epoch's first state from the ledger in `path`.
+fn recover_nodes(cluster: &mut TestCluster, indexes: &[usize], path: &Path, epoch: u64) {
+    let (authority, mut replicas) =
+        (cluster.root.issue_authority(Generation { epoch, rotation: 0 }).unwrap(), Vec::new());
+    for &index in indexes {
+        let config = &mut cluster.configs[index];
+        let (directory, identity) = (config.credentials.get_directory().unwrap(), config.credentials.get_identity());
+        config.credentials =
+            authority.issue_credentials(directory, &identity, &[], DEFAULT_CERTIFICATE_LIFETIME).unwrap();
+        replicas.push((config.node.clone(), config.data_directory.clone()));
+    }
+    for &index in indexes {
+        cluster.configs[index].peers = replicas.iter().map(|(peer, _)| peer.clone()).collect();
+    }
+    let command = Command::Recovery(RecoveryCommand::Start { epoch, wait_ms: 0, now_ms: 0 });
+    create_epoch(&open_ledger_file(path).unwrap(), epoch, &command, &replicas).unwrap();
+}
+
+fn recover_cluster(cluster: &mut TestCluster, path: &Path, epoch: u64) {
+    recover_nodes(cluster, &[0, 1, 2], path, epoch);
+}
+
+async fn create_backup(cluster: &TestCluster) -> PathBuf {
     let path = cluster.directory.path().join("backup.redb");
     download_ledger(&cluster.configs[1], &path).await.unwrap();
-    cluster.commit_site(0, "unsaved").await;
-    let config = cluster.configs[0].clone();
-    let restore_backup = async || restore_ledger(&config, open_ledger_file(&path).unwrap()).await;
+    path
+}
 
-    assert!(restore_backup().await.unwrap_err().to_string().contains("a running replica uses"));
-    cluster.stop_node(0).await;
-    cluster.commit_site(1, "unsaved").await;
-    // A leader whose lease has just lapsed is found as part of a running majority instead.
-    let error = restore_backup().await.unwrap_err().to_string();
-    assert!(error.contains("leads a working cluster") || error.contains("a majority of its cluster run"), "{error}");
+/// Returns the path of a ledger with the rest of the log in the Raft state `name` of the stopped node `index`.
+async fn copy_state(cluster: &TestCluster, index: usize, name: &str) -> PathBuf {
+    let (directory, path) =
+        (cluster.configs[index].data_directory.join(name), cluster.directory.path().join("copy.redb"));
+    std::fs::copy(directory.join("ledger.redb"), &path).unwrap();
+    tokio::task::spawn_blocking(move || apply_archived_log(&directory, &path).map(|()| path)).await.unwrap().unwrap()
+}
 
-    cluster.stop_all_nodes().await;
-    cluster.wipe_disk(1);
-    let epoch = restore_backup().await.unwrap();
-    cluster.start_stopped_nodes();
-    assert_epoch_everywhere(&cluster, epoch).await;
-    cluster.assert_sites_everywhere(&["saved"]).await;
+async fn copy_survivor(cluster: &TestCluster, index: usize) -> PathBuf {
+    copy_state(cluster, index, "consensus").await
 }
 
 #[tokio::test]
-async fn disk_from_just_after_an_override_does_not_continue_alone() {
+async fn recovery_replaces_the_state_of_every_replica_and_keeps_it_aside() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.commit_site(0, "saved").await;
+    let path = create_backup(&cluster).await;
+    cluster.commit_site(0, "unsaved").await;
+    cluster.stop_all_nodes().await;
+    cluster.wipe_disk(1);
+    recover_cluster(&mut cluster, &path, 1);
+    cluster.start_stopped_nodes();
+    assert_epoch_everywhere(&cluster, 1).await;
+    cluster.assert_sites_everywhere(&["saved"]).await;
+
+    cluster.stop_all_nodes().await;
+    let names = std::fs::read_dir(&cluster.configs[0].data_directory).unwrap().map(|entry| entry.unwrap().file_name());
+    let name = names.filter_map(|name| name.into_string().ok()).find(|name| name.starts_with("consensus.replaced-"));
+    let path = copy_state(&cluster, 0, &name.unwrap()).await;
+    recover_cluster(&mut cluster, &path, 2);
+    cluster.start_stopped_nodes();
+    assert_epoch_everywhere(&cluster, 2).await;
+    cluster.assert_sites_everywhere(&["saved", "unsaved"]).await;
+}
+
+#[tokio::test]
+async fn first_state_of_an_epoch_does_not_continue_alone_when_it_is_copied_again() {
     let mut cluster = TestCluster::start_voters(3).await;
     cluster.stop_all_nodes().await;
-    let epoch = override_quorum(&cluster.configs[0]).await.unwrap();
+    let path = copy_survivor(&cluster, 0).await;
+    recover_cluster(&mut cluster, &path, 1);
     cluster.save_disk(0);
     cluster.start_stopped_nodes();
-    assert_epoch_everywhere(&cluster, epoch).await;
+    assert_epoch_everywhere(&cluster, 1).await;
     cluster.commit_site(0, "acknowledged").await;
     cluster.stop_all_nodes().await;
 
@@ -60,56 +102,20 @@ async fn disk_from_just_after_an_override_does_not_continue_alone() {
 }
 
 #[tokio::test]
-async fn new_epoch_waits_while_a_majority_can_continue_the_old_one() {
+async fn recovered_replica_and_the_earlier_majority_ignore_each_other() {
     let mut cluster = TestCluster::start_voters(3).await;
-    cluster.keeps_runtime_records = true;
-    cluster.stop_all_nodes().await;
-    let epoch = override_quorum(&cluster.configs[0]).await.unwrap();
-    // The others answer the polls of node 0, but cannot read its epoch.
-    for index in [1, 2] {
-        cluster.start_node(index);
-        let faults = &cluster.get_node(index).node.transport.faults;
-        faults.blocked_requests.send_replace([cluster.configs[0].node.consensus_address.clone()].into());
-    }
-    cluster.start_node(0);
-    cluster.wait_for_requests(0, 20).await;
-    let expected = Phase::Recovering { waiting_for: vec!["node-1".into(), "node-2".into()] };
-    assert_eq!(cluster.get_node(0).get_status().phase, expected);
-    cluster.heal_network();
-    assert_epoch_everywhere(&cluster, epoch).await;
-}
-
-#[tokio::test]
-async fn power_loss_just_after_an_override_needs_all_replicas_but_no_operator() {
-    let mut cluster = TestCluster::start_voters(3).await;
-    cluster.stop_all_nodes().await;
-    let epoch = override_quorum(&cluster.configs[0]).await.unwrap();
-    cluster.delete_runtime_record(0);
-    (0..2).for_each(|index| cluster.start_node(index));
-    cluster.wait_for_status(0, |status| status.phase == Phase::Unconfirmed).await;
+    let path = create_backup(&cluster).await;
+    cluster.stop_node(2).await;
+    recover_nodes(&mut cluster, &[2], &path, 1);
+    cluster.configs[2].is_sole_replica = true;
     cluster.start_node(2);
-    assert_epoch_everywhere(&cluster, epoch).await;
-}
-
-#[tokio::test]
-async fn override_continues_from_the_most_recent_log() {
-    let mut cluster = TestCluster::start_voters(3).await;
-    let [holder, lost, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
-    cluster.stop_node(lagging).await;
-    cluster.commit_site(holder, "acknowledged").await;
-    cluster.stop_all_nodes().await;
-    cluster.start_node(holder);
-    cluster.wait_for_status(holder, |status| status.node_id.is_some()).await;
-    assert!(override_quorum(&cluster.configs[lagging]).await.unwrap_err().to_string().contains("more recent log"));
-
-    cluster.stop_node(holder).await;
-    cluster.start_node(lagging);
-    let epoch = override_quorum(&cluster.configs[holder]).await.unwrap();
-    cluster.start_node(holder);
-    cluster.commit_site(lagging, "later").await;
-    cluster.start_node(lost);
-    assert_epoch_everywhere(&cluster, epoch).await;
-    cluster.assert_sites_everywhere(&["acknowledged", "later"]).await;
+    cluster.commit_site(2, "recovered").await;
+    cluster.commit_site(0, "earlier").await;
+    for (index, epoch, name) in [(0, 0, "earlier"), (2, 1, "recovered")] {
+        let sites = cluster.get_node(index).read_ledger(|ledger| ledger.list_sites(None, 9)).unwrap().unwrap();
+        let names = Vec::from_iter(sites.iter().map(|site| site.id.as_str()));
+        assert_eq!((cluster.get_node(index).get_status().epoch, names), (epoch, vec![name]));
+    }
 }
 
 /// Starts a run, and returns the command that publishes its initial version.
@@ -131,8 +137,8 @@ async fn prepare_publication(cluster: &TestCluster, index: usize) -> Command {
 async fn append_uncommitted(cluster: &TestCluster, index: usize, command: Command) {
     let consensus = cluster.get_node(index);
     let log = consensus.node.find_storage().unwrap().log.clone();
-    let previous_id = log.find_last_command_id();
-    let is_appended = async || (log.find_last_command_id() > previous_id).then_some(());
+    let previous_id = log.get_last_log_id();
+    let is_appended = async || (log.get_last_log_id() > previous_id).then_some(());
     let propose_command = async {
         assert!(consensus.propose_command(command).await.is_err());
         std::future::pending().await
@@ -144,7 +150,7 @@ async fn append_uncommitted(cluster: &TestCluster, index: usize, command: Comman
 }
 
 #[tokio::test]
-async fn override_omits_a_publication_unless_it_is_known_to_be_committed() {
+async fn recovery_omits_a_publication_unless_it_is_known_to_be_committed() {
     for is_committed in [false, true] {
         let mut cluster = TestCluster::start_voters(3).await;
         let publication = prepare_publication(&cluster, 0).await;
@@ -157,9 +163,10 @@ async fn override_omits_a_publication_unless_it_is_known_to_be_committed() {
             append_uncommitted(&cluster, leader, publication).await;
         }
         cluster.stop_all_nodes().await;
-        let epoch = override_quorum(&cluster.configs[leader]).await.unwrap();
+        let path = copy_survivor(&cluster, leader).await;
+        recover_cluster(&mut cluster, &path, 1);
         cluster.start_stopped_nodes();
-        assert_epoch_everywhere(&cluster, epoch).await;
+        assert_epoch_everywhere(&cluster, 1).await;
         let state = cluster.get_node(leader).read_ledger(|ledger| ledger.get_state()).unwrap().unwrap();
         assert_eq!((state.last_run, state.latest_version), (1, is_committed.then_some(0)));
     }

@@ -12,7 +12,6 @@ mod recovery;
 mod replication;
 mod roles;
 mod runtime_record;
-mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};

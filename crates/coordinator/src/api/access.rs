@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::request::Parts;
-use pessimist_ledger::{CommandError, Hash, Queries, Revision, Site, SiteId};
+use pessimist_ledger::{CommandError, Hash, Queries, RecoveryQueries, Revision, Site, SiteId, SiteStatus};
 use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
@@ -27,12 +27,27 @@ pub fn check_revocation(parts: &Parts, coordinator: &Coordinator) -> Result<()> 
     let identity = &certificate.identity;
     let cause = if coordinator.credentials.is_revoked(identity) {
         "is revoked"
-    } else if *has_replaced_issuer && !has_pinned_key(coordinator, certificate)? {
+    } else if *has_replaced_issuer
+        && !has_pinned_key(coordinator, certificate)?
+        && !may_be_lost_site(coordinator, certificate)?
+    {
         "is from an authority that was replaced"
     } else {
         return Ok(());
     };
     Err(Error::new(ErrorCode::Forbidden, format!("the certificate of {identity} {cause}; ask for new credentials")))
+}
+
+/// Tells whether a recovery may have lost this site's enrolment. `SiteCaller` still refuses such a site, which can only
+/// return what a node has signed.
+fn may_be_lost_site(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
+    let Some(id) = parse_site_id(certificate).ok().filter(|_| certificate.identity.role == Role::Site) else {
+        return Ok(false);
+    };
+    coordinator.read_ledger(|ledger| {
+        let is_unknown = ledger.get_site(&id)?.is_none_or(|site| site.status == SiteStatus::Invited);
+        Ok(ledger.get_state()?.restore.is_some() || is_unknown && ledger.can_skip_numbers()?)
+    })
 }
 
 pub fn has_pinned_key(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
@@ -68,26 +83,6 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     }
 }
 
-fn has_lost_enrolment(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
-    let id = parse_site_id(certificate)?;
-    coordinator.read_ledger(|ledger| ledger.has_lost_enrolment(&id, Hash(certificate.key_hash)))
-}
-
-/// Makes a restore wait for a site whose enrolment it lost, and whose certificate `check_revocation` therefore refuses
-/// after a rotation. The certificate gains no other access.
-pub async fn await_refused_site(parts: &Parts, coordinator: &Coordinator) -> Result<()> {
-    let Peer { certificate, has_replaced_issuer, .. } = get_peer(parts);
-    let is_candidate = *has_replaced_issuer && certificate.identity.role == Role::Site && certificate.is_valid_now();
-    let Some(id) = parse_site_id(certificate).ok().filter(|_| is_candidate) else { return Ok(()) };
-    if coordinator.read_ledger(|ledger| ledger.can_await_site(&id))? {
-        coordinator.wait_for_read_barrier().await?;
-        if has_lost_enrolment(coordinator, certificate)? {
-            coordinator.await_site(&id).await?;
-        }
-    }
-    Ok(())
-}
-
 /// An operator. The read barrier has passed, so the handler's reads are linearizable.
 pub struct OperatorCaller {
     pub name: String,
@@ -109,6 +104,17 @@ pub struct SiteCaller {
     pub id: SiteId,
     pub certificate: Arc<CertificateInfo>,
 }
+
+/// A site that returns what it keeps, even if the ledger does not know its key. The read barrier has passed.
+pub struct ReturningSite {
+    pub id: SiteId,
+    pub key_hash: Hash,
+    /// The last recovery lacks its report. Long after its end, only that of an enrolled site counts.
+    pub is_report_due: bool,
+}
+
+/// A `ReturningSite` whose report is due, or whose key the ledger accepts.
+pub struct ReportingSite(pub ReturningSite);
 
 /// An operator or an enrolled site. The read barrier has passed.
 pub enum ReadCaller {
@@ -137,6 +143,23 @@ impl SiteCaller {
             return Ok(());
         }
         Err(Error::new(ErrorCode::Forbidden, format!("the certificate is for site {}, not for site {site}", self.id)))
+    }
+}
+
+impl ReturningSite {
+    fn from_certificate(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<Self> {
+        let (id, key_hash) = (parse_site_id(certificate)?, Hash(certificate.key_hash));
+        let is_report_due = coordinator.read_ledger(|ledger| ledger.is_report_due(&id, key_hash))?
+            && (may_be_lost_site(coordinator, certificate)? || find_authorized_site(coordinator, certificate).is_ok());
+        Ok(Self { id, key_hash, is_report_due })
+    }
+
+    pub fn require_due_report(&self) -> Result<()> {
+        if self.is_report_due {
+            Ok(())
+        } else {
+            Err(Error::new(ErrorCode::Conflict, "no recovery waits for this site"))
+        }
     }
 }
 
@@ -188,11 +211,42 @@ impl FromRequestParts<Arc<Coordinator>> for SiteCaller {
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         let certificate = require_role(parts, &[Role::Site])?;
         coordinator.wait_for_read_barrier().await?;
-        let result = find_authorized_site(coordinator, &certificate);
-        if result.is_err() && has_lost_enrolment(coordinator, &certificate)? {
-            coordinator.await_site(&parse_site_id(&certificate)?).await?;
+        coordinator.require_no_lost_decision()?;
+        let has_valid_issuer = !get_peer(parts).has_replaced_issuer || has_pinned_key(coordinator, &certificate)?;
+        let error = match find_authorized_site(coordinator, &certificate) {
+            Ok(site) if has_valid_issuer => return Ok(Self { id: site.id, certificate }),
+            result => result.err().unwrap_or_else(|| Error::new(ErrorCode::Forbidden, "the authority was replaced")),
+        };
+        Err(if ReturningSite::from_certificate(coordinator, &certificate)?.is_report_due {
+            Error::new(ErrorCode::DecisionsRequired, "the recovery does not know this site's key; return the decisions")
+        } else if coordinator.read_ledger(|ledger| ledger.get_state())?.restore.is_some() {
+            Error::new(ErrorCode::Unavailable, "a recovery is in progress, and does not know this site's key yet")
+        } else {
+            error
+        })
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for ReportingSite {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        let site = ReturningSite::from_request_parts(parts, coordinator).await?;
+        if !site.is_report_due {
+            find_authorized_site(coordinator, &get_certificate(parts))?;
         }
-        Ok(Self { id: result?.id, certificate })
+        Ok(Self(site))
+    }
+}
+
+impl FromRequestParts<Arc<Coordinator>> for ReturningSite {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
+        let certificate = require_role(parts, &[Role::Site])?;
+        coordinator.wait_for_read_barrier().await?;
+        coordinator.copy_revocations()?;
+        Self::from_certificate(coordinator, &certificate)
     }
 }
 

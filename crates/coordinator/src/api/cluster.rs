@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{
-    Node, NodeRequest, NodeRole, Queries, RoundTiming, describe_restore_gap, export_ledger, list_undone_releases,
+    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, export_ledger, list_undone_releases,
 };
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
@@ -103,7 +103,10 @@ async fn get_status(
     let NodeHealth { applied_index, leader, .. } = coordinator.get_health();
     let node_reports = coordinator.list_node_reports();
     let mut status = coordinator.read_ledger(|ledger| {
-        let state = ledger.get_state()?;
+        let (mut state, progress) = (ledger.get_state()?, ledger.assess_recovery()?);
+        if let Some((restore, progress)) = state.restore.as_mut().zip(progress.as_ref()) {
+            restore.awaited_sites.clone_from(&progress.awaited_sites);
+        }
         Ok(ClusterStatus {
             applied_index,
             leader,
@@ -115,9 +118,9 @@ async fn get_status(
             round: ledger.get_round(state.last_round)?,
             latest_version: ledger.get_latest_version()?,
             release: ledger.get_release()?,
-            undone_releases: Some(list_undone_releases(&ledger.list_known_releases(0)?)),
+            undone_releases: Some(list_undone_releases(&ledger.list_releases(None, usize::MAX)?)),
             schedule: ledger.get_schedule()?,
-            restore_gap: state.restore.as_ref().map_or(Ok(None), |restore| describe_restore_gap(ledger, restore))?,
+            restore_gap: progress.and_then(|progress| progress.describe_gap()),
             state,
         })
     })?;

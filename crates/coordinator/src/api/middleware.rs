@@ -16,7 +16,7 @@ use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{COMMIT_HEADER, ErrorCode};
 
 use super::CoordinatorState;
-use super::access::{await_refused_site, check_revocation, get_certificate};
+use super::access::{check_revocation, get_certificate};
 use super::operator_requests::buffer_body;
 use crate::error::Error;
 use crate::state::Coordinator;
@@ -32,7 +32,7 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
         body = Body::from_stream(DrainingBody(Some(body.into_data_stream())));
     }
     if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
-        return await_refused_site(&parts, &coordinator).await.map_or_else(Error::into_response, |()| refusal);
+        return refusal;
     }
     let route = (parts.method.clone(), parts.uri.clone());
     let identity = &get_certificate(&parts).identity;

@@ -13,8 +13,8 @@ mod middleware;
 mod openapi;
 mod operator_requests;
 mod poll;
+mod recovery;
 mod releases;
-mod restore;
 mod runs;
 mod sites;
 mod tasks;
@@ -44,7 +44,7 @@ fn create_public_routes() -> Routes {
         cluster::create_routes(),
         poll::create_routes(),
         releases::create_routes(),
-        restore::create_routes(),
+        recovery::create_routes(),
         runs::create_routes(),
         sites::create_routes(),
         tasks::create_routes(),

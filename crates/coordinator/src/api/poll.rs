@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
-    Command, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
+    Command, Hash, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
     SiteStatus, StoreResult, TaskQueries, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
@@ -37,7 +37,9 @@ pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
     loop {
         let state = coordinator.read_ledger(|ledger| ledger.get_state()).ok();
         // `roster_size` changes with a site's status.
-        let key = state.map(|state| (SiteView::compute_revision(&state, SiteStatus::Active), state.roster_size));
+        let key = state.map(|state| {
+            (SiteView::compute_revision(&state, SiteStatus::Active), state.roster_size, state.lost_decision)
+        });
         let key = (key, coordinator.read_ledger(list_addresses).ok(), is_removed(&coordinator));
         if key != previous_key {
             previous_key = key;
@@ -57,8 +59,8 @@ fn is_removed(coordinator: &Coordinator) -> bool {
 ///
 /// Returns at once unless `revision` equals the current one. Then it returns when the revision or
 /// `node_addresses` changes, or after `wait_ms` (at most 30,000). The revision changes when a round opens, a run starts or ends, a version is released, or
-/// the site's status changes. The reply is never older than `highest_seen`. During a restore, `latest_version` only tells
-/// a site that sent `highest_seen` which versions to return. Other sites get none, and no site may install `release`.
+/// the site's status changes. The reply is never older than `highest_seen`. During a recovery it has no
+/// `latest_version`, and no site may install `release`. A site that sends `decisions` may get `decisions_required`.
 #[utoipa::path(post, path = "/v1/poll", tag = "site", responses((status = OK, description = "The site's view", body = SiteView)))]
 async fn poll_cluster(
     State(coordinator): CoordinatorState,
@@ -72,11 +74,14 @@ async fn poll_cluster(
         progress,
         health,
         instance_id,
-        revocations_epoch,
+        decisions,
         is_from_command,
         mut stored_releases,
         hold,
     } = request;
+    if let Some(cursor) = &decisions {
+        coordinator.check_cursor(&caller.id, Hash(caller.certificate.key_hash), cursor)?;
+    }
     stored_releases.truncate(MAX_STORED_RELEASE_COUNT);
     if let Some(hold) = hold {
         store_hold(&coordinator, &caller.id, hold).await?;
@@ -88,15 +93,8 @@ async fn poll_cluster(
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
-    let seen_epoch = highest_seen.map_or(0, |seen| seen.epoch);
-    let read_view = || read_site_view(&coordinator, &caller, revision.as_ref(), seen_epoch, &stored_releases);
+    let read_view = || read_site_view(&coordinator, &caller, &stored_releases);
     let mut view = read_view()?;
-    let has_lost_version =
-        highest_seen.is_some_and(|seen| seen.epoch < view.epoch && Some(seen.version) > view.latest_version);
-    if !view.is_restoring && (has_lost_version || revocations_epoch.is_some_and(|epoch| epoch < view.epoch)) {
-        coordinator.await_site(&caller.id).await?;
-        view = read_view()?;
-    }
     let addresses = view.node_addresses.clone();
     while revision.as_ref() == Some(&view.revision) && view.node_addresses == addresses && Instant::now() < deadline {
         let is_refused = tokio::select! {
@@ -112,8 +110,10 @@ async fn poll_cluster(
         view = read_view()?;
     }
     if view.is_restoring {
-        view.latest_hash = view.latest_hash.filter(|_| highest_seen.is_some());
-        view.latest_version = view.latest_version.filter(|_| highest_seen.is_some());
+        (view.latest_version, view.latest_hash) = (None, None);
+    }
+    if let Some(cursor) = &decisions {
+        view.decisions = coordinator.create_update(&caller.id, cursor)?;
     }
     if let Some(installed_release) = installed_release
         && agent_learner_version.is_some_and(|version| Some(version) < view.learner_version)
@@ -131,7 +131,7 @@ async fn poll_cluster(
         Some(seen) if !view.is_restoring && view.epoch <= seen.epoch && latest < Some(seen) => {
             let message = format!(
                 "the site has seen version {} in epoch {}, which this cluster does not have; \
-                 if the cluster was rebuilt, restore it from a backup",
+                 if the cluster was rebuilt, run `pessimist recover`",
                 seen.version, seen.epoch
             );
             Err(Error::new(ErrorCode::Unavailable, message))
@@ -181,24 +181,20 @@ fn offer_only_reversals(
     Ok(())
 }
 
-fn read_site_view(
-    coordinator: &Coordinator,
-    caller: &SiteCaller,
-    known_revision: Option<&String>,
-    seen_epoch: u64,
-    stored_releases: &[Release],
-) -> Result<SiteView> {
+fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_releases: &[Release]) -> Result<SiteView> {
+    coordinator.require_no_lost_decision()?;
     let Site { status: site_status, statistics, .. } = find_authorized_site(coordinator, &caller.certificate)?;
     coordinator.read_ledger(|ledger| {
         let state = ledger.get_state()?;
         let revision = SiteView::compute_revision(&state, site_status);
         let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
         let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
-        // A list from before the epoch of the site's last version may be of a history that a restore abandoned.
-        let releases = ledger.list_known_releases(seen_epoch)?;
+        let releases = ledger.list_releases(None, usize::MAX)?;
+        let revoked_identities = ledger.list_revoked_identities()?.into_iter();
         let (release, withdrawal) = (ledger.get_release()?, ledger.get_withdrawal()?);
         Ok(SiteView {
-            revocations: if known_revision == Some(&revision) { None } else { ledger.get_signed_revocations()? },
+            revoked_nodes: revoked_identities.filter(|identity| identity.starts_with("node ")).collect(),
+            decisions: None,
             revision,
             epoch: state.epoch,
             is_restoring: state.restore.is_some(),
@@ -213,10 +209,7 @@ fn read_site_view(
             lease: Some(ledger.create_lease(&caller.id, &releases, stored_releases)?),
             is_release_withheld: ledger.is_release_withheld()?,
             withdrawal,
-            returned_release: releases.first().copied().filter(|&last| Some(last) != release.or(withdrawal)),
             undone_releases: list_undone_releases(&releases),
-            lost_reversals: ledger.list_unordered_reversals(&releases)?,
-            restored_releases: ledger.list_restored_releases(&releases)?,
             learner_version: state.version.learner,
             diagnosis: statistics.last_diagnosis,
             is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
@@ -230,12 +223,9 @@ fn read_site_view(
 
 /// Returns the sorted API addresses that sites may use. A node that is rejoining is a member twice, under one address.
 ///
-/// A node that has not joined may belong to another cluster, whose refusal would end an agent. The exception is the
-/// other replicas of a restore, without which a site would know only one address.
+/// A node that has not joined may belong to another cluster, whose refusal would end an agent.
 pub fn list_addresses(ledger: &impl ReadStore) -> StoreResult<Vec<String>> {
     let mut nodes = ledger.list_nodes()?;
-    if ledger.get_state()?.epoch == 0 || nodes.iter().filter(|node| node.role == NodeRole::Voter).count() > 1 {
-        nodes.retain(|node| node.role != NodeRole::Learner);
-    }
+    nodes.retain(|node| node.role != NodeRole::Learner);
     Ok(Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| node.address))))
 }

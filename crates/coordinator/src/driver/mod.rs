@@ -14,7 +14,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use pessimist_ledger::{Action, Command, Planner, PlannerInput, Queries, Receipt, Response, Round, RoundStatus};
+use pessimist_ledger::{
+    Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, Response, Round, RoundStatus,
+};
 use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
@@ -136,8 +138,8 @@ impl Driver {
                     Ok(None)
                 }
                 Action::Propose(Command::SealRound { round, .. }) => self.prepare_seal(round).await.map(Some),
-                Action::Propose(Command::FinishRestore { force, .. }) => {
-                    coordinator.prepare_restore_finish(force).await.map(Some)
+                Action::Propose(Command::Recovery(RecoveryCommand::Finish { force, .. })) => {
+                    coordinator.prepare_recovery_finish(force).await.map(Some)
                 }
                 Action::Propose(command) => Ok(Some(command)),
                 Action::CreateInitialVersion { run } => Box::pin(self.create_initial_version(run)).await.map(Some),

@@ -1,8 +1,7 @@
 //! Upgrades. All nodes run one build, whose first leader raises the cluster's version before any request is served.
 
 use pessimist_learn::{LEARNER_VERSION, Settings};
-use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Hash, Queries, RunSpec, SigningKey};
-use pessimist_protocol::pki::{Identity, Role};
+use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Queries, RecoveryCommand, RunSpec};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::create_run_spec;
@@ -26,11 +25,10 @@ impl Coordinator {
 }
 
 impl Driver {
-    /// Succeeds once the ledger has this build's version and, outside a restore, a signing key.
+    /// Succeeds once the ledger has this build's version and, outside a recovery, the generation of its authority.
     pub(super) async fn upgrade_ledger(&self) -> Result<()> {
         let coordinator = &self.coordinator;
-        let (state, has_key) =
-            coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, ledger.has_signing_key()?)))?;
+        let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
         let previous = state.version;
         if previous != Coordinator::SUPPORTED_VERSION {
             let schedule = coordinator.read_ledger(|ledger| ledger.get_schedule())?;
@@ -44,27 +42,9 @@ impl Driver {
             self.commit_command(Command::Upgrade { previous, version, schedule_spec, now_ms: get_now_ms() }).await?;
             tracing::info!(ledger = version.ledger, learner = version.learner, "the cluster's version is set");
         }
-        if !has_key && state.restore.is_none() {
-            self.commit_command(Command::SetSigningKey { key: SigningKey(rand::random()) }).await?;
-        }
-        self.rotate_signing_key().await
-    }
-
-    /// Adds a key that no revoked node, and no backup from before the authority's rotation, holds.
-    async fn rotate_signing_key(&self) -> Result<()> {
-        let Coordinator { credentials, consensus, .. } = &*self.coordinator;
-        // The new key would exclude nobody, and would refuse the decisions that a late site returns after a restore.
-        if !credentials.has_access_changed() {
-            return Ok(());
-        }
-        let access_hash = Hash(credentials.compute_access_hash().into());
-        if !self.coordinator.read_ledger(|ledger| ledger.is_key_rotation_due(access_hash))? {
-            return Ok(());
-        }
-        // A member would get the new key with the log.
-        let mut members = consensus.get_status().members.into_iter();
-        if !members.any(|member| credentials.is_revoked(&Identity::new(Role::Node, member.peer.name))) {
-            self.commit_command(Command::RotateSigningKey { key: SigningKey(rand::random()), access_hash }).await?;
+        let generation = coordinator.credentials.get_generation();
+        if generation > state.chain.generation && state.restore.is_none() && state.lost_decision.is_none() {
+            self.commit_command(Command::Recovery(RecoveryCommand::RecordGeneration(generation))).await?;
         }
         Ok(())
     }

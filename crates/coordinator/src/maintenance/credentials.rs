@@ -1,23 +1,29 @@
 //! Keeps, beside the node's key, what must outlive its data directory and apply while the ledger is unreadable.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pessimist_files::{PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Command, Queries};
+use pessimist_protocol::pki::{Identity, Role};
 
 use crate::CoordinatorConfig;
 use crate::error::Result;
 use crate::state::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MARKER_FILE: &str = "joined.txt";
 const MARKER_TEXT: &str =
     "This node has been in a cluster, so it ignores --bootstrap. Delete this file to start anew.\n";
 
 /// The file that keeps `--bootstrap` from creating an empty cluster after the loss of every data directory.
 pub fn get_joined_marker_path(config: &CoordinatorConfig) -> PathBuf {
-    config.credentials_directory.join("joined.txt")
+    config.credentials_directory.join(MARKER_FILE)
+}
+
+pub fn write_joined_marker(credentials_directory: &Path) -> std::io::Result<()> {
+    write_atomically(&credentials_directory.join(MARKER_FILE), MARKER_TEXT.as_bytes(), PUBLIC_MODE)
 }
 
 impl Coordinator {
@@ -35,16 +41,24 @@ impl Coordinator {
 
 pub async fn maintain_credentials(coordinator: Arc<Coordinator>) {
     coordinator.wait_for_ledger(|_| Ok(true)).await;
-    let path = get_joined_marker_path(&coordinator.config);
-    if !path.exists()
-        && let Err(error) = write_atomically(&path, MARKER_TEXT.as_bytes(), PUBLIC_MODE)
+    if !get_joined_marker_path(&coordinator.config).exists()
+        && let Err(error) = write_joined_marker(&coordinator.config.credentials_directory)
     {
         tracing::warn!(%error, "cannot record that the node has joined a cluster");
     }
     loop {
-        // A restore takes the ledger back to before a revocation.
+        // A recovery can take the ledger back to before a revocation.
         for identity in coordinator.copy_revocations().unwrap_or_default() {
             coordinator.propose_command(Command::RevokeIdentity { identity }).await.ok();
+        }
+        // A recovery can learn that one of its replicas was revoked after the backup.
+        let status = coordinator.consensus.get_status();
+        for member in status.members.iter().filter(|_| status.is_leader()) {
+            if coordinator.credentials.is_revoked(&Identity::new(Role::Node, &member.peer.name))
+                && let Err(error) = coordinator.consensus.remove_node(&member.peer.name).await
+            {
+                tracing::debug!(%error, "cannot remove a revoked node yet");
+            }
         }
         tokio::time::sleep(CHECK_INTERVAL).await;
     }

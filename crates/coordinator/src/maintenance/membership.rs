@@ -62,11 +62,8 @@ fn convert_member(member: Member) -> Node {
 pub async fn require_no_last_copy(coordinator: &Arc<Coordinator>, name: &str) -> Result<(), ConsensusError> {
     coordinator.consensus.wait_for_read_barrier().await?;
     let mut members = coordinator.consensus.get_status().members;
-    // Any other replica that has never been a voter has only copies of what the voters gave it.
-    let is_restored = coordinator.consensus.read_ledger(|ledger| ledger.is_admitted_by_restore(name))?;
-    let is_restored = is_restored.map_err(|error| ConsensusError::Unavailable(error.to_string()))?;
-    members
-        .retain(|member| member.role == Role::Voter && (member.is_holder || is_restored && member.peer.name == name));
+    // A replica that has never been a voter has only copies of what the voters gave it.
+    members.retain(|member| member.role == Role::Voter && member.is_holder);
     let (leaving, remaining): (Vec<_>, Vec<_>) =
         members.into_iter().map(convert_member).partition(|node| node.name == name);
     let Some(peer) = leaving.first().map(|node| coordinator.peers.get_node_peer(node)) else { return Ok(()) };

@@ -3,12 +3,12 @@
 mod credentials;
 mod leadership;
 mod membership;
+mod recovery;
 mod renewal;
 mod repair;
-mod restore;
 mod retention;
 
-pub use credentials::{get_joined_marker_path, maintain_credentials};
+pub use credentials::{get_joined_marker_path, maintain_credentials, write_joined_marker};
 pub use leadership::step_down_while_impaired;
 pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requests};
 pub use renewal::renew_own_certificate;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, RejectionReason, RoundStatus, SiteHistory};
+use pessimist_ledger::{Hash, RejectionReason, RoundStatus};
 use pessimist_protocol::wire::PageQuery;
 use pessimist_protocol::{Client, ClientOptions};
 
@@ -169,33 +169,6 @@ async fn sweep_deletes_the_resolved_uploads_of_a_round_that_still_takes_late_one
     wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
         .await;
     assert_eq!(cluster.list_holders(&late), [0]);
-}
-
-#[tokio::test]
-async fn rounds_continue_after_an_override_without_the_merge_state_while_a_lost_replica_stays_down() {
-    let mut cluster = Cluster::start_with_sites(1).await;
-    let run = cluster.start_run(1).await;
-    cluster.complete_round(1).await;
-    cluster.wait_until_finished(run.run).await;
-    wait_for_models(&cluster, 2, &list_model_hashes(&cluster).await).await;
-    let merge_state = cluster.operator.get_status().await.unwrap().state.merge_state.unwrap();
-    wait_for_models(&cluster, 2, &[merge_state]).await;
-    (0..3).for_each(|index| cluster.stop_node(index));
-    fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
-    fs::remove_file(cluster.get_model_path(2, merge_state)).unwrap();
-
-    pessimist_coordinator::override_quorum(&cluster.configs[2]).await.unwrap();
-    for index in [2, 0] {
-        cluster.start_node(index);
-    }
-    cluster.wait_until_ready(0).await;
-    cluster.sites[0].report_history(&SiteHistory::default()).await.unwrap();
-    wait_until("the restore ends", async || {
-        cluster.operator.get_status().await.unwrap().state.restore.is_none().then_some(())
-    })
-    .await;
-    let run = cluster.start_run(1).await;
-    assert_eq!(cluster.complete_round(run.first_round).await.status, RoundStatus::Published);
 }
 
 #[tokio::test]

@@ -377,6 +377,8 @@ async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_pol
 #[tokio::test]
 async fn long_poll_reports_liveness_returns_on_a_new_round_and_never_goes_back() {
     let cluster = Cluster::start_with_sites(2).await;
+    // The activation of the first task is a decision, which also ends a poll.
+    cluster.activate_task_directory().await;
     let site = &cluster.sites[0];
     let view = site.poll_cluster(&PollRequest::default()).await.unwrap();
     let request = PollRequest { revision: Some(view.revision.clone()), wait_ms: 30_000, ..PollRequest::default() };

@@ -2,7 +2,7 @@
 
 use super::{Ledger, Outcome};
 use crate::tables::CHANGES;
-use crate::{Change, ChangeKind, Command, NodeRequest, Queries, Response, SiteStatus};
+use crate::{Change, ChangeKind, Command, NodeRequest, Queries, RecoveryCommand, Response, SiteStatus};
 
 impl Ledger<'_> {
     pub(super) fn apply_change(&mut self, operator: String, request: Command, now_ms: u64) -> Outcome<Response> {
@@ -79,12 +79,12 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
                 (ChangeKind::ResumeWithoutNode, format!("asked to resume without node {node}"))
             }
         },
-        (Command::StartEpoch { epoch, .. }, _) => {
-            (ChangeKind::Restore, format!("restored the cluster as epoch {epoch}"))
+        (Command::Recovery(RecoveryCommand::Start { epoch, .. }), _) => {
+            (ChangeKind::Restore, format!("recovered the cluster as epoch {epoch}"))
         }
-        (Command::FinishRestore { force, .. }, _) => (
+        (Command::Recovery(RecoveryCommand::Finish { force, .. }), _) => (
             ChangeKind::FinishRestore,
-            if *force { "forced the restore to finish" } else { "finished the restore" }.into(),
+            if *force { "forced the recovery to finish" } else { "finished the recovery" }.into(),
         ),
         (Command::Task(command), _) => command.describe_change()?,
         _ => return None,

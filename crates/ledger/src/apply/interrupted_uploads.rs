@@ -2,9 +2,9 @@
 //! their sites report what they were told, or until the restore ends.
 
 use super::uploads::Resolution;
-use super::{Ledger, Outcome, require};
+use super::{Ledger, Outcome};
 use crate::tables::{INTERRUPTED, SEALED, UPLOAD_LISTS, UPLOADS, WAITING, get_blob_table};
-use crate::{BlobKind, CommandError, MAX_STALENESS, Receipt, Rejection, RejectionReason, Upload, UploadStatus};
+use crate::{BlobKind, MAX_STALENESS, Receipt, Rejection, RejectionReason, Upload, UploadStatus};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {
@@ -18,6 +18,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// Ignores an impossible outcome, and one of an upload that is not interrupted.
     pub(super) fn adopt_outcome(
         &mut self,
         Upload { receipt, status, version, reason, detail, .. }: Upload,
@@ -27,13 +28,13 @@ impl Ledger<'_> {
         }
         let resolution = match (status, version, reason) {
             (UploadStatus::Merged, Some(version), None) => {
-                let is_possible = list_eligible_versions(receipt.base_version).contains(&version)
-                    && !self.has_upload_list(version)?;
-                require!(is_possible, InvalidArgument, "version {version} cannot have merged the upload");
+                if !list_eligible_versions(receipt.base_version).contains(&version) || self.has_upload_list(version)? {
+                    return Ok(());
+                }
                 Resolution::MergedBeforeRestore { version }
             }
             (UploadStatus::Rejected, None, Some(reason)) => Resolution::Rejected(Rejection { reason, detail }),
-            _ => return Err(CommandError::InvalidArgument("the upload has no outcome".into()).into()),
+            _ => return Ok(()),
         };
         self.resolve_interrupted_upload(&receipt, resolution)
     }

@@ -3,15 +3,14 @@
 //! Each handler finishes its checks before its first write, which is why a refused command changes nothing. Only
 //! the refusal of an `OperatorRequest` is recorded.
 
-mod attestations;
 mod candidates;
+mod chain;
 mod changes;
 mod interrupted_uploads;
 mod nodes;
+mod recovery;
 mod releases;
 mod requests;
-mod restore;
-mod returned_releases;
 mod revocations;
 mod rounds;
 mod runs;
@@ -22,10 +21,10 @@ mod upgrade;
 mod uploads;
 mod versions;
 
-pub use restore::describe_restore_gap;
-
+use self::chain::RecordingStore;
 use crate::{
-    Command, CommandError, HoldReason, LedgerState, Queries, Response, Store, StoreError, StoreResult, tables,
+    Command, CommandError, HoldReason, LedgerState, Queries, RecoveryCommand, Response, Store, StoreError, StoreResult,
+    tables,
 };
 
 /// Applies one command. The result depends only on the store's contents and the command.
@@ -34,18 +33,26 @@ use crate::{
 pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Response> {
     let previous_state = store.get_state()?;
     upgrade::check_supported(previous_state.version)?;
-    let mut ledger = Ledger { store, state: previous_state.clone() };
-    match ledger.dispatch_command(command) {
-        Ok(response) => {
-            ledger.outdate_requests_on_new_hold(&previous_state)?;
-            if ledger.state != previous_state {
-                tables::STATE.put_record(ledger.store, &(), &ledger.state)?;
-            }
-            Ok(response)
-        }
-        Err(Failure::Command(error)) => Ok(Response::Error(error)),
-        Err(Failure::Store(error)) => Err(error),
+    // The rows of an adopted record are in the chain already.
+    let is_adoption = matches!(command, Command::Recovery(RecoveryCommand::OfferRecords { .. }));
+    let mut recorder = RecordingStore::new(store);
+    let mut ledger = Ledger { store: &mut recorder, state: previous_state.clone() };
+    let response = match ledger.dispatch_command(command) {
+        Ok(response) => response,
+        Err(Failure::Command(error)) => return Ok(Response::Error(error)),
+        Err(Failure::Store(error)) => return Err(error),
+    };
+    ledger.outdate_requests_on_new_hold(&previous_state)?;
+    let (has_chain, mut state) = (ledger.has_version_5_rules(), ledger.state);
+    match state.restore {
+        None if has_chain => recorder.append_decision(&previous_state, &mut state)?,
+        Some(_) if !is_adoption => recorder.defer_rows()?,
+        _ => {}
     }
+    if state != previous_state {
+        tables::STATE.put_record(store, &(), &state)?;
+    }
+    Ok(response)
 }
 
 struct Ledger<'a> {
@@ -97,7 +104,24 @@ impl Ledger<'_> {
         self.state.version.ledger >= 5
     }
 
+    /// Refuses what a stopped or recovering cluster must not decide.
+    fn check_permitted(&self, command: &Command) -> Outcome<()> {
+        use Command::{ByOperator, OperatorRequest, Recovery, SetReplicas, SetSchedule, Task, UpdateHolders, Upgrade};
+        match (command, &self.state.lost_decision) {
+            (
+                SetReplicas { .. } | UpdateHolders { .. } | Upgrade { .. } | ByOperator { .. } | OperatorRequest(_),
+                _,
+            ) => Ok(()),
+            (Recovery(RecoveryCommand::Start { .. } | RecoveryCommand::RecordLostDecision(_)), _) => Ok(()),
+            (_, Some(lost)) => Err(CommandError::Outdated(lost.to_string()).into()),
+            // A returned record could overwrite it.
+            (SetSchedule { .. } | Task(_), _) if self.state.restore.is_some() => Err(CommandError::Restoring.into()),
+            _ => Ok(()),
+        }
+    }
+
     fn dispatch_command(&mut self, command: Command) -> Outcome<Response> {
+        self.check_permitted(&command)?;
         match command {
             Command::SetReplicas { replicas } => self.set_replicas(replicas)?,
             Command::UpdateHolders { hash, added, removed } => self.update_holders(hash, &added, &removed)?,
@@ -138,7 +162,7 @@ impl Ledger<'_> {
             Command::SetReleaseHold { held } => {
                 if !held {
                     // The end of the restore would start a new hold.
-                    if self.state.restore.is_some() && self.has_version_4_rules() {
+                    if self.state.restore.is_some() {
                         return Err(CommandError::Restoring.into());
                     }
                     tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
@@ -148,13 +172,6 @@ impl Ledger<'_> {
             Command::ReleaseVersion { release, version, now_ms } => {
                 return self.release_version(release, version, now_ms).map(Response::Release);
             }
-            Command::StartEpoch { epoch, now_ms } => self.start_epoch(epoch, now_ms)?,
-            Command::ReportHistory { site, history } => self.report_history(&site, history)?,
-            Command::AdoptVersion { manifest, model } => {
-                return self.adopt_version(manifest, model).map(Response::Version);
-            }
-            Command::ForgetModel { hash } => self.forget_model(hash)?,
-            Command::FinishRestore { force, now_ms } => self.finish_restore(force, now_ms)?,
             Command::RejectUpload { site, round, rejection } => self.reject_waiting_upload(&site, round, rejection)?,
             Command::Upgrade { previous, version, schedule_spec, now_ms } => {
                 self.upgrade_cluster(previous, version, schedule_spec, now_ms)?
@@ -172,15 +189,21 @@ impl Ledger<'_> {
                 return self.record_missed_start(local_time, detail, now_ms).map(Response::Run);
             }
             Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
-            Command::AdoptRevocations { list } => self.adopt_revocations(&list)?,
-            Command::AdoptLateDecisions { site, list } => self.adopt_late_decisions(&site, &list)?,
-            Command::AttestSigner { site, document } => self.attest_signer(site, document)?,
-            Command::AdoptTask { task_hash, task_text } => self.adopt_task(task_hash, task_text)?,
             Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
             Command::OperatorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}
-            Command::AwaitSite { site, now_ms } => self.await_site(site, now_ms)?,
-            Command::AdoptOutcome(upload) => self.adopt_outcome(upload)?,
+            Command::RetiredStartEpoch
+            | Command::RetiredReportHistory
+            | Command::RetiredAdoptVersion
+            | Command::RetiredFinishRestore
+            | Command::RetiredForgetModel
+            | Command::RetiredAdoptRevocations
+            | Command::RetiredAdoptOutcome
+            | Command::RetiredAwaitSite
+            | Command::RetiredAdoptLateDecisions
+            | Command::RetiredAttestSigner
+            | Command::RetiredAdoptTask => return Err(StoreError::UnappliedRestore.into()),
+            Command::Recovery(command) => self.apply_recovery_command(command)?,
             Command::Task(command) => return self.apply_task_command(command),
             Command::SiteLease(command) => return self.apply_site_lease_command(command),
             Command::IfUnchanged { subject, revision, command } => {

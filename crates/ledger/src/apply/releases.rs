@@ -2,10 +2,10 @@
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::tables::{RELEASES, RESTORE_WITHDRAWAL, SCORES};
+use crate::tables::{RELEASES, SCORES};
 use crate::{
-    CommandError, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Restore, Run, RunStatus,
-    is_fleet_check,
+    CommandError, EPOCH_STRIDE, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Run,
+    RunStatus, is_fleet_check,
 };
 
 impl Ledger<'_> {
@@ -89,16 +89,8 @@ impl Ledger<'_> {
     }
 
     pub(super) fn withdraw_release(&mut self, number: u64, now_ms: u64) -> Outcome<Release> {
-        // Any lower number is that of a repeated or outdated request.
-        let first_number = match RESTORE_WITHDRAWAL.get_record(self.store, &())? {
-            Some(withdrawal) => self.store.list_releases(Some(withdrawal), 1)?.pop().unwrap_or_default().release + 1,
-            None => self.state.last_release + 1,
-        };
-        if let Some(restore) = self.state.restore.clone()
-            && self.has_version_3_rules()
-            && number >= first_number
-        {
-            return self.withdraw_during_restore(&restore, now_ms);
+        if self.state.restore.is_some() {
+            return self.withdraw_during_recovery(now_ms);
         }
         if let Some(existing) = self.find_repeated_release(number, |release| release.is_withdrawal)? {
             return Ok(existing);
@@ -108,22 +100,19 @@ impl Ledger<'_> {
         self.append_release(withdrawal)
     }
 
-    /// Skips every number that the lost history can have used, so that the withdrawal follows all of its releases.
-    /// A restore makes no other release, so a repetition gets the same withdrawal.
-    fn withdraw_during_restore(&mut self, restore: &Restore, now_ms: u64) -> Outcome<Release> {
-        let withdrawal = match RESTORE_WITHDRAWAL.get_record(self.store, &())? {
-            Some(number) => RELEASES.get_existing(self.store, &number)?,
-            None => {
-                // The restore can still replace an adopted version, unless a release names it.
-                let first_version = self.store.list_versions(0, 1)?.pop().map(|version| version.manifest.version);
-                // `round_bound` allows for one round in each `MIN_ROUND_MS`, and so for as many releases.
-                let release = self.state.last_release.max(restore.highest_seen.release) + restore.round_bound + 1;
-                self.append_release(Release { release, ..self.create_withdrawal(first_version, now_ms)? })?
-            }
-        };
-        RESTORE_WITHDRAWAL.put_record(self.store, &(), &withdrawal.release)?;
+    /// Takes the epoch's first number, so that the withdrawal follows every release that a site can return. A recovery
+    /// makes no other release, so a repetition gets the same withdrawal.
+    fn withdraw_during_recovery(&mut self, now_ms: u64) -> Outcome<Release> {
         self.set_release_hold(Some(HoldReason::Withdrawal));
-        Ok(withdrawal)
+        let release = self.state.epoch * EPOCH_STRIDE;
+        match self.store.get_withdrawal()?.filter(|withdrawal| withdrawal.release >= release) {
+            Some(withdrawal) => Ok(withdrawal),
+            // It names no version, since the recovery can still replace any.
+            None => {
+                let next = self.create_next_record(now_ms);
+                self.append_release(Release { release: release.max(next.release), is_withdrawal: true, ..next })
+            }
+        }
     }
 
     /// It names `default_version` if nothing was released. After a restore, plants can hold a release whose record is

@@ -2,13 +2,13 @@
 
 use super::uploads::find_status_rejection;
 use super::{Ledger, Outcome, require};
-use crate::tables::{DEPARTED_SITES, ENROLMENT_EPOCHS, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
+use crate::tables::{DEPARTED_SITES, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
 use crate::{
     ChangeKind, CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus,
     Subject,
 };
 
-fn create_site(id: SiteId) -> Site {
+pub(super) fn create_site(id: SiteId) -> Site {
     Site {
         id,
         status: SiteStatus::Invited,
@@ -47,11 +47,9 @@ impl Ledger<'_> {
 
     /// The lost history may have used, replaced or revoked any token that is unused in the restored state.
     pub(super) fn invalidate_restored_tokens(&mut self) -> Outcome<()> {
-        if self.has_version_3_rules() {
-            for mut site in SITES.list_all(self.store)? {
-                if site.token.take().is_some() {
-                    SITES.put_record(self.store, &site.id, &site)?;
-                }
+        for mut site in SITES.list_all(self.store)? {
+            if site.token.take().is_some() {
+                SITES.put_record(self.store, &site.id, &site)?;
             }
         }
         Ok(())
@@ -82,16 +80,9 @@ impl Ledger<'_> {
             Some(token) if now_ms > token.expires_at_ms => Err(CommandError::TokenExpired.into()),
             Some(_) => {
                 if site.certificate.is_some_and(|previous| previous.key_hash != certificate.key_hash) {
-                    self.revoke_site_key(&site)?;
+                    self.state.revocation_count += 1;
                 }
                 self.outdate_requests(&Subject::Site(id.clone()))?;
-                if self.has_version_3_rules() && self.state.epoch > 0 {
-                    ENROLMENT_EPOCHS.put_record(self.store, id, &self.state.epoch)?;
-                    // The restore may have lost this site's earlier enrolment, and versions that only it holds.
-                    if self.state.restore.is_some() {
-                        self.await_site(id.clone(), now_ms)?;
-                    }
-                }
                 site.certificate = Some(certificate);
                 site.previous_key_hash = None;
                 let status = if self.has_suspension(&site)? { SiteStatus::Suspended } else { SiteStatus::Active };
@@ -119,25 +110,16 @@ impl Ledger<'_> {
         site.certificate = Some(certificate);
         site.previous_key_hash = Some(presented_key_hash);
         SITES.put_record(self.store, id, &site)?;
+        self.record_roster_entry(&site)?;
         Ok(site)
     }
 
     pub(super) fn set_site_status(&mut self, id: &SiteId, status: SiteStatus) -> Outcome<Site> {
-        // A restore can wait for a site whose enrolment it lost.
-        let is_awaited = self.state.restore.as_ref().is_some_and(|restore| restore.awaited_sites.contains(id));
-        let mut site = match self.store.get_site(id)? {
-            None if is_awaited && status == SiteStatus::Revoked => create_site(id.clone()),
-            _ => self.load_site(id)?,
-        };
+        let mut site = self.load_site(id)?;
         require!(status != SiteStatus::Invited, InvalidArgument, "the status must be active, suspended or revoked");
         match (site.status, status) {
-            // An entry of this epoch also covers the key of an enrolment that the restore lost.
-            (SiteStatus::Revoked, SiteStatus::Revoked) if is_awaited && self.has_version_3_rules() => {
-                self.append_key_revocation(&site)?;
-                site.token = None;
-            }
-            (_, SiteStatus::Revoked) => {
-                self.revoke_site_key(&site)?;
+            (earlier, SiteStatus::Revoked) => {
+                self.state.revocation_count += u64::from(earlier != SiteStatus::Revoked);
                 site.token = None;
             }
             (SiteStatus::Invited, _) => return Err(CommandError::UnknownSite(site.id).into()),
@@ -165,12 +147,7 @@ impl Ledger<'_> {
             }
             self.reject_site_uploads(&site.id, reason)?;
         }
-        if status == SiteStatus::Revoked
-            && !self.has_version_1_rules()
-            && let Some(restore) = &mut self.state.restore
-        {
-            restore.awaited_sites.retain(|awaited| *awaited != site.id);
-        }
+        self.record_roster_entry(&site)?;
         self.load_site(&site.id)
     }
 }

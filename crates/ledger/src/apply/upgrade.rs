@@ -1,7 +1,7 @@
 //! Changing the cluster's version. It is an entry of the log, so all replicas change their rules at the same index.
 
 use super::{Ledger, Outcome, require};
-use crate::tables::{KEY_EPOCHS, ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
+use crate::tables::{FINISHED_RESTORE, ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
 use crate::{
     ClusterVersion, CommandError, FORMAT_VERSION, Hash, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
     StoreResult, UPGRADE_CANCELLATION_DETAIL,
@@ -29,8 +29,9 @@ impl Ledger<'_> {
         self.state.version = version;
         self.reject_interrupted_uploads()?;
         self.invalidate_revoked_operators_tokens()?;
-        if previous.ledger < 3 && self.state.restore.is_some() {
-            self.invalidate_restored_tokens()?;
+        if previous.ledger < 5 && self.has_version_5_rules() {
+            self.migrate_revocations()?;
+            self.create_roster(1)?;
         }
         if let Some(run) = self.state.active_run.filter(|_| previous.learner.is_some()) {
             self.finish_run(run, RunStatus::Cancelled, Some(UPGRADE_CANCELLATION_DETAIL.into()), now_ms)?;
@@ -42,11 +43,15 @@ impl Ledger<'_> {
     }
 
     pub(super) fn rotate_signing_key(&mut self, key: SigningKey, access_hash: Hash) -> Outcome<()> {
-        if self.store.is_key_rotation_due(access_hash)? {
-            let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
-            if self.has_version_4_rules() {
-                KEY_EPOCHS.put_record(self.store, &(rotated.keys.len() as u64), &self.state.epoch)?;
-            }
+        let mut rotated = ROTATED_KEYS.get_record(self.store, &())?.unwrap_or_default();
+        let has_epoch_version =
+            self.store.get_latest_version()?.is_some_and(|last| last.manifest.epoch == self.state.epoch);
+        let may_adopt_versions = self.state.restore.is_some()
+            || FINISHED_RESTORE.get_record(self.store, &())?.is_some() && !has_epoch_version;
+        if rotated.access_hash != Some(access_hash)
+            && SIGNING_KEY.get_record(self.store, &())?.is_some()
+            && !may_adopt_versions
+        {
             rotated.keys.push(key);
             rotated.access_hash = Some(access_hash);
             ROTATED_KEYS.put_record(self.store, &(), &rotated)?;
@@ -59,7 +64,7 @@ impl Ledger<'_> {
         if self.state.restore.is_some() {
             return Err(CommandError::Restoring.into());
         }
-        if !self.store.has_signing_key()? {
+        if SIGNING_KEY.get_record(self.store, &())?.is_none() {
             SIGNING_KEY.put_record(self.store, &(), &key)?;
         }
         Ok(())

@@ -220,7 +220,7 @@ impl Ledger<'_> {
             ..manifest
         };
         let mut bytes = serde_json::to_vec(&manifest).expect("a manifest has no maps");
-        if let Some(keys) = Keyring::load_keys(self.store)? {
+        if let Some(keys) = Keyring::load_keys(self.store)?.filter(|_| !self.has_version_5_rules()) {
             bytes = keys.sign_json(bytes);
         }
         UPLOAD_LISTS.put_record(

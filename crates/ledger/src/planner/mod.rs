@@ -12,8 +12,8 @@ pub use stragglers::{SiteActivity, SiteProgress, should_train};
 use crate::queries::find_policy;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
-    Command, Hash, LedgerState, Queries, ReadStore, RefusalReason, Round, RoundStatus, Run, RunStatus, RunTrigger,
-    Schedule, ScheduledStart, SiteId, StoreResult, Version, VersionKind, describe_restore_gap,
+    Command, LedgerState, Queries, ReadStore, RecoveryCommand, RefusalReason, Round, RoundStatus, Run, RunStatus,
+    RunTrigger, Schedule, ScheduledStart, SiteId, StoreResult, compute_progress,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
@@ -74,20 +74,43 @@ struct RoundClock {
 #[derive(Debug, Clone, Default)]
 pub struct Planner {
     clock: RoundClock,
+    /// When this driver saw that over half of the sites had reported to a recovery.
+    majority_at_ms: Option<u64>,
+    next_assessment_ms: u64,
     /// While true, `now_ms` measures only durations: no scheduled run starts, and no run ends at its finish-by time.
     pub is_clock_unconfirmed: bool,
 }
 
 impl Planner {
+    fn plan_recovery(
+        &mut self,
+        store: &(impl ReadStore + ?Sized),
+        state: &LedgerState,
+        now_ms: u64,
+    ) -> StoreResult<Action> {
+        if now_ms < self.next_assessment_ms {
+            return Ok(Action::Wait { until_ms: Some(self.next_assessment_ms) });
+        }
+        let progress = compute_progress(store, state)?;
+        self.next_assessment_ms = now_ms + u64::from(progress.count_sites() / SCANNED_SITES_PER_MS);
+        self.majority_at_ms = progress.has_majority.then(|| self.majority_at_ms.unwrap_or(now_ms));
+        let until_ms = self.majority_at_ms.map(|majority_at_ms| majority_at_ms.saturating_add(progress.wait_ms));
+        Ok(if progress.has_all_sites() || until_ms.is_some_and(|until_ms| now_ms >= until_ms) {
+            Action::Propose(Command::Recovery(RecoveryCommand::Finish { force: false, now_ms }))
+        } else {
+            Action::Wait { until_ms }
+        })
+    }
+
     /// Takes constant time, except between a round's quorum and its seal, when it reads all sites.
     pub fn plan_next_action(&mut self, store: &(impl ReadStore + ?Sized), input: &PlannerInput) -> StoreResult<Action> {
         let state = store.get_state()?;
         let now_ms = input.now_ms;
-        if let Some(restore) = &state.restore {
-            return Ok(match describe_restore_gap(store, restore)? {
-                Some(_) => Action::Wait { until_ms: None },
-                None => Action::Propose(Command::FinishRestore { force: false, now_ms }),
-            });
+        if state.lost_decision.is_some() {
+            return Ok(Action::Wait { until_ms: None });
+        }
+        if state.restore.is_some() {
+            return self.plan_recovery(store, &state, now_ms);
         }
         let Some(run) = state.active_run else {
             return if self.is_clock_unconfirmed {
@@ -198,11 +221,6 @@ fn plan_scheduled_run(store: &(impl ReadStore + ?Sized), now_ms: u64) -> StoreRe
     match schedule.find_last_start(now_ms) {
         Ok(last_start) => match find_unrecorded_start(store, &schedule, last_start, now_ms)? {
             Some((start, local_time)) if start.is_due(now_ms) => {
-                if is_scheduled_task_replaced(store, &schedule)? {
-                    let detail =
-                        "the restored schedule has an older task than the release; run `pessimist schedule set`";
-                    return Ok(record_miss(local_time, detail.into()));
-                }
                 let (trigger, finish_by_ms) = (RunTrigger::Scheduled { local_time }, start.finish_by_ms);
                 return Ok(Action::Propose(Command::StartRun { trigger, spec: schedule.spec, finish_by_ms, now_ms }));
             }
@@ -232,9 +250,8 @@ fn find_unrecorded_start(
     last_start: Option<ScheduledStart>,
     now_ms: u64,
 ) -> StoreResult<Option<(ScheduledStart, String)>> {
-    // An epoch is the Unix time of its restore. The lost history may have run the nights before it.
-    let restored_at_ms = store.get_state()?.epoch.saturating_mul(1000);
-    let earliest_ms = now_ms.saturating_sub(MISSED_START_HORIZON_MS).max(restored_at_ms);
+    // Before ledger version 5, an epoch was the Unix time of its restore, which lost the records of earlier nights.
+    let earliest_ms = now_ms.saturating_sub(MISSED_START_HORIZON_MS).max(store.get_state()?.epoch.saturating_mul(1000));
     let find_previous = |start: &ScheduledStart| {
         let previous = schedule.find_last_start(start.start_at_ms.checked_sub(1)?).ok()?;
         previous.filter(|previous| previous.start_at_ms >= earliest_ms)
@@ -242,52 +259,9 @@ fn find_unrecorded_start(
     let mut first_start = None;
     for start in std::iter::successors(last_start, find_previous) {
         let Some(local_time) = find_unused_trigger(store, schedule, &start, now_ms)? else { break };
-        if start.start_at_ms < restored_at_ms && has_lost_run_since(store, start.start_at_ms, None)? {
-            break;
-        }
         first_start = Some((start, local_time));
     }
     Ok(first_start)
-}
-
-/// Tells whether a lost history has released another task since `schedule` was set. It has probably replaced `schedule`
-/// too, whose task may have wider limits.
-fn is_scheduled_task_replaced(store: &(impl ReadStore + ?Sized), schedule: &Schedule) -> StoreResult<bool> {
-    for (index, release) in store.list_releases(None, usize::MAX)?.into_iter().enumerate() {
-        if let Some(number) = release.get_named_version()
-            && let Some(Version { manifest, .. }) = store.get_version(number)?
-            && manifest.task_hash != schedule.spec.task_hash
-            && (index == 0 || store.get_run(manifest.run)?.is_none())
-        {
-            return has_lost_run_since(store, schedule.effective_from_ms, Some(manifest.task_hash));
-        }
-        // A rollback does not change the schedule, and a withdrawal during a restore knows only the backup's version.
-        if !release.is_reversal() {
-            break;
-        }
-    }
-    Ok(false)
-}
-
-/// Tells whether a run whose record a restore lost has published a version at or after `start_at_ms`, of `task_hash` if
-/// that is given.
-fn has_lost_run_since(
-    store: &(impl ReadStore + ?Sized),
-    start_at_ms: u64,
-    task_hash: Option<Hash>,
-) -> StoreResult<bool> {
-    let mut version = store.get_latest_version()?;
-    while let Some(Version { manifest, .. }) = version.filter(|version| version.manifest.published_at_ms >= start_at_ms)
-    {
-        if manifest.kind != VersionKind::Restored
-            && task_hash.is_none_or(|hash| hash == manifest.task_hash)
-            && store.get_run(manifest.run)?.is_none()
-        {
-            return Ok(true);
-        }
-        version = manifest.parent_version.map_or(Ok(None), |parent| store.get_version(parent))?;
-    }
-    Ok(false)
 }
 
 /// Returns `None` if `start` has a run.

@@ -1,19 +1,17 @@
-//! Cluster-wide state: counters, nodes, blob holders and restores.
-
-use std::collections::BTreeSet;
+//! Cluster-wide state: counters, nodes and blob holders.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_4};
-use crate::{Hash, HoldReason, NodeId, Release, SiteId};
+use crate::codec::{since_format_2, since_format_5};
+use crate::{ChainHead, Hash, HoldReason, LostDecision, NodeId, Restore, SiteId};
 
 /// The ledger's counters and pointers. It has constant size.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerState {
-    /// 0 until the first restore or override.
+    /// 0 until the first recovery.
     pub epoch: u64,
-    /// Set from `StartEpoch` to `FinishRestore`. No run starts in between.
+    /// Set during a recovery, when no run starts.
     pub restore: Option<Restore>,
     /// The highest run number used, or 0. The same holds for `last_round` and `last_release`.
     pub last_run: u64,
@@ -23,7 +21,7 @@ pub struct LedgerState {
     /// The round that is open or sealed.
     pub active_round: Option<u64>,
     pub latest_version: Option<u64>,
-    /// One more than `latest_version`, except after a restore that skipped numbers.
+    /// One more than `latest_version`, except after a recovery that skipped numbers.
     pub next_version: u64,
     /// The earliest version that uploads may be trained from: the last one that was not a merge.
     pub first_policy_version: u64,
@@ -43,9 +41,37 @@ pub struct LedgerState {
     /// Why `release_held` is true.
     #[serde(default, with = "since_format_2")]
     pub hold_reason: Option<HoldReason>,
-    /// The length of the revocation list.
+    /// Counts the revoked keys and identities, each of which the sites must learn of at once.
     #[serde(default, with = "since_format_2")]
     pub revocation_count: u64,
+    #[serde(default, with = "since_format_5")]
+    pub chain: ChainHead,
+    /// While set, the cluster serves no site and accepts no change.
+    #[serde(default, with = "since_format_5")]
+    pub lost_decision: Option<LostDecision>,
+}
+
+impl LedgerState {
+    /// Returns this state with those fields of `local` that are no decisions, and that the chain therefore omits.
+    pub(crate) fn with_local_fields(&self, local: &Self) -> Self {
+        let Self { epoch, last_round, active_round, merge_state, roster_size, last_allocated_at_ms, .. } = *local;
+        let Self { version, revocation_count, chain, .. } = *local;
+        let (restore, lost_decision) = (local.restore.clone(), local.lost_decision.clone());
+        Self {
+            epoch,
+            restore,
+            last_round,
+            active_round,
+            merge_state,
+            roster_size,
+            last_allocated_at_ms,
+            version,
+            revocation_count,
+            chain,
+            lost_decision,
+            ..self.clone()
+        }
+    }
 }
 
 /// The formats and rules that a build implements, or that a cluster uses.
@@ -64,23 +90,7 @@ impl Default for ClusterVersion {
     }
 }
 
-/// The progress of a restore.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Restore {
-    pub started_at_ms: u64,
-    /// The maximum over the sites' reports.
-    pub highest_seen: SiteHistory,
-    /// The enrolled sites that have not reported.
-    pub awaited_sites: Vec<SiteId>,
-    /// Upper bounds on the numbers that the lost history can have used.
-    pub version_bound: u64,
-    pub round_bound: u64,
-    /// The epochs that signed without this ledger's newest key, and that a majority of the sites has attested.
-    #[serde(default, with = "since_format_4")]
-    pub confirmed_epochs: Vec<u64>,
-}
-
-/// An entry of the list that sites keep for the cluster, so that a restore from an older backup undoes no revocation.
+/// An entry of the list of revocations before ledger version 5.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Revocation {
     Identity(String),
@@ -96,35 +106,6 @@ pub(crate) enum Revocation {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RevocationList {
     pub revocations: Vec<Revocation>,
-}
-
-/// The signed JSON text that sites keep for a restore.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SignedDecisions {
-    pub revocations: Vec<Revocation>,
-    #[serde(default)]
-    pub epoch: u64,
-    /// The last release, and every withdrawal and rollback, newest first.
-    #[serde(default)]
-    pub releases: Vec<Release>,
-    /// The sites in `revocations` that have enrolled again.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub enrolled_sites: BTreeSet<SiteId>,
-    /// See `Queries::list_lost_reversals`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub lost_reversals: Vec<Release>,
-    /// It was signed during a restore, so `releases` lacks those of the lost history.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_restoring: bool,
-}
-
-/// The highest numbers that a site has seen.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct SiteHistory {
-    pub version: Option<u64>,
-    pub round: u64,
-    /// The release number, or 0.
-    pub release: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -2,7 +2,9 @@
 
 mod change;
 mod cluster;
+mod decision;
 mod evidence;
+mod recovery;
 mod release;
 mod round;
 mod run;
@@ -14,7 +16,9 @@ mod version;
 
 pub use change::*;
 pub use cluster::*;
+pub use decision::*;
 pub use evidence::*;
+pub use recovery::*;
 pub use release::*;
 pub use round::*;
 pub use run::*;

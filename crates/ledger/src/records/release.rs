@@ -1,7 +1,5 @@
 //! Releases, holds, and what a run released.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -51,24 +49,6 @@ impl Release {
     /// Returns the number of the release that first made this decision.
     pub(crate) fn get_origin(&self) -> u64 {
         self.restored_release.unwrap_or(self.release)
-    }
-}
-
-/// What the releases since a restore mean for a lost release whose number they may have used again.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RestoredReleases {
-    pub epoch: u64,
-    /// The first number that `epoch` used. A release of an earlier epoch with this or a higher number is lost.
-    pub first_release: u64,
-    /// The withdrawals, and the rollbacks to a release before `first_release`, back to the last withdrawal.
-    pub reversals: Vec<Release>,
-    /// The versions that were taken back since the restore, and not released again.
-    pub undone_versions: BTreeSet<u64>,
-}
-
-impl RestoredReleases {
-    pub fn undoes_lost_release(&self, lost: &Release) -> bool {
-        self.undone_versions.contains(&lost.version) || self.reversals.iter().any(|later| later.undoes_release(lost))
     }
 }
 

@@ -86,14 +86,18 @@ fn list_permitted_versions(
     stored_releases: &[Release],
 ) -> StoreResult<Vec<Hash>> {
     let undone_ranges = list_undone_releases(releases);
-    let (restores, reversals) = (store.list_restored_releases(releases)?, store.list_unordered_reversals(releases)?);
+    let is_listed = |number| undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&number));
+    let reversals = store.list_lost_reversals()?;
     let is_permitted = |release: &&Release| {
-        // A restore that lost the release may have used its number again.
-        let losing_restore = restores.iter().find(|restore| release.release >= restore.first_release);
-        let is_undone = match losing_restore.filter(|_| !releases.contains(release)) {
-            Some(restore) => restore.undoes_lost_release(release),
-            None => undone_ranges.iter().any(|&[first, last]| (first..=last).contains(&release.release)),
-        };
+        // A restore before ledger version 5 may have lost the release and used its number again.
+        let is_number_reused = releases.iter().any(|known| known.release == release.release && known != *release);
+        // A rollback takes back a version, also under a release that a recovery lost.
+        let newest = releases.iter().find(|known| known.hash == release.hash && !known.is_withdrawal);
+        let is_undone = newest.is_some_and(|newest| is_listed(newest.release))
+            || match is_number_reused {
+                true => releases.iter().any(|later| later.release >= release.release && later.is_reversal()),
+                false => is_listed(release.release),
+            };
         let is_current = releases.first().is_some_and(|current| current.hash == release.hash);
         !(release.is_withdrawal || releases.first().is_some_and(|current| current.is_withdrawal))
             && (is_current || !is_undone && !reversals.iter().any(|later| later.undoes_earlier_release(release)))

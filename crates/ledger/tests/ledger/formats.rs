@@ -2,7 +2,6 @@
 
 use pessimist_ledger::*;
 use proptest::prelude::*;
-use serde_json::Value;
 
 use crate::harness::*;
 use crate::properties::create_config;
@@ -89,15 +88,6 @@ fn generate_edits() -> impl Strategy<Value = Vec<(prop::sample::Index, u8, u8)>>
     prop::collection::vec(any::<(prop::sample::Index, u8, u8)>(), 1..4)
 }
 
-fn generate_json_value() -> impl Strategy<Value = Value> {
-    prop_oneof![
-        Just(Value::Null),
-        prop::sample::select(vec![0, 1, 2, 3, 1 << 52, 1 << 53, u64::MAX]).prop_map(Value::from),
-        any::<f64>().prop_map(Value::from),
-        prop::sample::select(vec!["", "initial", "restored", "merged"]).prop_map(Value::from),
-    ]
-}
-
 proptest! {
     #![proptest_config(create_config(5000))]
 
@@ -125,37 +115,14 @@ proptest! {
     }
 
     #[test]
-    fn ledger_keeps_working_after_adopting_any_manifest(
-        changes in prop::collection::vec((any::<prop::sample::Index>(), generate_json_value()), 1..4),
-        has_model: bool,
-    ) {
-        let mut ledger = create_sample();
-        let parent = ledger.store.get_latest_version().unwrap().unwrap();
-        let model = Blob { hash: parent.manifest.model_hash, ..create_blob("") };
-        let child = Manifest { version: 3, parent_version: Some(2), parent_hash: Some(parent.hash), ..parent.manifest };
-        let Value::Object(mut fields) = serde_json::to_value(child).unwrap() else { unreachable!() };
-        for (index, value) in changes {
-            let index = index.index(fields.len());
-            *fields.values_mut().nth(index).unwrap() = value;
-        }
-        ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: ledger.now_ms });
-        let adoption = Command::AdoptVersion { manifest: serde_json::to_vec(&fields).unwrap(), model: has_model.then_some(model) };
-        ledger.apply_command(adoption).ok();
-        ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
-        ledger.start_run("task", 1);
-        ledger.open_round();
-        ledger.complete_round(0..3, f64::MAX);
-        prop_assert!(ledger.store.get_upload_list(ledger.get_state().latest_version.unwrap()).unwrap().is_some());
-    }
-
-    #[test]
     fn corrupt_command_is_an_error_or_applies_without_a_panic(edits in generate_edits()) {
         let mut ledger = Harness::with_open_round(3);
         ledger.record_uploads(0..2);
         ledger.seal_round();
         for command in [ledger.create_upload(ledger.create_header(2, 1)), Command::Publish(ledger.create_publication(101.0))] {
             if let Ok(command) = decode_value::<Command>(&mutate_bytes(encode_value(&command), &edits)) {
-                prop_assert!(apply_command(&mut ledger.store, command).is_ok());
+                // A corrupt tag can name a retired command, at which a replica must stop.
+                prop_assert!(matches!(apply_command(&mut ledger.store, command), Ok(_) | Err(StoreError::UnappliedRestore)));
             }
         }
     }

@@ -37,8 +37,8 @@ enum Operation {
         task_text: &'static str,
     },
     Finish(RunStatus),
-    StartEpoch,
-    FinishRestore,
+    StartRecovery,
+    FinishRecovery,
     /// Applies an earlier command, which may have been withheld until now.
     Replay(prop::sample::Index),
 }
@@ -55,8 +55,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         3 => (0..SITE_COUNT, select(statuses)).prop_map(|(site, status)| Operation::SetStatus { site, status }),
         8 => select(vec!["task", "task", "other task"]).prop_map(|task_text| Operation::Start { task_text }),
         2 => select(vec![RunStatus::Completed, RunStatus::Cancelled]).prop_map(Operation::Finish),
-        1 => Just(Operation::StartEpoch),
-        6 => Just(Operation::FinishRestore),
+        1 => Just(Operation::StartRecovery),
+        6 => Just(Operation::FinishRecovery),
         10 => any::<prop::sample::Index>().prop_map(Operation::Replay),
     ]
 }
@@ -86,8 +86,10 @@ fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -
         Operation::SetStatus { site, status } => Command::SetSiteStatus { site: get_site_id(site), status },
         Operation::Start { task_text } => ledger.create_start(create_spec(task_text, 8)),
         Operation::Finish(status) => Command::FinishRun { run: state.last_run, status, detail: None, now_ms },
-        Operation::StartEpoch => Command::StartEpoch { epoch: state.epoch + 1, now_ms },
-        Operation::FinishRestore => Command::FinishRestore { force: true, now_ms },
+        Operation::StartRecovery => {
+            Command::Recovery(RecoveryCommand::Start { epoch: state.epoch + 1, wait_ms: 0, now_ms })
+        }
+        Operation::FinishRecovery => Command::Recovery(RecoveryCommand::Finish { force: true, now_ms }),
         Operation::Replay(index) => index.get(history).clone(),
     })
 }

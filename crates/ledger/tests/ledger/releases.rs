@@ -89,8 +89,8 @@ fn untrained_version_is_released_by_no_command() {
     assert_eq!((run.published_count, run.release_outcome), (1, Some(ReleaseOutcome::Untrained)));
     assert!(run.describe_failure().unwrap().contains("no trained policy"));
 
-    ledger.apply_valid(Command::StartEpoch { epoch: 1, now_ms: ledger.now_ms });
-    ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+    ledger = ledger.start_recovery(1);
+    ledger.finish_recovery(true);
     let versions = ledger.store.list_versions(0, 9).unwrap();
     assert_eq!(versions[2].manifest.kind, VersionKind::Restored);
     for version in versions {

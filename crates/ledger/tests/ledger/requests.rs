@@ -164,9 +164,9 @@ fn restore_and_its_end_outdate_requests() {
     let mut ledger = create_released_ledger();
     for epoch in [7, 8] {
         let suspension = create_request(&ledger, create_status(SiteStatus::Suspended));
-        ledger.apply_valid(Command::StartEpoch { epoch, now_ms: ledger.now_ms });
+        ledger = ledger.start_recovery(epoch);
         let resumption = create_request(&ledger, create_hold(false));
-        ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
+        ledger.finish_recovery(true);
         ledger.assert_outdated(Command::OperatorRequest(suspension));
         ledger.assert_outdated(Command::OperatorRequest(resumption));
     }

@@ -94,11 +94,12 @@ fn every_missed_start_is_recorded_before_the_due_one() {
 }
 
 #[test]
-fn starts_before_a_restore_are_not_recorded_as_missed() {
+fn starts_before_an_epoch_that_is_a_unix_time_are_not_recorded_as_missed() {
     let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T20:00Z"));
     let now_ms = parse_instant("2027-01-20T12:00Z");
-    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
-    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+    ledger.now_ms = now_ms;
+    ledger = ledger.start_recovery(now_ms / 1000);
+    ledger.finish_recovery(true);
     ledger.now_ms = parse_instant("2027-01-21T21:00Z");
     assert!(record_failure(&mut ledger).contains("the start at 2027-01-20T22:00 was missed"));
     start_due_run(&mut ledger);
@@ -206,155 +207,7 @@ fn invalid_schedule_names_the_field() {
 }
 
 #[test]
-fn restored_schedule_does_not_return_to_a_task_that_the_lost_history_replaced() {
-    let cases = [
-        ("task", true, false, false, false),
-        ("task", true, false, true, false),
-        ("new", false, false, false, false),
-        ("new", false, false, true, false),
-        ("new", true, false, false, true),
-        ("new", true, true, false, true),
-        ("new", true, false, true, true),
-    ];
-    for (task_text, is_released, is_withdrawn, is_withdrawn_during_restore, is_refused) in cases {
-        let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
-        ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
-        let mut lost = ledger.clone();
-        lost.run_night(&[101.0]);
-        lost.apply_valid(Command::SetReleaseHold { held: true });
-        lost.start_run(task_text, 1);
-        lost.open_round();
-        lost.complete_round([0], 102.0);
-        let version = lost.get_state().latest_version.unwrap();
-        if is_released {
-            lost.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms: lost.now_ms });
-        }
-        if is_withdrawn {
-            lost.apply_valid(Command::WithdrawRelease { release: 3, now_ms: lost.now_ms });
-        }
-        let now_ms = parse_instant("2027-01-08T15:00Z");
-        ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
-        for version in 0..=version {
-            let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-            let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
-            ledger.apply_valid(Command::AdoptVersion { manifest, model });
-        }
-        ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
-        if is_withdrawn_during_restore {
-            ledger.apply_valid(Command::WithdrawRelease { release: ledger.get_state().last_release + 1, now_ms });
-        }
-        ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
-        ledger.now_ms = parse_instant("2027-01-08T20:00Z");
-        if is_refused {
-            // Without a restore, the operator has chosen to keep the schedule.
-            lost.now_ms = ledger.now_ms;
-            start_due_run(&mut lost);
-            assert!(record_failure(&mut ledger).contains("older task"));
-            ledger.apply_valid(Command::SetSchedule { schedule: Some(create_schedule("22:00", "2027-01-09T12:00Z")) });
-            ledger.now_ms = parse_instant("2027-01-09T20:00Z");
-        }
-        start_due_run(&mut ledger);
-    }
-}
-
-/// The release of a later task is rolled back, before the loss of the cluster or after its restore.
-fn check_rollback_keeps_the_replaced_task_from_running(is_before_loss: bool) {
-    let mut lost = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
-    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
-    lost.run_night(&[101.0]);
-    let mut ledger = lost.clone();
-    lost.apply_valid(Command::SetReleaseHold { held: true });
-    lost.start_run("new", 1);
-    lost.open_round();
-    lost.complete_round([0], 102.0);
-    let (version, now_ms) = (lost.get_state().latest_version.unwrap(), parse_instant("2027-01-08T15:00Z"));
-    lost.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms: lost.now_ms });
-    let rollback = Command::RollBackRelease { release: 3, target: 1, now_ms };
-    if is_before_loss {
-        lost.apply_valid(rollback.clone());
-    }
-    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
-    for version in 0..=version {
-        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
-        ledger.apply_valid(Command::AdoptVersion { manifest, model });
-    }
-    ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
-    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
-    if !is_before_loss {
-        ledger.apply_valid(rollback);
-    }
-    ledger.now_ms = parse_instant("2027-01-08T20:00Z");
-    let is_started = matches!(plan_action(&ledger), Action::Propose(Command::StartRun { .. }));
-    assert!(!is_started, "the replaced task runs");
-    assert!(record_failure(&mut ledger).contains("older task"));
-}
-
-#[test]
-fn rollback_of_a_release_of_the_restored_cluster_keeps_the_schedule() {
-    let mut lost = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
-    lost.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
-    lost.run_night(&[101.0]);
-    lost.apply_valid(Command::SetReleaseHold { held: true });
-    let mut ledger = lost.clone();
-    let run_new_task = |ledger: &mut Harness, score: f64| {
-        ledger.start_run("new", 1);
-        ledger.open_round();
-        ledger.complete_round([0], score);
-        ledger.get_state().latest_version.unwrap()
-    };
-    let (lost_version, now_ms) = (run_new_task(&mut lost, 102.0), parse_instant("2027-01-08T15:00Z"));
-    ledger.now_ms = now_ms;
-    ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
-    for version in 0..=lost_version {
-        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
-        ledger.apply_valid(Command::AdoptVersion { manifest, model });
-    }
-    ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
-    let version = run_new_task(&mut ledger, 103.0);
-    ledger.apply_valid(Command::ReleaseVersion { release: 2, version, now_ms });
-    ledger.apply_valid(Command::RollBackRelease { release: 3, target: 1, now_ms });
-    ledger.now_ms = parse_instant("2027-01-08T20:00Z");
-    start_due_run(&mut ledger);
-}
-
-#[test]
-fn rollback_after_a_restore_does_not_return_the_schedule_to_the_replaced_task() {
-    check_rollback_keeps_the_replaced_task_from_running(false);
-}
-
-#[test]
-#[should_panic(expected = "the replaced task runs")]
-fn rollback_before_a_restore_does_not_return_the_schedule_to_the_replaced_task() {
-    check_rollback_keeps_the_replaced_task_from_running(true);
-}
-
-/// See `journal/bugs/open/bug-restore-reverts-task.md`.
-#[test]
-#[should_panic(expected = "the run of the replaced task was released")]
-fn manual_run_after_a_restore_does_not_release_the_replaced_task() {
-    let mut ledger = Harness::with_sites(1);
-    ledger.apply_valid(Command::SetSigningKey { key: SigningKey([7; 32]) });
-    let mut lost = ledger.clone();
-    lost.start_run("new", 1);
-    lost.open_round();
-    lost.complete_round([0], 101.0);
-    ledger.apply_valid(Command::StartEpoch { epoch: 7, now_ms: ledger.now_ms });
-    for version in 0..2 {
-        let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-        let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
-        ledger.apply_valid(Command::AdoptVersion { manifest, model });
-    }
-    ledger.apply_valid(Command::AdoptRevocations { list: lost.store.get_signed_revocations().unwrap().unwrap() });
-    ledger.apply_valid(Command::FinishRestore { force: true, now_ms: ledger.now_ms });
-    ledger.apply_valid(Command::SetReleaseHold { held: false });
-    ledger.run_night(&[102.0]);
-    assert_eq!(ledger.get_released_version(), Some(1), "the run of the replaced task was released");
-}
-
-#[test]
-fn restore_repeats_no_night_whose_versions_the_sites_return() {
+fn recovery_repeats_no_night_whose_records_the_sites_return() {
     for has_run in [false, true] {
         let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
         let mut lost = ledger.clone();
@@ -366,13 +219,9 @@ fn restore_repeats_no_night_whose_versions_the_sites_return() {
         lost.run_night(&[101.0]);
         let now_ms = parse_instant("2027-01-09T01:00Z");
         ledger.now_ms = now_ms;
-        ledger.apply_valid(Command::StartEpoch { epoch: now_ms / 1000, now_ms });
-        for version in 0..2 {
-            let manifest = lost.store.get_manifest_bytes(version).unwrap().unwrap();
-            let model = lost.store.get_blob(Manifest::parse_json(&manifest).unwrap().model_hash).unwrap();
-            ledger.apply_valid(Command::AdoptVersion { manifest, model });
-        }
-        ledger.apply_valid(Command::FinishRestore { force: true, now_ms });
+        ledger = ledger.start_recovery(1);
+        ledger.return_records(&lost);
+        ledger.finish_recovery(true);
         let action = plan_action(&ledger);
         assert_eq!(matches!(action, Action::Propose(Command::StartRun { .. })), !has_run, "{action:?}");
         if has_run {

@@ -168,9 +168,6 @@ async fn enrol_site(
     if let Err(error) = write_first_columns(config_path, &mut config).await {
         eprintln!("warning: the site shares no column until site.toml has shared_columns: {error:#}");
     }
-    if let Err(error) = pessimist_site::announce_history(&config).await {
-        eprintln!("warning: cannot announce this site's history, so start its agent before the next run: {error:#}");
-    }
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {
         format!("Enrolled site {site}. Its agent renews the certificate, which is valid until {expires_at}.")

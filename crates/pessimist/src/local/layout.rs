@@ -229,6 +229,12 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
     Ok((Authority::load_directory(&authority_directory)?, membership.nodes))
 }
 
+/// Returns `None` unless `directory` is the `state` of an output directory.
+pub fn read_local_replicas(directory: &Path) -> Result<Option<Vec<NodeConfig>>> {
+    let text = pessimist_files::read_if_present(&directory.join("membership.toml"))?;
+    Ok(text.map(|bytes| toml::from_slice::<Membership>(&bytes)).transpose()?.map(|membership| membership.nodes))
+}
+
 fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {
     let candidate_ports = PORT_RANGE.map(|_| rand::random_range(PORT_RANGE));
     let listeners = candidate_ports.filter_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());

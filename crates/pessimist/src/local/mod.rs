@@ -12,6 +12,7 @@ mod supervisor;
 mod task_directory;
 mod unlinked_output;
 
+pub use self::layout::read_local_replicas;
 use std::path::PathBuf;
 
 use anyhow::Result;

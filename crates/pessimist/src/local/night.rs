@@ -74,14 +74,15 @@ async fn run_cluster_night(
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
-        // The agent of an unregistered site exits.
-        let mut state = supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
-        let is_restoring = state.restore.is_some();
+        let is_restoring =
+            supervisor.supervise_during(async { Ok(client.get_status().await?) }).await?.state.restore.is_some();
         if is_restoring {
             supervisor.start_processes(&layout.sites)?;
             supervisor.write_cluster_file()?;
-            state = supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
+            supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
         }
+        // The agent of an unregistered site exits.
+        let state = supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
         supervisor.supervise_during(activate_task(&client, &layout, &task_directory)).await?;
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
@@ -102,7 +103,7 @@ async fn run_cluster_night(
     supervisor.stop_sites();
     let fetch_outputs = supervisor.supervise_during(async {
         // Until a restore ends, the ledger has the backup's release, which must not replace a later one in OUT.
-        ensure!(client.get_status().await?.state.restore.is_none(), "a restore is in progress");
+        ensure!(client.get_status().await?.state.restore.is_none(), "a recovery is in progress");
         cancel_active_run(&client).await?;
         remove_revoked_policies(&client, &arguments.output_directory).await?;
         remove_undone_policies(&client, &layout, &arguments.output_directory).await?;
@@ -225,22 +226,22 @@ async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Res
     Ok(client.get_status().await?.state)
 }
 
-/// Waits while the agents return their histories. Only the operator may give up on a site that has no agent.
-async fn wait_for_restore(client: &Client, layout: &Layout, progress: &Progress) -> Result<LedgerState> {
+/// Waits while the agents return their decisions.
+async fn wait_for_restore(client: &Client, layout: &Layout, progress: &Progress) -> Result<()> {
     let directory = layout.operator_credentials.get_directory().context("the credentials are not stored")?;
     let option = format!("--credentials {}", directory.display());
     progress.print_line(format!(
-        "Waiting for the sites to finish the restore. To continue without one, run `pessimist finish-restore --force \
+        "Waiting for the sites to finish the recovery. To continue without one, run `pessimist recover --force \
          {option}`. Releases are then held until `pessimist releases resume {option}` during a night"
     ));
     let start = Instant::now();
     loop {
         let status = client.get_status().await?;
         if status.state.restore.is_none() {
-            return Ok(status.state);
+            return Ok(());
         }
         let gap = status.restore_gap.unwrap_or_default();
-        ensure!(start.elapsed() < RETRY_TIMEOUT, "the restore has not ended within {RETRY_TIMEOUT:?}: {gap}");
+        ensure!(start.elapsed() < RETRY_TIMEOUT, "the recovery has not ended within {RETRY_TIMEOUT:?}: {gap}");
         progress.show_message(gap);
         tokio::time::sleep(STATUS_INTERVAL).await;
     }

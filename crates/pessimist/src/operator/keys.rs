@@ -30,9 +30,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         };
         client.revoke_identity(&Identity::new(role, name)).await?;
         if role == Role::Node {
-            eprintln!(
-                "A replica also holds ca-key.pem. If that may be stolen, run `pessimist cluster rotate-authority`."
-            );
+            eprintln!("If its keys may be stolen, also run `pessimist cluster rotate-authority`.");
         }
     }
     let identities = client.list_revoked_identities().await?;

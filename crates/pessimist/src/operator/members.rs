@@ -33,7 +33,6 @@ pub fn find_members(path: &Path, authority: &Authority) -> anyhow::Result<Member
     let addresses = Credentials::read_replica_addresses(&path.join("operator"))?;
     let mut created_nodes = list_created_nodes(path)?;
     let mut members = fetch_members(authority, &addresses)?;
-    // The other created nodes come second, since one may run the test of a backup, which has a later epoch.
     let mut other_addresses = list_api_addresses(&created_nodes);
     other_addresses.retain(|address| !addresses.contains(address));
     if members.is_empty() {

@@ -5,6 +5,7 @@ mod changes;
 mod keys;
 mod members;
 mod nodes;
+mod recover;
 mod released_scores;
 mod releases;
 mod runs;
@@ -56,6 +57,8 @@ pub enum Command {
     Changes(changes::Arguments),
     /// Verify the manifest chain, the hashes and the upload lists, or a site's own receipts
     Audit(audit::Arguments),
+    /// Recover a cluster that has lost a majority of its disks, or rehearse that
+    Recover(recover::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -135,6 +138,7 @@ pub fn run_to_completion<T>(future: impl Future<Output = anyhow::Result<T>>) -> 
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Recover(arguments) => recover::run_command(arguments),
         Command::Cluster(arguments) => setup::run_command(arguments),
         Command::Status(session) => session.run_with_client(status::print_status),
         Command::Nodes(group) => group.run_subcommand(nodes::run_command),

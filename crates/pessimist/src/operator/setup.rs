@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_check::TaskBundle;
-use pessimist_coordinator::{ClusterBackup, NodeConfig};
+use pessimist_coordinator::NodeConfig;
 use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use serde_json::json;
@@ -45,14 +45,11 @@ enum Command {
     /// Create the authority, the operator's credentials and a directory for each replica
     Create {
         /// Three or five replicas. Sites connect to PORT, and the replicas to each other also on PORT+1
-        #[arg(value_name = "NAME=HOST:PORT", required_unless_present = "from_backup")]
+        #[arg(value_name = "NAME=HOST:PORT", required = true)]
         replicas: Vec<NodeAddress>,
         /// The directory with task.toml and the reference files, which become the cluster's first task
         #[arg(long, value_name = "DIRECTORY")]
         task: Option<PathBuf>,
-        /// Take the authority, and by default the replicas, from a backup, before `pessimist restore`
-        #[arg(long, value_name = "DIRECTORY")]
-        from_backup: Option<PathBuf>,
     },
     /// Create the directory of one more node, to start before `pessimist nodes add`
     CreateNode {
@@ -82,41 +79,46 @@ enum Command {
     RotateAuthority,
 }
 
-struct ClusterDirectory {
-    path: PathBuf,
-    authority: Authority,
-    certificate_lifetime: Duration,
+pub(super) struct ClusterDirectory {
+    pub path: PathBuf,
+    pub authority: Authority,
+    pub certificate_lifetime: Duration,
+}
+
+/// The files of a rotation or a recovery, laid out like the cluster directory. They are removed unless installed.
+pub(super) struct Staging(PathBuf);
+
+impl Staging {
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        // The next rotation removes what this leaves.
+        fs::remove_dir_all(&self.0).ok();
+    }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
-    let is_new = matches!(command, Command::Create { .. });
-    let _lock = (!is_new).then(|| lock_cluster_directory(&path)).transpose()?;
-    let mut new_root = None;
-    let authority = match &command {
-        Command::Create { from_backup: Some(directory), .. } => ClusterBackup::load_authority(directory)?,
-        Command::Create { .. } => {
-            let (root, authority) = Root::generate_cluster()?;
-            new_root = Some(root);
-            authority
-        }
-        _ => Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?,
+    let print_directories = |directories: Vec<PathBuf>| {
+        output.print_result(&json!({"directories": directories}), || {
+            directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
+        })
     };
+    if let Command::Create { replicas, task } = command {
+        let (root, authority) = Root::generate_cluster()?;
+        let cluster = ClusterDirectory { path, authority, certificate_lifetime };
+        return print_directories(cluster.create_cluster(&root, &replicas, read_task_archive(task)?.as_deref())?);
+    }
+    let _lock = lock_cluster_directory(&path)?;
+    let authority =
+        Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?;
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
-    let directories = match command {
-        Command::Create { mut replicas, mut task, from_backup } => {
-            let mut revoked_identities = Vec::new();
-            if let Some(backup) = from_backup.as_deref().map(ClusterBackup::load_directory).transpose()? {
-                task = task.or(backup.task_directory);
-                revoked_identities = backup.revoked_identities;
-                if replicas.is_empty() {
-                    let addresses =
-                        backup.replicas.iter().map(|node| format!("{}={}", node.name, node.address).parse());
-                    replicas = addresses.collect::<anyhow::Result<_>>()?;
-                }
-            }
-            cluster.create_cluster(&replicas, read_task_archive(task)?.as_deref(), &revoked_identities, new_root)?
-        }
+    print_directories(match command {
+        Command::Create { .. } => unreachable!("it has returned above"),
         Command::CreateNode { node, task, worker } => {
             let task_archive = read_task_archive(task)?;
             let mut nodes = find_members(&cluster.path, &cluster.authority)?.nodes;
@@ -144,26 +146,26 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             cluster.issue_member_credentials(&credentials, &Identity::new(role, name), &members)?;
             vec![credentials]
         }
-    };
-    output.print_result(&json!({"directories": directories}), || {
-        directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
     })
 }
 
-fn advise_on_root(path: &Path) {
-    eprintln!("Keep a copy of {} in a safe place, and on no node. It cannot be replaced.", path.join("root").display());
+pub(super) fn advise_on_root(path: &Path) {
+    eprintln!(
+        "Keep a copy of {} in a safe place, and on no node. No backup can be read without it.",
+        path.join("root").display()
+    );
 }
 
-fn read_task_archive(path: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
+pub(super) fn read_task_archive(path: Option<PathBuf>) -> anyhow::Result<Option<Vec<u8>>> {
     path.map(|path| Ok(TaskBundle::from_path(&path)?.to_archive().into())).transpose()
 }
 
 /// Waits for other `cluster` commands, and completes a rotation that was interrupted.
-fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
+pub(super) fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
     let lock = fs::File::open(path).context("no cluster directory; set --directory")?;
     lock.lock().with_context(|| format!("cannot lock {}", path.display()))?;
     if path.join(ROTATION_DIRECTORY).join("authority").exists() {
-        eprintln!("Completing an interrupted rotation.");
+        eprintln!("Completing an interrupted rotation or recovery. Copy each node's files to its machine afterwards.");
         install_rotation(path)?;
     }
     Ok(lock)
@@ -172,7 +174,7 @@ fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
 /// Returns the holders' directories, relative to the cluster directory `path`.
 fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let mut directories = vec![PathBuf::from("operator"), PathBuf::from("monitor")];
-    for entry in fs::read_dir(path.join("nodes"))? {
+    for entry in fs::read_dir(path.join("nodes")).into_iter().flatten() {
         directories.push(Path::new("nodes").join(entry?.file_name()).join("credentials"));
     }
     directories.retain(|directory| path.join(directory).exists());
@@ -191,25 +193,22 @@ fn install_rotation(path: &Path) -> anyhow::Result<()> {
     fs::rename(path.join(ROTATION_DIRECTORY), path.join(STAGING_DIRECTORY))?;
     sync_directory(path)?;
     fs::remove_dir_all(path.join(STAGING_DIRECTORY))?;
-    eprintln!("Copy each node's credentials over those on its machine, and then restart all nodes.");
     Ok(())
 }
 
-/// Returns the identity that is named after `role`, with a number if the cluster refuses that name for good.
-fn choose_identity(role: Role, revoked_identities: &[String]) -> Identity {
-    let numbered_names = (2..).map(|number| format!("{}-{number}", role.as_str()));
-    let mut identities =
-        std::iter::once(role.as_str().into()).chain(numbered_names).map(|name| Identity::new(role, name));
-    identities.find(|identity| !revoked_identities.contains(&identity.to_string())).expect("the list is finite")
+fn sync_tree(path: &Path) -> std::io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    fs::File::open(path)?.sync_all()
 }
 
 impl ClusterDirectory {
     fn create_cluster(
         &self,
+        root: &Root,
         replicas: &[NodeAddress],
         task_archive: Option<&[u8]>,
-        revoked_identities: &[String],
-        root: Option<Root>,
     ) -> anyhow::Result<Vec<PathBuf>> {
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
         check_distinct(&nodes)?;
@@ -222,16 +221,14 @@ impl ClusterDirectory {
         self.authority.save_files(&directories[0])?;
         let addresses = list_api_addresses(&nodes);
         for (directory, role) in directories[1..].iter().zip([Role::Operator, Role::Monitor]) {
-            self.issue_credentials(directory, &choose_identity(role, revoked_identities), &addresses)?;
+            self.issue_credentials(directory, &Identity::new(role, role.as_str()), &addresses)?;
         }
         for replica in replicas {
             directories.push(self.create_node(replica, &nodes, task_archive)?);
         }
-        if let Some(root) = root {
-            directories.insert(0, self.path.join("root"));
-            root.save_files(&directories[0])?;
-            advise_on_root(&self.path);
-        }
+        directories.insert(0, self.path.join("root"));
+        root.save_files(&directories[0])?;
+        advise_on_root(&self.path);
         if replicas.len() == 1 {
             eprintln!("One replica tolerates no fault, and needs `coordinator --sole-replica` after each reboot.");
         }
@@ -251,7 +248,7 @@ impl ClusterDirectory {
         Ok(directory)
     }
 
-    fn write_node(
+    pub(super) fn write_node(
         &self,
         directory: &Path,
         node: &NodeAddress,
@@ -288,10 +285,6 @@ impl ClusterDirectory {
                 Credentials::read_identity(&path).with_context(|| format!("cannot rotate {}", path.display()))?;
             holders.insert(directory, identity);
         }
-        let staging_path = self.path.join(STAGING_DIRECTORY);
-        if staging_path.exists() {
-            fs::remove_dir_all(&staging_path)?;
-        }
         let members = find_members(&self.path, &self.authority)?;
         // A member's directory may have been moved to its machine, or created by another operator.
         for node in &members.nodes {
@@ -302,13 +295,10 @@ impl ClusterDirectory {
         let (root, authority) = successor.context("a rotation needs the directory `root` in the cluster directory")?;
         let is_root_new = !self.authority.has_root();
         let cluster = Self { authority, ..self };
-        cluster.stage_rotation(&staging_path, &root, &holders, &members).inspect_err(|_| {
-            // The next rotation removes what this leaves.
-            fs::remove_dir_all(&staging_path).ok();
-        })?;
-        fs::rename(&staging_path, cluster.path.join(ROTATION_DIRECTORY))?;
-        sync_directory(&cluster.path)?;
-        install_rotation(&cluster.path)?;
+        let staging = cluster.begin_staging(&root)?;
+        cluster.stage_credentials(staging.get_path(), &holders, &members)?;
+        cluster.install_staging(staging)?;
+        eprintln!("Copy each node's credentials over those on its machine, and then restart all nodes.");
         if is_root_new {
             advise_on_root(&cluster.path);
         }
@@ -322,23 +312,36 @@ impl ClusterDirectory {
         Ok(holders.keys().map(|directory| cluster.path.join(directory)).collect())
     }
 
-    /// Durably writes `root`, this authority, and new credentials for each of `holders`, under `staging_path`.
-    fn stage_rotation(
+    /// Stages `root` and this authority.
+    pub(super) fn begin_staging(&self, root: &Root) -> anyhow::Result<Staging> {
+        let staging = Staging(self.path.join(STAGING_DIRECTORY));
+        if staging.get_path().exists() {
+            fs::remove_dir_all(staging.get_path())?;
+        }
+        root.save_files(&staging.get_path().join("root"))?;
+        self.authority.save_files(&staging.get_path().join("authority"))?;
+        Ok(staging)
+    }
+
+    pub(super) fn install_staging(&self, staging: Staging) -> anyhow::Result<()> {
+        sync_tree(staging.get_path())?;
+        fs::rename(staging.get_path(), self.path.join(ROTATION_DIRECTORY))?;
+        sync_directory(&self.path)?;
+        install_rotation(&self.path)
+    }
+
+    fn stage_credentials(
         &self,
         staging_path: &Path,
-        root: &Root,
         holders: &BTreeMap<PathBuf, Identity>,
         members: &Members,
     ) -> anyhow::Result<()> {
-        root.save_files(&staging_path.join("root"))?;
-        self.authority.save_files(&staging_path.join("authority"))?;
         for (directory, identity) in holders {
             let (current_path, staged_path) = (self.path.join(directory), staging_path.join(directory));
             self.issue_member_credentials(&staged_path, identity, members)?;
             if current_path.join("ca-key.pem").exists() {
                 self.authority.save_files(&staged_path)?;
             }
-            directory.ancestors().try_for_each(|ancestor| sync_directory(&staging_path.join(ancestor)))?;
         }
         Ok(())
     }
@@ -352,7 +355,12 @@ impl ClusterDirectory {
         Ok(())
     }
 
-    fn issue_credentials(&self, directory: &Path, identity: &Identity, addresses: &[String]) -> anyhow::Result<()> {
+    pub(super) fn issue_credentials(
+        &self,
+        directory: &Path,
+        identity: &Identity,
+        addresses: &[String],
+    ) -> anyhow::Result<()> {
         let lifetime = if identity.role == Role::Monitor { MONITOR_LIFETIME } else { self.certificate_lifetime };
         if directory.join("ca-key.pem").exists() {
             self.authority.save_files(directory)?;
@@ -362,7 +370,7 @@ impl ClusterDirectory {
     }
 }
 
-fn check_distinct(nodes: &[NodeConfig]) -> anyhow::Result<()> {
+pub(super) fn check_distinct(nodes: &[NodeConfig]) -> anyhow::Result<()> {
     let mut seen = BTreeSet::new();
     for value in nodes.iter().flat_map(|node| [&node.name, &node.api_address, &node.raft_address]) {
         ensure!(seen.insert(value), "two nodes use {value}; each needs its own name, PORT and PORT+1");

@@ -54,7 +54,8 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
     };
-    output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))
+    output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))?;
+    report.status.state.lost_decision.map_or(Ok(()), |lost| Err(anyhow::anyhow!(lost)))
 }
 
 fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
@@ -65,18 +66,12 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
         writeln!(text, "Round {}: {reported} of {roster} sites have reported; the quorum is {quorum}.", round.round)?;
     }
     if let Some(restore) = &status.state.restore {
-        let site_count = restore.awaited_sites.len();
-        let wait = if site_count > 0 { format!(" and waits for {site_count} sites") } else { String::new() };
-        writeln!(text, "A restore is in progress{wait}. No run starts until it is finished.")?;
-        if site_count > 0 {
-            let names: Vec<_> = restore.awaited_sites.iter().take(10).map(|site| site.as_str()).collect();
-            let suffix = if names.len() < site_count { " and others" } else { "" };
-            writeln!(text, "Start {}{suffix}. Invite a site again if its agent is refused.", names.join(", "))?;
-        } else if let Some(gap) = &status.restore_gap {
-            writeln!(
-                text,
-                "All sites have reported, but {gap}. If that lasts, run `pessimist finish-restore --force`."
-            )?;
+        let gap = status.restore_gap.as_ref().map(|gap| format!(": {gap}")).unwrap_or_default();
+        writeln!(text, "A recovery is in progress{gap}. No run starts before its end.")?;
+        let names: Vec<_> = restore.awaited_sites.iter().take(10).map(|site| site.as_str()).collect();
+        if !names.is_empty() {
+            let suffix = if names.len() < restore.awaited_sites.len() { " and others" } else { "" };
+            writeln!(text, "Start {}{suffix}, or run `pessimist recover --force`.", names.join(", "))?;
         }
     }
     writeln!(text, "\n{}", describe_release(status))?;

@@ -3,14 +3,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pessimist_ledger::{
-    Change, Evidence, Release, Round, Run, Schedule, Site, SiteHistory, SiteId, SiteStatus, Upload, Version,
-};
+use pessimist_ledger::{Change, Evidence, Release, Round, Run, Schedule, Site, SiteId, SiteStatus, Upload, Version};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::exchange::Activity;
+use super::transfer::attach_body;
 use super::{Client, ClientError, Failure};
 use crate::wire::*;
 
@@ -103,29 +102,19 @@ impl Client {
         Ok(true)
     }
 
-    pub async fn report_history(&self, history: &SiteHistory) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/history", history).await
+    pub async fn return_decisions(&self, decisions: &ReturnedDecisions) -> Result<RecoveryInvitation> {
+        let body = &bytes::Bytes::from(serde_json::to_vec(decisions).expect("the decisions have no maps"));
+        self.run_with_failover(|address| async move {
+            let activity = Activity::new(Duration::ZERO);
+            let request = self.build_request(Method::POST, &address, "/v1/recovery/decisions");
+            self.fetch_json(&address, attach_body(request, body.clone(), &activity, Default::default()), &activity)
+                .await
+        })
+        .await
     }
 
-    /// Like [`Self::report_history`], but another epoch than `epoch` refuses it.
-    pub async fn report_history_to_epoch(&self, history: &SiteHistory, epoch: u64) -> Result<()> {
-        self.send_command(Method::POST, &format!("/v1/restore/history?epoch={epoch}"), history).await
-    }
-
-    pub async fn restore_revocations(&self, revocations: String) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/revocations", &RevocationsRequest { revocations }).await
-    }
-
-    pub async fn restore_task(&self, task_text: String) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/tasks", &ReturnedTask { task_text }).await
-    }
-
-    pub async fn restore_outcome(&self, upload: &Upload) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/outcomes", upload).await
-    }
-
-    pub async fn restore_manifests(&self, manifests: Vec<String>) -> Result<()> {
-        self.send_command(Method::POST, "/v1/restore/manifests", &ManifestList { manifests }).await
+    pub async fn report_to_recovery(&self, report: &RecoveryReport) -> Result<()> {
+        self.send_command(Method::POST, "/v1/recovery/reports", report).await
     }
 }
 

@@ -125,9 +125,9 @@ impl Client {
         .await
     }
 
-    /// During a restore, supplies the model of a version whose manifest the cluster has.
-    pub async fn restore_model(&self, version: u64, model: Bytes) -> Result<(), ClientError> {
-        let (path, model) = (&format!("/v1/restore/models/{version}"), &model);
+    /// For a recovery, supplies the model of a version whose manifest the cluster has.
+    pub async fn return_model(&self, version: u64, model: Bytes) -> Result<(), ClientError> {
+        let (path, model) = (&format!("/v1/recovery/models/{version}"), &model);
         self.run_with_failover(|address| async move {
             let activity = Activity::new(Duration::ZERO);
             let request =
@@ -139,7 +139,7 @@ impl Client {
 }
 
 /// Streams `contents` without copying, and counts each chunk that the connection takes as progress.
-fn attach_body(
+pub(super) fn attach_body(
     request: RequestBuilder,
     contents: Bytes,
     activity: &Activity,

@@ -137,12 +137,6 @@ impl Credentials {
         self.0.certificate.read().expect("lock is not poisoned").1.clone()
     }
 
-    /// Names who runs a command with these credentials on their machine, such as `root on node a`.
-    pub fn describe_local_user(&self) -> String {
-        let user = ["SUDO_USER", "USER", "LOGNAME"].into_iter().find_map(|name| std::env::var(name).ok());
-        format!("{} on {}", user.as_deref().unwrap_or("a user"), self.get_identity())
-    }
-
     pub fn get_directory(&self) -> Option<&Path> {
         self.0.directory.as_deref()
     }
@@ -161,27 +155,14 @@ impl Credentials {
         self.0.trust.read().expect("lock is not poisoned").generation
     }
 
+    /// Returns the argument of [`Self::install_authority`].
+    pub fn get_authority_pem(&self) -> String {
+        self.get_trust().get_pem().to_owned()
+    }
+
     /// Returns the public key to which backups are encrypted. A cluster without a root has none.
     pub fn find_backup_recipient(&self) -> Option<BackupRecipient> {
         self.get_trust().find_backup_recipient()
-    }
-
-    /// Changes with each rotation of the authority and each revoked identity.
-    pub fn compute_access_hash(&self) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.get_trust().current_root.roots[0].subject_public_key_info);
-        for identity in self.list_revoked_identities() {
-            hasher.update(format!("\n{identity}").as_bytes());
-        }
-        hasher.finalize()
-    }
-
-    /// Tells whether the authority was ever rotated, or an identity revoked.
-    pub fn has_access_changed(&self) -> bool {
-        let trust = self.get_trust();
-        trust.generation > Generation::default()
-            || trust.find_root().is_none() && !trust.history.is_empty()
-            || !self.list_revoked_identities().is_empty()
     }
 
     /// After a rotation a site renews at once, so that it stops trusting the replaced authority.
@@ -227,6 +208,11 @@ impl Credentials {
         !identities.is_empty() && identities.contains(&identity.to_string())
     }
 
+    pub fn write_revoked_identities(directory: &Path, identities: &[String]) -> Result<(), PkiError> {
+        let list = RevokedList { format_version: FORMAT_VERSION, identities: identities.iter().cloned().collect() };
+        write_list(&directory.join(REVOKED_FILE), &list)
+    }
+
     pub fn list_revoked_identities(&self) -> BTreeSet<String> {
         self.0.revoked_identities.read().expect("lock is not poisoned").clone()
     }
@@ -263,16 +249,34 @@ impl Credentials {
             return Err(PkiError::from_cause("renewal", "its authority is not a successor of the one in ca.pem"));
         }
         let certificate = pair_certificate_with_key(pem, &self.0.key_pem, &trust)?;
+        // A thief of an earlier authority could have named the real nodes. The site's next view has the true list.
+        let forgets_revocations = certificate.1.identity.role == Role::Site && trust.generation > self.get_generation();
         // An administrator may have copied new credentials there for the next start.
         let has_other_key =
             |directory: &Path| std::fs::read_to_string(directory.join(KEY_FILE)).is_ok_and(|pem| pem != self.0.key_pem);
         if let Some(directory) = self.0.directory.as_deref().filter(|directory| !has_other_key(directory)) {
+            if forgets_revocations && directory.join(REVOKED_FILE).exists() {
+                std::fs::remove_file(directory.join(REVOKED_FILE))?;
+            }
             trust.save_files(directory)?;
             write_atomically(&directory.join(CERTIFICATE_FILE), parts[0].as_bytes(), PUBLIC_MODE)?;
+        }
+        if forgets_revocations {
+            self.0.revoked_identities.write().expect("lock is not poisoned").clear();
         }
         *self.0.trust.write().expect("lock is not poisoned") = trust;
         *self.0.certificate.write().expect("lock is not poisoned") = certificate;
         self.0.is_authority_replaced.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Durably moves to the authority of `authority_pem`, and so refuses every earlier one. The certificate stays.
+    pub fn install_authority(&self, authority_pem: &str) -> Result<(), PkiError> {
+        let directory =
+            self.0.directory.as_ref().ok_or_else(|| PkiError::from_cause("token", "it stores no authority"))?;
+        let (certificate_pem, generation) = (read_text(directory.join(CERTIFICATE_FILE))?, self.get_generation());
+        self.install_certificate(&(split_certificates(&certificate_pem).swap_remove(0) + authority_pem))?;
+        self.0.is_authority_replaced.store(self.get_generation() > generation, Ordering::Relaxed);
         Ok(())
     }
 

@@ -48,7 +48,7 @@ pub enum PkiError {
 }
 
 impl PkiError {
-    fn from_cause(subject: impl ToString, cause: impl ToString) -> Self {
+    pub(crate) fn from_cause(subject: impl ToString, cause: impl ToString) -> Self {
         Self::Invalid { subject: subject.to_string(), cause: cause.to_string() }
     }
 }

@@ -1,6 +1,6 @@
 //! A node's signature on a message, which stays verifiable after its certificate has expired or was replaced.
 
-use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
+use ring::signature::{ECDSA_P256_SHA256_ASN1, ECDSA_P384_SHA384_ASN1, UnparsedPublicKey};
 use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,10 @@ pub struct NodeSignature {
 impl Credentials {
     pub fn sign_message(&self, message: &[u8]) -> Result<NodeSignature, PkiError> {
         let key = self.get_certified_key();
-        let signer = key.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]);
-        let signer = signer.ok_or_else(|| PkiError::from_cause("key.pem", "it is no P-256 key"))?;
+        // Releases up to 0.2.0 generated P-384 keys.
+        let signer =
+            key.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256, SignatureScheme::ECDSA_NISTP384_SHA384]);
+        let signer = signer.ok_or_else(|| PkiError::from_cause("key.pem", "it is no P-256 or P-384 key"))?;
         let signature =
             signer.sign(&[CONTEXT, message].concat()).map_err(|error| PkiError::from_cause("key.pem", error))?;
         Ok(NodeSignature { certificates: key.cert.iter().map(|der| der.to_vec()).collect(), signature })
@@ -37,9 +39,11 @@ impl Credentials {
         let generation = self.get_trust().find_issuer_generation(leaf, issuers).filter(|_| identity.role == Role::Node);
         let generation = generation.ok_or_else(|| create_error("its signer is no node of this cluster"))?;
         let leaf = parse_certificate(leaf).expect("`CertificateInfo` has parsed it");
-        UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &leaf.public_key().subject_public_key.data)
-            .verify(&[CONTEXT, message].concat(), &signed.signature)
-            .map_err(|_| create_error("it does not match the message"))?;
+        let (key, message) = (&leaf.public_key().subject_public_key.data, [CONTEXT, message].concat());
+        [&ECDSA_P256_SHA256_ASN1, &ECDSA_P384_SHA384_ASN1]
+            .into_iter()
+            .find(|&algorithm| UnparsedPublicKey::new(algorithm, key).verify(&message, &signed.signature).is_ok())
+            .ok_or_else(|| create_error("it does not match the message"))?;
         Ok((identity, generation))
     }
 }

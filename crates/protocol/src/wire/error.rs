@@ -21,6 +21,8 @@ pub enum ErrorCode {
     Conflict,
     /// Final: the site has another upload for this round, which `upload` holds.
     UploadConflict,
+    /// The site must call `POST /v1/recovery/decisions` before it is served.
+    DecisionsRequired,
     TooLarge,
     /// This node cannot answer now. Try another.
     Unavailable,
@@ -39,7 +41,7 @@ impl ErrorCode {
             Self::InvalidRequest | Self::TransferFailed => 400,
             Self::Forbidden | Self::SiteRevoked | Self::TokenInvalid => 403,
             Self::NotFound => 404,
-            Self::Conflict | Self::UploadConflict => 409,
+            Self::Conflict | Self::UploadConflict | Self::DecisionsRequired => 409,
             Self::TooLarge => 413,
             Self::Internal => 500,
             Self::Unavailable | Self::Busy => 503,

@@ -2,12 +2,14 @@
 //!
 //! Receivers ignore unknown fields, so that replicas and agents can be upgraded one at a time.
 
+mod decisions;
 mod error;
 mod node_health;
 mod operator;
 mod site;
 mod site_health;
 
+pub use decisions::*;
 pub use error::*;
 pub use node_health::*;
 pub use operator::*;

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use pessimist_ledger::{
-    Hash, Lease, LedgerState, Release, RestoredReleases, Round, RunSpec, SiteHold, SiteProgress, SiteStatus, Upload,
-    UploadHeader,
+    Hash, Lease, LedgerState, Release, Round, RunSpec, SiteHold, SiteProgress, SiteStatus, Upload, UploadHeader,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::SiteHealth;
+use super::{DecisionCursor, DecisionUpdate, SiteHealth};
 
 /// Carries an opaque proof of a commit in a replica's replies to a site, which sends the last one with each request.
 pub const COMMIT_HEADER: &str = "Pessimist-Commit";
@@ -28,9 +27,9 @@ pub struct PollRequest {
     pub health: SiteHealth,
     /// A random number that the agent draws when it starts. It reveals two agents that use one certificate.
     pub instance_id: Option<u32>,
-    /// The epoch of the site's stored `revocations`, sent only after an enrolment. If it is earlier than the cluster's,
-    /// the restore begins again for this site.
-    pub revocations_epoch: Option<u64>,
+    /// Absent for a site that keeps no decisions, which a recovery counts as silent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decisions: Option<DecisionCursor>,
     /// The sender is a command and not the site's agent, so the poll is no heartbeat.
     pub is_from_command: bool,
     /// The releases whose policies the site has stored, at most 4. The lease decides on each.
@@ -54,7 +53,7 @@ pub struct VersionMark {
 pub struct SiteView {
     pub revision: String,
     pub epoch: u64,
-    /// While true, the site reports its history and returns the versions after `latest_version`.
+    /// A recovery is in progress, so the view may lack decisions.
     pub is_restoring: bool,
     pub site_status: SiteStatus,
     /// The number of active sites.
@@ -82,22 +81,15 @@ pub struct SiteView {
     /// The inclusive ranges of the release numbers that were withdrawn or rolled back. Their policies must not run.
     #[serde(default)]
     pub undone_releases: Vec<[u64; 2]>,
-    /// During a restore, the last release or withdrawal of the lost history, if that undid a release. It only ends policies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returned_release: Option<Release>,
-    /// Withdrawals and rollbacks that end the policies released at an earlier time, since a restore may have used their
-    /// numbers twice: those from before a restore, also if they returned after a later release.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub lost_reversals: Vec<Release>,
-    /// One entry for each restore that a release has followed, oldest first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub restored_releases: Vec<RestoredReleases>,
     /// The learner version whose uploads the cluster accepts.
     #[serde(default)]
     pub learner_version: Option<u32>,
-    /// A signed text that the site keeps and returns in a restore. It is omitted while the revision is unchanged.
+    /// The revoked nodes, as `node NAME`, which the site refuses from then on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked_nodes: Vec<String>,
+    /// What the request's `decisions` lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revocations: Option<String>,
+    pub decisions: Option<DecisionUpdate>,
     /// The fault that the last merge found in this site's data, such as `wrong_unit`. Agents of 0.3.0 read it.
     #[serde(default)]
     pub diagnosis: Option<String>,
@@ -119,13 +111,11 @@ pub struct SiteView {
 impl SiteView {
     /// Changes only when a site has something to do, so that the other sites' uploads do not end its long poll.
     pub fn compute_revision(state: &LedgerState, site_status: SiteStatus) -> String {
-        // A site repeats the return of a refused history if either has changed.
-        let restored_version = state.restore.as_ref().map(|restore| (state.latest_version, &restore.confirmed_epochs));
-        let fields = (state.epoch, restored_version, state.active_run, state.last_round, state.last_release);
-        // Only after a restore can the end of a hold change `is_release_withheld`.
-        let hold = if state.epoch > 0 && state.release_held { "held" } else { "" };
-        // A poll carries the signed list only with a new revision, and an upgrade adds to that list.
-        let text = format!("{fields:?}{site_status:?}{}{hold} {}", state.revocation_count, state.version.ledger);
+        let fields = (state.epoch, state.restore.is_some(), state.active_run, state.last_round, state.last_release);
+        // During a run, the next round brings the other decisions.
+        let record_count = state.active_run.is_none().then_some(state.chain.records.count);
+        let decisions = (record_count, state.release_held, state.revocation_count, state.version.ledger);
+        let text = format!("{fields:?}{site_status:?}{decisions:?}");
         format!("{:.16}", Hash::digest_bytes(text.as_bytes()))
     }
 }
@@ -194,32 +184,11 @@ pub struct IssuedCertificate {
     pub certificate: String,
 }
 
-/// The reply to `GET /v1/manifests` and the body of `POST /v1/restore/manifests`.
+/// The reply to `GET /v1/manifests`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ManifestList {
     /// The exact stored text of each manifest, oldest first. A version's hash is BLAKE3 of this text.
     pub manifests: Vec<String>,
-}
-
-/// The query of `POST /v1/restore/history`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct HistoryQuery {
-    /// The epoch to which the site has returned its history. Another epoch refuses the report.
-    pub epoch: Option<u64>,
-}
-
-/// The body of `POST /v1/restore/tasks`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ReturnedTask {
-    pub task_text: String,
-}
-
-/// The body of `POST /v1/restore/revocations`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RevocationsRequest {
-    /// The last `revocations` that a poll returned.
-    pub revocations: String,
 }
 
 /// The reply to `GET /v1/next-task`.

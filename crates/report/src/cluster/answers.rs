@@ -105,8 +105,8 @@ fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -
                 @if !restore.awaited_sites.is_empty() {
                     " It waits for " (links.link_sites(&restore.awaited_sites))
                 } @else if let Some(gap) = &night.status.restore_gap {
-                    " All sites have reported, but " (gap) ". If that lasts, run "
-                    code { "pessimist finish-restore --force" } "."
+                    " It waits because " (gap) ". If that lasts, run "
+                    code { "pessimist recover --force" } "."
                 }
             }
         }

@@ -8,6 +8,7 @@
 //! its old one here, which gives it more influence. Outside an exclusion, a power loss without a rollback only restricts
 //! a node, so it is left out too.
 
+pub mod chain;
 mod exclusion;
 mod liveness;
 pub mod membership;

@@ -1,6 +1,5 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
-mod cluster_recovery;
 mod log_check;
 mod model_download;
 mod policy_updates;
@@ -23,13 +22,13 @@ use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
-pub use self::cluster_recovery::announce_history;
 use self::log_check::run_log_checks;
 use self::model_download::Prefetch;
 use self::policy_updates::PolicyUpdater;
 use self::preparation::Preparation;
 use self::restart::OpenHistory;
 pub use self::restart::{RestartRequired, lock_credentials};
+use crate::decisions::DecisionKeeper;
 use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
 use crate::history::HistoryWriter;
 use crate::known_tasks::record_task;
@@ -60,6 +59,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
     }
+    let decisions = DecisionKeeper::open_directory(&config.data_directory, state.get_history())?;
     let store = PolicyStore::new(&config);
     let open_history = OpenHistory::new(&config.data_directory, history.share_length())?;
     // A directory of release 0.2.0 has only these copies.
@@ -109,7 +109,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         biased;
         cause = open_history.wait_for_replacement(credentials) => Err(cause.into()),
         cause = restart::watch_credentials(credentials) => Err(cause.into()),
-        result = run_heartbeat(&client, &report, &source.config.data_directory, &storage, &store, view_sender) => result,
+        result = run_heartbeat(&client, &report, &source.config.data_directory, &storage, &store, decisions, view_sender) => result,
         result = release::enforce_site_state(views.clone(), release_sender, store.clone()) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,
@@ -229,7 +229,6 @@ impl Agent<'_> {
 
     async fn execute_step(&mut self, step: &Step, view: &SiteView) -> anyhow::Result<()> {
         match step {
-            Step::ReturnHistory => self.return_history(view).await?,
             Step::SendOutbox { round } => match self.storage.read_slot(Slot::Outbox)? {
                 Some((_, upload)) => self.send_upload(*round, upload, true).await?,
                 None => self.state.discard_outbox(),

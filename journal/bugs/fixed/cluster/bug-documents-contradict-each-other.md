@@ -28,7 +28,7 @@ anchor of `docs/` and `deploy/` in `--help` or the tree.
 | X9 | The bound on false evaluators | Already resolved. Only reference-check.md states it, as `compute_paired_score` computes it. |
 | X10 | Scores kept beyond a run | Fixed in the code: `local` compares no scores of two tasks. The ledger keeps scores only under the rules of 0.1.0. |
 | X11 | Revoked for good | Ran. A site returns with a new token; `keys revoke` takes no site. security.md corrected. |
-| X12 | A restore undoes no withdrawal or revocation | [Sites return both](../site/bug-restore-loses-withdrawal.md); security.md now says that one must have survived somewhere. **Open**, listed: [a backup of 0.1.0](../../open/bug-restore-without-signing-key.md). |
+| X12 | A restore undoes no withdrawal or revocation | [Sites return both](../site/bug-restore-loses-withdrawal.md); security.md now says that one must have survived somewhere. **Open**, listed: [a backup of 0.1.0](bug-restore-without-signing-key.md). |
 | X13 | The authority's key | Ran. Each replica holds it. deploy.md corrected. |
 | X14 | A trial under a veto | Fixed in the code: nothing acts (`check_verdict`). |
 | X15 | The fallback's length | Fixed in the code: always `FALLBACK_STEP_COUNT`, 12. control.md linked to the wrong page for it. |

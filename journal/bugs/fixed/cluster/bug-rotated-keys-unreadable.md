@@ -4,7 +4,7 @@
 
 **Symptom.** A ledger that commit 9dd7eef had stored failed with `cannot decode RotatedKeys`.
 
-**Cause.** [The attestation of epochs](../../open/bug-newer-backup-refuses-restored-history.md) added a field to that positional record.
+**Cause.** [The attestation of epochs](bug-newer-backup-refuses-restored-history.md) added a field to that positional record.
 
 **Fix.** The record has its earlier layout, and each key's epoch is in a table of its own. No other change since 9dd7eef affects its data: the new
 commands are appended variants, the new tables have unused prefixes, the new JSON members have defaults, and `Restore::confirmed_epochs` needs

@@ -1,7 +1,4 @@
-# A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move, partly open)
-
-**Known issue (stalls and crashes).** A backup test at an address that replicas still list can stop the cluster. Use a new
-address.
+# A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move)
 
 Found by a tester of the unreleased 0.3.0. Release 0.2.0 has it too.
 
@@ -23,5 +20,7 @@ the moved replica's. It now waits for every report, up to 2 s, if a replica seem
 `sufficient_poll_waits_for_a_moved_replica_whose_former_machine_tests_a_backup`. A report that misses the 2 s is the open case, for one poll. So if the restart
 took that long, the first test now requires that the replica becomes ready afterwards.
 
-**Still open.** While the moved replica is silent, a replica that restarts reports that it was removed. The expected failure is
+**Left open in 0.3.0.** While the moved replica is silent, a replica that restarts reports that it was removed. The expected failure is
 `backup_test_on_the_former_machine_of_a_silent_replica_leaves_the_cluster_alone`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. `recover --verify` opens no socket, and replicas no longer follow another epoch that they meet. Test: `test_backup_holds_no_plaintext_and_its_verification_needs_only_the_backup_key`.

@@ -1,7 +1,4 @@
-# After a restore, a held plant kept a rolled-back version that was released twice (partly open)
-
-**Known issue (harm to a plant).** If a restore loses the model of a version that was released twice and then rolled back, a held
-plant that was offline keeps that version. `releases withdraw` removes it.
+# After a restore, a held plant kept a rolled-back version that was released twice
 
 **Found by** a tester of the operator's tools, in the unreleased 0.3.0. 0.2.0 has it too.
 
@@ -15,5 +12,7 @@ plant that was offline keeps that version. `releases withdraw` removes it.
 
 **Cost.** One record in the signed list for each such release since the last withdrawal.
 
-**Open.** The restore records no ordinary release whose model is lost, and changing that needs a new ledger version:
+**Left open in 0.3.0.** The restore records no ordinary release whose model is lost, and changing that needs a new ledger version:
 `returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. Every release returns, whether its model survives or not. Test: `returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost`.

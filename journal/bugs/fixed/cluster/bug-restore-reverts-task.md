@@ -1,8 +1,4 @@
-# After a restore, the schedule returned to a replaced task (partly open)
-
-**Known issue (lost or forked data).** After `cluster create --from-backup`, the nodes have the backup's task, and `runs start`
-can release it although a later task had narrower limits. So can the restored schedule, if that task's release was rolled back
-before the loss. Install the current task first, and set the schedule again.
+# After a restore, the schedule returned to a replaced task
 
 **Found by** a tester of the operator's tools. Release 0.2.0 has it too.
 
@@ -24,8 +20,10 @@ since a rollback hid it too (rollback-lifts-schedule-guard, found by the next te
 
 **Cost.** An operator who had kept the old schedule on purpose loses a night, unless they set it again after the restore.
 
-**Still open.** `cluster create --from-backup` installs the backup's task, and `runs start` trains it. That cannot be told from a deliberate return to it. The expected failure is
+**Left open in 0.3.0.** `cluster create --from-backup` installs the backup's task, and `runs start` trains it. That cannot be told from a deliberate return to it. The expected failure is
 `manual_run_after_a_restore_does_not_release_the_replaced_task`.
 
 A rollback before the loss also lifts the guard, since sites do not return the release that it undid. Its run then looks like an experiment. The expected failure is
 `rollback_before_a_restore_does_not_return_the_schedule_to_the_replaced_task`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. The schedule and the active task are decisions, and return with the chain. Test: `every_kind_of_decision_returns_and_numbers_continue`.

@@ -1,7 +1,4 @@
-# A site that a restored cluster revoked counts against its attestation (open)
-
-**Known issue (lost or forked data).** Sites that were revoked since a backup count against the half that must return a restored
-cluster's versions, so revoke them again before `finish-restore --force`.
+# A site that a restored cluster revoked counts against its attestation
 
 **Found by** a tester of the restore fixes.
 
@@ -19,3 +16,5 @@ No rule in the ledger can separate the two cases. Whoever holds backup A's keys 
 return that list, which is exactly the input of the test below. Only the operator knows more, and `sites revoke` is how the ledger learns it.
 
 **Test.** The expected failure is `only_site_of_a_restored_cluster_attests_its_history`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. A recovery counts the sites of the winning chain, not those of its backup. Test: `test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation`.

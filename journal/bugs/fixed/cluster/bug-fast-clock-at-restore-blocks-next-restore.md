@@ -1,7 +1,4 @@
-# After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore, open)
-
-**Known issue (stalls and crashes).** Sites refuse a restore whose clock is behind that of an earlier restore, until it has caught
-up. Check the clock first.
+# After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore)
 
 Found by a tester of the unreleased 0.3.0. Release 0.2.0 has it too.
 
@@ -10,8 +7,10 @@ disks within those 2 h got a lower epoch. Every site reported "the cluster is be
 
 **Cause.** With no surviving disk, only the clock orders two restores of one backup.
 
-**Why it is open.** The ledger could raise its epoch above that of a signed manifest from a site. But an outdated restore, such as a
+**Why 0.3.0 left it open.** The ledger could raise its epoch above that of a signed manifest from a site. But an outdated restore, such as a
 forgotten backup test, looks the same, and could then take the sites from the working cluster. The refusal is the protection against
 that. It loses nothing, and a restore after the clock has passed the named epoch succeeds, as docs/recovery.md says.
 
 **Test.** `restore_accepts_the_history_of_an_earlier_restore_under_a_fast_clock`, which is expected to panic.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. The epoch is a counter in the root directory. Test: `each_forced_recovery_skips_the_numbers_of_the_earlier_ones_whatever_its_backup_and_clock`.

@@ -1,7 +1,4 @@
-# A replica that was revoked after the backup stays a voter after the restore (open)
-
-**Known issue (stalls and crashes).** A replica that was revoked after the backup stays a voter if `cluster create --from-backup`
-recreates it. Repeat `keys revoke node`.
+# A replica that was revoked after the backup stays a voter after the restore
 
 Case: `restore-keeps-revoked-node`. **Found by** a tester of the operator's tools as a lead, and reproduced by another.
 
@@ -13,3 +10,5 @@ signing key, and `nodes list` says only that it cannot be reached. Nothing is lo
 **Fix.** None was attempted. Repeating `keys revoke node` removes it. Listing only the current replicas in `cluster create`, as docs/recovery.md says, avoids it.
 
 **Expected failure.** `test_restore_removes_a_replica_that_was_revoked_after_the_backup`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. The leader removes any member whose identity is revoked. `test_restore_removes_a_replica_that_was_revoked_after_the_backup` passes.

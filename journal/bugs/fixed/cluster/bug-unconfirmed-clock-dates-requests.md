@@ -1,7 +1,4 @@
-# A replica without the cluster's time dated the operator's requests (partly open)
-
-**Known issue (lost or forked data).** If a backup ends with a release that a wrong clock dated in the future, its restore ignores
-the ordinary releases that were made before that date. Withdrawals and rollbacks apply.
+# A replica without the cluster's time dated the operator's requests
 
 Cases: `unconfirmed-clock-skips-night` and `wrong-clock-release-outlives-withdrawal`. **Found by** a tester of the core. Release 0.2.0 has the first too.
 
@@ -20,5 +17,7 @@ dated no earlier than any release in the ledger instead. That also covers a majo
 
 **Cost.** Two replicas that disagree about the time accept neither request until the third returns or a clock is corrected. A reversal after a misdated release shows that date.
 
-**Still open.** If a backup ends with such a release, its restore ignores the ordinary releases that were made before that date. The plants return to the backup's release.
+**Left open in 0.3.0.** If a backup ends with such a release, its restore ignores the ordinary releases that were made before that date. The plants return to the backup's release.
 The expected failure is the case `create` of the second test.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. The chain orders releases, and no clock does. The case `create 1` of the second test passes.

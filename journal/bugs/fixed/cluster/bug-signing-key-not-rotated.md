@@ -1,7 +1,4 @@
-# A removed node or a stolen backup could sign versions for good (J8, partly open)
-
-**Known issue (leaks and access).** A restored backup from before a revocation or rotation accepts versions that the revoked node,
-or a thief of that backup, has signed. So does a later restore, for that epoch. Back up after each.
+# A removed node or a stolen backup could sign versions for good (J8)
 
 Found by a reader of the journal of release 0.2.0.
 
@@ -21,9 +18,11 @@ A backup from before the rotation still accepts a thief's documents. The thief h
 
 **Cost.** A new command and table, and about 81 bytes per key in each manifest. A new or upgraded cluster adds one key at once.
 
-**Still open.** A backup from before the rotation adopts a thief's version, even after a site has returned the revocation. The expected failure is
+**Left open in 0.3.0.** A backup from before the rotation adopts a thief's version, even after a site has returned the revocation. The expected failure is
 `backup_before_a_rotation_refuses_what_the_earlier_key_signed_after_it`.
 
 [Attestations](bug-newer-backup-refuses-restored-history.md) do not close this. A forged child of the last version looks like a real one that only one
 site has seen, and requiring a majority would lose the real one. The list would have to carry a public key of each rotation, and a restore would
 have to adopt nothing until a majority has returned that list. That was not built.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. A chain under a later authority outranks every chain under an earlier one, whatever the backup's age. Tests: `rotation_outranks_a_longer_chain_under_the_replaced_key_in_any_order` and `test_statement_of_a_replaced_authority_neither_stops_the_cluster_nor_revokes_a_site`.

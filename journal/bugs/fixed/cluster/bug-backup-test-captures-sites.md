@@ -1,7 +1,4 @@
-# A backup test took plants away from the cluster (backup-test-captures-sites, partly open)
-
-**Known issue (stalls and crashes).** A backup test at an address that sites still list holds those sites, which miss withdrawals
-until it ends. Use a new address.
+# A backup test took plants away from the cluster (backup-test-captures-sites)
 
 Found by a tester of the unreleased 0.3.0.
 
@@ -21,5 +18,7 @@ while it runs, so the documented test now uses an address that nobody dials.
 
 **Cost.** Until the first version after a restore, a site may dial addresses that are gone.
 
-**Still open.** A site that has reached the test gets the cluster's withdrawal only when the test stops. The expected failure is
+**Left open in 0.3.0.** A site that has reached the test gets the cluster's withdrawal only when the test stops. The expected failure is
 `test_site_that_reached_a_backup_test_gets_the_clusters_withdrawal`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. `recover --verify` tests a backup without a socket or a signing key, so no test cluster exists. Test: `test_backup_holds_no_plaintext_and_its_verification_needs_only_the_backup_key`.

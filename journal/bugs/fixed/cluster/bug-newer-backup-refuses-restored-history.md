@@ -1,7 +1,4 @@
-# A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history, partly open)
-
-**Known issue (lost or forked data).** A second restore, from a backup with a newer signing key than the first one's, refuses the
-first restored cluster's versions, withdrawals and revocations unless over half of the backup's sites return them.
+# A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 
 Found by a tester of the unreleased 0.3.0.
 
@@ -24,5 +21,7 @@ round, only a site that the restore still awaited can attest.
 
 **Cost.** A new command and table. Within a confirmed epoch, the second restore accepts a forgery with A's keys, as the first did.
 
-**Still open.** An epoch that at most half of the sites have seen is still refused. It has completed no round, but can hold a withdrawal or revocation.
+**Left open in 0.3.0.** An epoch that at most half of the sites have seen is still refused. It has completed no round, but can hold a withdrawal or revocation.
 The expected failure is `newer_backup_recovers_a_revocation_that_half_of_the_sites_saw`.
+
+**Closed** by the [decision log](../../../decisions/cluster/decision-log.md), which replaced the code and tests above. Every backup verifies every epoch through the root, so attestations are gone. Tests: `later_epoch_wins_over_a_longer_backup_which_adds_only_restrictions` and `test_newer_backup_recovers_the_history_of_a_cluster_restored_from_before_a_revocation`.

@@ -1,0 +1,266 @@
+//! Routes by which sites return the decisions and models that they keep.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use pessimist_ledger::{
+    ChainHead, Command, DecisionQueries, DecisionRecord, Generation, Hash, LedgerState, LostDecision, Queries,
+    RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, SiteId, Statement, StoreResult,
+    UploadStatus, decode_value,
+};
+use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::wire::{
+    DecisionCursor, DecisionUpdate, ErrorCode, FinishRestoreRequest, OpaqueBytes, RecoveryInvitation, RecoveryReport,
+    ReturnedDecisions, SignedRecords, SignedStatement, StatementBody,
+};
+use utoipa_axum::routes;
+
+use super::access::{OperatorCaller, ReportingSite, ReturningSite};
+use super::openapi::Binary;
+use super::{CoordinatorState, Routes};
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
+
+/// Holds the records of several years.
+const MAX_RETURNED_BYTES: usize = 256 << 20;
+/// Holds the statements alone.
+const MAX_STATEMENT_BYTES: usize = 256 << 10;
+/// A pending upload is among the last that the ledger recorded for its site.
+const RECENT_UPLOAD_COUNT: usize = 16;
+/// Bounds a log entry.
+const OFFER_BYTES: usize = 16 * RECORD_PAGE_BYTES;
+
+pub fn create_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(return_decisions))
+        .routes(routes!(return_model))
+        .routes(routes!(report_site))
+        .routes(routes!(finish_recovery))
+}
+
+/// Tells whether a decision of `generation` should be in the ledger, and is not.
+///
+/// A decision of an earlier generation proves nothing: a recovery may have lost it, or a thief signed it.
+fn lacks_decision(ledger: &impl ReadStore, state: &LedgerState, head: (Generation, u64, Hash)) -> StoreResult<bool> {
+    let (generation, index, hash) = head;
+    let own =
+        if state.restore.is_some() { Generation { epoch: state.epoch, rotation: 0 } } else { state.chain.generation };
+    Ok(generation >= own && !ledger.has_decision(index, hash)?)
+}
+
+impl Coordinator {
+    /// Fails with `decisions_required` if the site must return what it keeps before it is served.
+    pub(super) fn check_cursor(&self, site: &SiteId, key_hash: Hash, cursor: &DecisionCursor) -> Result<()> {
+        let head = (cursor.generation, cursor.index, cursor.hash);
+        let is_required = self.read_ledger(|ledger| {
+            Ok(ledger.is_report_due(site, key_hash)? || lacks_decision(ledger, &ledger.get_state()?, head)?)
+        })?;
+        if is_required { Err(Error::new(ErrorCode::DecisionsRequired, "return the decisions first")) } else { Ok(()) }
+    }
+
+    /// Returns `None` if the site is current. A recovery sends no page, since it may still replace the chain.
+    pub(super) fn create_update(&self, site: &SiteId, cursor: &DecisionCursor) -> Result<Option<DecisionUpdate>> {
+        let sign_body = |body| SignedStatement::sign_body(&body, &self.credentials);
+        self.read_ledger(|ledger| {
+            let LedgerState { chain: head, restore, .. } = ledger.get_state()?;
+            if restore.is_some() {
+                let statement = ledger.find_restrictions(site)?.map(StatementBody::Restrictions).map(sign_body);
+                return Ok(statement.transpose().map(|statement| statement.map(DecisionUpdate::Restrictions)));
+            }
+            let has_roster = (cursor.generation, cursor.roster_index) == (head.generation, head.roster_index);
+            if has_roster && (cursor.hash, cursor.records) == (head.hash, head.records) {
+                return Ok(Ok(None));
+            }
+            if !ledger.has_records(cursor.records)? {
+                return Ok(Ok(Some(DecisionUpdate::Diverged)));
+            }
+            let records = ledger.list_decision_records(cursor.records.count)?;
+            let count = cursor.records.count + records.len() as u64;
+            let mark =
+                records.last().map_or(cursor.records, |bytes| RecordMark { count, hash: Hash::digest_bytes(bytes) });
+            let roster = (!has_roster).then(|| ledger.list_witnessed_entries(site)).transpose()?;
+            let statement = sign_body(StatementBody::Chain(Statement { head, records: mark, roster }));
+            let records = records.into_iter().map(OpaqueBytes).collect();
+            let ChainHead { generation, index, hash, roster_index, .. } = head;
+            let cursor = DecisionCursor { generation, index, hash, records: mark, roster_index };
+            Ok(statement
+                .map(|statement| Some(DecisionUpdate::Page { page: SignedRecords { statement, records }, cursor })))
+        })?
+        .map_err(Error::from)
+    }
+
+    /// Returns `None` for a statement that no node of this cluster has signed, or only a revoked one.
+    fn verify_statement(&self, site: &SiteId, signed: &SignedStatement) -> Option<StatementBody> {
+        let result = signed.verify_body(&self.credentials);
+        let (statement, signer) =
+            result.inspect_err(|error| tracing::warn!(%site, %error, "ignoring a statement")).ok()?;
+        (!self.credentials.is_revoked(&signer)).then_some(statement)
+    }
+
+    async fn stop_if_lost(&self, site: &SiteId, statement: &Statement) -> Result<()> {
+        let Statement { head, .. } = statement;
+        if self.read_ledger(|ledger| {
+            lacks_decision(ledger, &ledger.get_state()?, (head.generation, head.index, head.hash))
+        })? {
+            let decision = LostDecision { site: site.clone(), generation: head.generation, index: head.index };
+            tracing::error!("{decision}");
+            self.propose_command(Command::Recovery(RecoveryCommand::RecordLostDecision(decision))).await?;
+        }
+        self.require_no_lost_decision()
+    }
+
+    /// `records` end at those of `statement`.
+    async fn offer_records(&self, statement: &Statement, records: Vec<OpaqueBytes>) -> Result<()> {
+        // Most sites return the same records, which only the first needs to propose.
+        let _guard = self.record_offers.lock().await;
+        let has_records = |mark| self.read_ledger(|ledger| ledger.has_records(mark));
+        let (mut mark, mut generation, mut rank) = (statement.records, statement.head.generation, None);
+        let mut offers = Vec::<Vec<_>>::new();
+        for OpaqueBytes(bytes) in records.into_iter().rev() {
+            if has_records(mark)? {
+                break;
+            }
+            let record: DecisionRecord = decode_value(&bytes).map_err(Error::from_invalid_input)?;
+            if record.compute_mark(&bytes) != mark || record.generation > generation {
+                return Err(Error::from_invalid_input(format!("record {} does not match the statement", mark.count)));
+            }
+            rank.get_or_insert((record.generation, mark.count));
+            (mark, generation) = (record.parent, record.generation);
+            match offers.last_mut() {
+                Some(offer) if offer.iter().map(Vec::len).sum::<usize>() < OFFER_BYTES => offer.push(bytes),
+                _ => offers.push(vec![bytes]),
+            }
+        }
+        if !has_records(mark)? {
+            return Err(Error::new(ErrorCode::Conflict, format!("record {} is unknown; return it too", mark.count)));
+        }
+        for (mut records, rank) in offers.into_iter().rev().zip(std::iter::from_fn(|| rank)) {
+            records.reverse();
+            let command = RecoveryCommand::OfferRecords { records, rank, now_ms: get_now_ms() };
+            self.propose_command(Command::Recovery(command)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Return the decisions that the site keeps
+///
+/// A site calls this after `decisions_required`. A decision that the cluster should have, and lacks, stops it. After a
+/// recovery, only revocations and withdrawals have an effect. `conflict` asks for earlier records.
+#[utoipa::path(
+    post, path = "/v1/recovery/decisions", tag = "site", request_body = ReturnedDecisions,
+    responses((status = OK, description = "What the site does next", body = RecoveryInvitation)),
+)]
+async fn return_decisions(
+    State(coordinator): CoordinatorState,
+    ReturningSite { id: site, is_report_due, .. }: ReturningSite,
+    body: Body,
+) -> Result<Json<RecoveryInvitation>> {
+    let bytes = read_body(body, if is_report_due { MAX_RETURNED_BYTES } else { MAX_STATEMENT_BYTES }).await?;
+    let ReturnedDecisions { latest, statements } = serde_json::from_slice(&bytes).map_err(Error::from_invalid_input)?;
+    let mut bodies = Vec::from_iter(statements.iter().filter_map(|signed| coordinator.verify_statement(&site, signed)));
+    if let Some(SignedRecords { statement, records }) = latest
+        && let Some(StatementBody::Chain(statement)) = coordinator.verify_statement(&site, &statement)
+    {
+        coordinator.stop_if_lost(&site, &statement).await?;
+        if is_report_due {
+            coordinator.offer_records(&statement, records).await?;
+        }
+        bodies.push(StatementBody::Chain(statement));
+    }
+    bodies.dedup();
+    for body in bodies.into_iter().filter(|_| is_report_due) {
+        let command = match body {
+            StatementBody::Chain(Statement { head, roster, .. }) => {
+                RecoveryCommand::OfferRoster { head, entries: roster.unwrap_or_default() }
+            }
+            StatementBody::Restrictions(restrictions) => {
+                RecoveryCommand::OfferRestrictions { restrictions, now_ms: get_now_ms() }
+            }
+        };
+        coordinator.propose_command(Command::Recovery(command)).await?;
+    }
+    let epoch = coordinator.read_ledger(|ledger| ledger.get_state())?.epoch;
+    let uploads = coordinator.read_ledger(|ledger| ledger.list_site_uploads(&site, None, RECENT_UPLOAD_COUNT))?;
+    let pending_uploads = uploads.into_iter().filter(|upload| is_report_due && upload.status == UploadStatus::Pending);
+    let pending_rounds = pending_uploads.map(|upload| upload.receipt.round).collect();
+    let authority_pem = coordinator.credentials.get_authority_pem();
+    Ok(Json(RecoveryInvitation { is_report_due, epoch, authority_pem, pending_rounds }))
+}
+
+async fn read_body(body: Body, max_bytes: usize) -> Result<bytes::Bytes> {
+    axum::body::to_bytes(body, max_bytes).await.map_err(|error| {
+        Error::new(ErrorCode::TransferFailed, format!("cannot read a body of at most {max_bytes} bytes: {error}"))
+    })
+}
+
+/// Return a version's model to a recovery
+#[utoipa::path(
+    put, path = "/v1/recovery/models/{version}", tag = "site",
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = NO_CONTENT, description = "The model is durable")),
+)]
+async fn return_model(
+    State(coordinator): CoordinatorState,
+    ReportingSite(caller): ReportingSite,
+    Path(version): Path<u64>,
+    body: Body,
+) -> Result<StatusCode> {
+    caller.require_due_report()?;
+    let manifest = coordinator.get_version(version)?.manifest;
+    // The recovered ledger can name a model whose only copies were on the lost disks.
+    if coordinator.read_ledger(|ledger| ledger.get_blob(manifest.model_hash))?.is_some()
+        && coordinator.load_version_blob(manifest.model_hash).await.is_ok()
+    {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    let bytes = read_body(body, manifest.model_size_bytes as usize).await;
+    let bytes = bytes.map_err(|error| Error::from_invalid_input(error.to_string()))?;
+    if Hash::digest_bytes(&bytes) != manifest.model_hash {
+        return Err(Error::from_invalid_input(format!("the body does not have the model_hash of version {version}")));
+    }
+    let command = RecoveryCommand::AdoptModel { version, model: coordinator.store_version_blob(bytes).await? };
+    coordinator.propose_command(Command::Recovery(command)).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Report to a recovery
+///
+/// The site thereby promises to refuse every earlier authority, and states that it has returned all that it keeps.
+#[utoipa::path(post, path = "/v1/recovery/reports", tag = "site", responses((status = NO_CONTENT, description = "Done")))]
+async fn report_site(
+    State(coordinator): CoordinatorState,
+    ReportingSite(ReturningSite { id: site, key_hash, is_report_due }): ReportingSite,
+    Json(RecoveryReport { epoch, highest_seen, history, mut outcomes }): Json<RecoveryReport>,
+) -> Result<StatusCode> {
+    let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
+    if epoch != state.epoch {
+        return Err(Error::new(ErrorCode::Conflict, format!("the report is for epoch {epoch}, not {}", state.epoch)));
+    }
+    // Only a restore of release 0.3.0 or earlier can have begun an epoch without a new authority.
+    if let Some(seen) = highest_seen.filter(|seen| seen.epoch >= epoch && state.restore.is_some()) {
+        let message =
+            format!("site {site} has seen epoch {0}; repeat `pessimist recover` with an --epoch above {0}", seen.epoch);
+        tracing::error!("{message}");
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    if is_report_due {
+        outcomes.truncate(RECENT_UPLOAD_COUNT);
+        let command = RecoveryCommand::ReportSite { site, key_hash, history, outcomes };
+        coordinator.propose_command(Command::Recovery(command)).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// End a recovery without waiting
+///
+/// Without `force`, it needs the reports of over half of the sites.
+#[utoipa::path(post, path = "/v1/restore/finish", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn finish_recovery(
+    State(coordinator): CoordinatorState,
+    operator: OperatorCaller,
+    Json(request): Json<FinishRestoreRequest>,
+) -> Result<StatusCode> {
+    let command = coordinator.prepare_recovery_finish(request.force).await?;
+    coordinator.with_operator(&operator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+}

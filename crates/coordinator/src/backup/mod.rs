@@ -1,0 +1,191 @@
+//! Backups of the ledger and the version blobs. Pending uploads are not included.
+//!
+//! The ledger is replaced after the blobs, so an interrupted backup leaves the previous one valid, and a repeated backup
+//! downloads only new blobs. `layout` has the files.
+
+mod layout;
+mod source;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use pessimist_consensus::{download_ledger, open_ledger_file};
+use pessimist_files::FileLock;
+use pessimist_ledger::{BlobKind, DecisionQueries, Hash, Node, Queries, ReadStore, StoreResult, TaskQueries, Version};
+use pessimist_protocol::pki::{Authority, Credentials};
+use pessimist_protocol::wire::ErrorCode;
+use serde::Serialize;
+
+use self::layout::{AUTHORITY_DIRECTORY, BackupDirectory, BackupHeader, LEDGER_FILE};
+pub use self::source::{RecoverySource, record_cluster_id};
+use crate::peers::Peers;
+use crate::server::create_consensus_config;
+use crate::{BlobKey, CoordinatorConfig};
+
+#[derive(Debug, Default, Serialize)]
+pub struct BackupSummary {
+    pub epoch: u64,
+    pub latest_version: Option<u64>,
+    pub model_count: usize,
+    /// Models that the ledger names, but that had no valid copy.
+    pub missing_models: Vec<Hash>,
+    /// The `missing_models` that a recovery lost, so that no later backup can have them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_models: Vec<Hash>,
+    pub is_encrypted: bool,
+}
+
+/// Copies the state of the running cluster into `path`, which is new or holds an earlier backup.
+pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::Result<BackupSummary> {
+    let credentials = Credentials::load_directory(&config.credentials_directory)?;
+    let is_empty = !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(
+        is_empty || path.join("blobs").is_dir() && !path.join("consensus").exists(),
+        "{} is neither empty nor a backup",
+        path.display()
+    );
+    fs::create_dir_all(path.join("blobs")).with_context(|| format!("cannot create {}", path.display()))?;
+    let _lock = FileLock::try_acquire(File::open(path)?)
+        .with_context(|| format!("another backup is writing to {}", path.display()))?;
+    // The unencrypted ledger must not touch the backup's disk.
+    let staging_directory = tempfile::tempdir()?;
+    let ledger_path = staging_directory.path().join(LEDGER_FILE);
+    download_ledger(&create_consensus_config(config, &credentials, false)?, &ledger_path).await?;
+
+    let ledger = open_ledger_file(&ledger_path)?;
+    let header = BackupHeader { cluster_id: credentials.compute_cluster_id(), chain: ledger.get_state()?.chain };
+    let (directory, recipient) = (BackupDirectory::open_path(path)?, credentials.find_backup_recipient());
+    check_successor(&ledger, &header, &directory).with_context(|| {
+        format!("the cluster does not continue {}; recover from it, or back up to another directory", path.display())
+    })?;
+    let (peers, mut nodes) = (Peers::new(&credentials)?, ledger.list_nodes()?);
+    let mut absent_hashes = BTreeSet::new();
+    let copy_blob = async |hash| {
+        if directory.has_blob(hash, recipient.is_some()) {
+            return Ok(true);
+        }
+        let bytes = match download_blob(&peers, &mut nodes, BlobKey::for_version(hash)).await {
+            Download::Valid(bytes) => Some(bytes),
+            failure => {
+                absent_hashes.extend(matches!(failure, Download::Absent).then_some(hash));
+                directory.read_blob(hash, None)
+            }
+        };
+        bytes.map_or(Ok(false), |bytes| directory.write_blob(hash, &bytes, recipient).map(|()| true))
+    };
+    let mut summary = copy_blobs(&ledger, copy_blob).await?;
+    summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
+    summary.is_encrypted = recipient.is_some();
+    if recipient.is_none() {
+        // Without a root, only this key can sign the next authority.
+        Authority::load_directory(&config.credentials_directory)
+            .context("a cluster without a root must be backed up on a replica")?
+            .save_files(&path.join(AUTHORITY_DIRECTORY))?;
+    }
+    drop(ledger);
+    // Every model of the previous backup is still here, so the new ledger is no worse even if a new model is missing.
+    directory.write_ledger(&ledger_path, &header, recipient)?;
+    Ok(summary)
+}
+
+/// Calls `copy_blob`, which returns whether it found a valid copy, for each version blob of `ledger`.
+async fn copy_blobs(
+    ledger: &impl ReadStore,
+    mut copy_blob: impl AsyncFnMut(Hash) -> anyhow::Result<bool>,
+) -> anyhow::Result<BackupSummary> {
+    let state = ledger.get_state()?;
+    // A running cluster deletes the merge state after the next round. Without it, the merge starts afresh.
+    if let Some(hash) = state.merge_state {
+        copy_blob(hash).await?;
+    }
+    let mut summary = BackupSummary { epoch: state.epoch, latest_version: state.latest_version, ..Default::default() };
+    for blob in ledger.list_blobs(BlobKind::Model, None, usize::MAX)? {
+        if !copy_blob(blob.hash).await? {
+            summary.missing_models.push(blob.hash);
+        } else if ledger.get_task_revision(blob.hash)?.is_none() {
+            // The same table holds the tasks' archives.
+            summary.model_count += 1;
+        }
+    }
+    Ok(summary)
+}
+
+/// Returns the `missing_models` that are absent on every node and predate a finished recovery. `audit` accepts those too.
+fn list_lost_models(
+    ledger: &impl ReadStore,
+    missing_models: &[Hash],
+    mut absent_hashes: BTreeSet<Hash>,
+) -> StoreResult<Vec<Hash>> {
+    let state = ledger.get_state()?;
+    // During a recovery, a site may still supply a model.
+    if missing_models.is_empty() || state.restore.is_some() || state.epoch == 0 {
+        return Ok(Vec::new());
+    }
+    for Version { manifest, .. } in ledger.list_versions(0, usize::MAX)? {
+        if manifest.epoch == state.epoch {
+            absent_hashes.remove(&manifest.model_hash);
+        }
+    }
+    Ok(missing_models.iter().copied().filter(|hash| absent_hashes.contains(hash)).collect())
+}
+
+/// Keeps a scheduled backup of a cluster that has lost part of its history from replacing the only good copy.
+///
+/// A cluster that has recovered the backup's decisions from its sites still lacks that backup's uploads and models.
+fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &BackupDirectory) -> anyhow::Result<()> {
+    if let Some(BackupHeader { cluster_id, chain }) = directory.read_header()? {
+        ensure!(cluster_id == header.cluster_id, "it is a backup of cluster {cluster_id}");
+        ensure!(
+            ledger.has_decision(chain.index, chain.hash)?,
+            "it has a decision {} that the cluster lacks",
+            chain.index
+        );
+        return Ok(());
+    }
+    if !directory.path.join(LEDGER_FILE).try_exists()? {
+        return Ok(());
+    }
+    // A backup of release 0.3.0 or earlier has no chain.
+    let copy = directory.copy_ledger(None)?;
+    let previous = match open_ledger_file(copy.path()) {
+        // The copy is readable and writable, so the previous ledger is corrupt and worth nothing.
+        Err(pessimist_consensus::Error::Storage(_)) => return Ok(()),
+        result => result?,
+    };
+    if let Some(latest) = previous.get_latest_version()? {
+        let number = latest.manifest.version;
+        let has_version = ledger.get_version(number)? == Some(latest)
+            && ledger.get_compressed_upload_list(number)? >= previous.get_compressed_upload_list(number)?;
+        ensure!(has_version, "it has a version {number} that the cluster lacks");
+    }
+    let (change, changes) = (previous.list_changes(None, 1)?.pop(), ledger.list_changes(None, usize::MAX)?);
+    ensure!(
+        change.is_none_or(|change| changes.contains(&change)),
+        "it has an operator's change that the cluster lacks"
+    );
+    Ok(())
+}
+
+enum Download {
+    Valid(Bytes),
+    /// Every node answered that it has no copy.
+    Absent,
+    Failed,
+}
+
+/// Moves each node that fails to the end of `nodes`, so that an unreachable one costs one timeout in total.
+async fn download_blob(peers: &Peers, nodes: &mut [Node], key: BlobKey) -> Download {
+    let mut result = Download::Absent;
+    for _ in 0..nodes.len() {
+        match peers.get_node_peer(&nodes[0]).download_blob(key).await {
+            Ok(bytes) if Hash::digest_bytes(&bytes) == key.hash => return Download::Valid(bytes),
+            Err(error) if error.get_code() == ErrorCode::NotFound => {}
+            _ => result = Download::Failed,
+        }
+        nodes.rotate_left(1);
+    }
+    result
+}

@@ -1,0 +1,124 @@
+//! What a recovery starts from. Nothing here opens a socket, or writes to the source.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use pessimist_consensus::{LedgerView, Peer, create_epoch, open_ledger_file};
+use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
+use pessimist_ledger::{Command, NodeRole, Queries, RecoveryCommand, TaskQueries, list_ledger_violations};
+use pessimist_protocol::pki::{Authority, BackupKey};
+use pessimist_protocol::runtime::get_now_ms;
+use tempfile::NamedTempFile;
+
+use super::layout::{AUTHORITY_DIRECTORY, BackupDirectory, TASK_DIRECTORIES};
+use super::{BackupSummary, copy_blobs};
+use crate::NodeConfig;
+
+const CLUSTER_ID_FILE: &str = "cluster-id.txt";
+
+/// Lets a recovery refuse another cluster's data directory. A full disk must not keep the node from starting.
+pub fn record_cluster_id(data_directory: &Path, cluster_id: &str) {
+    let path = data_directory.join(CLUSTER_ID_FILE);
+    if !std::fs::read_to_string(&path).is_ok_and(|text| text == cluster_id)
+        && let Err(error) = write_atomically(&path, cluster_id.as_bytes(), PRIVATE_MODE)
+    {
+        tracing::warn!(%error, "cannot write {}", path.display());
+    }
+}
+
+/// A backup, a replica's data directory, or a state that a replica has replaced.
+pub struct RecoverySource {
+    directory: BackupDirectory,
+    key: Option<BackupKey>,
+    pub ledger: LedgerView,
+    _ledger_file: NamedTempFile,
+    _lock: FileLock,
+}
+
+impl RecoverySource {
+    /// Only an encrypted backup needs the key in `root_directory`. It must run on a thread of a Tokio runtime.
+    pub fn open_path(path: &Path, root_directory: &Path) -> anyhow::Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let lock = FileLock::try_acquire(file)
+            .with_context(|| format!("a running replica or backup uses {}; stop it first", path.display()))?;
+        let directory = BackupDirectory::open_path(path)?;
+        let key = directory.is_encrypted().then(|| BackupKey::load_directory(root_directory)).transpose();
+        let key = key.context("the backup is encrypted; set --directory to a cluster directory with its `root`")?;
+        let ledger_file = directory.copy_ledger(key.as_ref())?;
+        let ledger = open_ledger_file(ledger_file.path()).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { directory, key, ledger, _ledger_file: ledger_file, _lock: lock })
+    }
+
+    /// Only the backups of a cluster without a root have one, and not those of release 0.2.0.
+    pub fn find_authority(&self) -> anyhow::Result<Option<Authority>> {
+        let path = self.directory.path.join(AUTHORITY_DIRECTORY);
+        Ok(path.exists().then(|| Authority::load_directory(&path)).transpose()?)
+    }
+
+    /// Fails if the source names another cluster.
+    pub fn check_cluster_id(&self, expected: &str) -> anyhow::Result<()> {
+        let header_id = self.directory.read_header()?.map(|header| header.cluster_id);
+        let authority_id = self.find_authority()?.map(|authority| authority.compute_cluster_id());
+        let data_id = std::fs::read_to_string(self.directory.path.join(CLUSTER_ID_FILE)).ok();
+        if let Some(actual) = header_id.or(authority_id).or(data_id) {
+            let path = self.directory.path.display();
+            ensure!(actual == expected, "{path} is of cluster {actual}, but --directory is of cluster {expected}");
+        }
+        Ok(())
+    }
+
+    /// Returns the task directory that a backup before ledger version 5 has saved.
+    pub fn find_task_directory(&self) -> anyhow::Result<Option<PathBuf>> {
+        let has_task = self.ledger.get_task_activation()?.is_some();
+        Ok(TASK_DIRECTORIES
+            .map(|name| self.directory.path.join(name))
+            .into_iter()
+            .find(|path| !has_task && path.exists()))
+    }
+
+    /// Lists the names and API addresses of the replicas.
+    pub fn list_replicas(&self) -> anyhow::Result<Vec<(String, String)>> {
+        let voters = self.ledger.list_nodes()?.into_iter().filter(|node| node.role == NodeRole::Voter);
+        let mut replicas: Vec<_> = voters.map(|node| (node.name, node.address)).collect();
+        // A replica that is rejoining is a voter twice.
+        replicas.dedup_by(|left, right| left.0 == right.0);
+        Ok(replicas)
+    }
+
+    /// Audits the ledger, and rehearses the recovery of one replica in a temporary directory. Returns the violations too.
+    pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
+        let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
+        let replicas = [(Peer::default(), directory.path().to_owned())];
+        create_epoch(&self.ledger, epoch + 1, &create_start(epoch + 1, 0), &replicas)?;
+        let summary =
+            copy_blobs(&self.ledger, async |hash| Ok(self.directory.read_blob(hash, self.key.as_ref()).is_some()));
+        Ok((
+            BackupSummary { is_encrypted: self.key.is_some(), ..summary.await? },
+            list_ledger_violations(&self.ledger)?,
+        ))
+    }
+
+    /// Writes the ledger and the blobs for `epoch` into the data directory of each replica.
+    pub async fn write_data_directories(
+        &self,
+        replicas: &[(NodeConfig, PathBuf)],
+        epoch: u64,
+        wait_ms: u64,
+        operator: String,
+    ) -> anyhow::Result<BackupSummary> {
+        let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
+        create_epoch(&self.ledger, epoch, &create_start(epoch, wait_ms).with_operator(operator, get_now_ms()), &peers)?;
+        let directories: Vec<_> =
+            replicas.iter().map(|(_, path)| BackupDirectory::open_path(path)).collect::<Result<_, _>>()?;
+        let copy_blob = async |hash| {
+            let Some(bytes) = self.directory.read_blob(hash, self.key.as_ref()) else { return Ok(false) };
+            directories.iter().try_for_each(|directory| directory.write_blob(hash, &bytes, None)).map(|()| true)
+        };
+        Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..copy_blobs(&self.ledger, copy_blob).await? })
+    }
+}
+
+fn create_start(epoch: u64, wait_ms: u64) -> Command {
+    Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, now_ms: get_now_ms() })
+}

@@ -1,0 +1,384 @@
+//! Recovery from a backup or from one replica's disk. It selects a chain of decisions, and merges nothing.
+//!
+//! 1. The root key signs an authority for a new epoch. Each site moves to it, and so refuses every earlier cluster.
+//! 2. The site then returns its chain. The one with the latest generation wins, and among those the longest.
+//! 3. A chain that loses contributes only its revocations and withdrawals, as does one that arrives after the end.
+//! 4. The recovery ends with over half of the sites. Numbers continue only if every site has reported, and has seen no
+//!    later one.
+//!
+//! The crate `pessimist-simulation` has a model of these steps.
+
+use std::collections::BTreeMap;
+
+use super::sites::create_site;
+use super::{Ledger, Outcome, require};
+use crate::queries::get_existing_version;
+use crate::records::compute_progress;
+use crate::tables::{
+    ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, RELEASES,
+    REPLACED_ROWS, REPORTS, RETURNED_ROSTER, REVOKED_IDENTITIES, ROSTER, ROUNDS, RUNS, UNRECORDED_ROWS, UPLOAD_LISTS,
+    WITHHELD_RELEASE, get_blob_table, is_decision_key, is_restriction_key,
+};
+use crate::{
+    Blob, BlobKind, ChainHead, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation, Hash,
+    HoldReason, MAX_EPOCH, Manifest, Queries, Recovery, RecoveryCommand, RecoveryQueries, Release, Restore,
+    Restrictions, RosterEntry, Round, Row, RunStatus, Site, SiteStatus, VersionKind, decode_value, encode_value,
+};
+
+const CANCELLATION_DETAIL: &str = "the cluster was restored";
+
+impl Ledger<'_> {
+    pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) -> Outcome<()> {
+        match command {
+            RecoveryCommand::RecordGeneration(generation) => self.record_generation(generation),
+            RecoveryCommand::RecordLostDecision(decision) => {
+                self.state.lost_decision.get_or_insert(decision);
+                Ok(())
+            }
+            RecoveryCommand::Start { epoch, wait_ms, now_ms } => self.start_recovery(epoch, wait_ms, now_ms),
+            RecoveryCommand::OfferRecords { records, rank, now_ms } => self.offer_records(records, rank, now_ms),
+            RecoveryCommand::OfferRoster { head, entries } => self.offer_roster(head, entries),
+            RecoveryCommand::OfferRestrictions { restrictions, now_ms } => {
+                self.offer_restrictions(restrictions, now_ms)
+            }
+            RecoveryCommand::AdoptModel { version, model } => self.adopt_model(version, model),
+            RecoveryCommand::ForgetModel { hash } => {
+                require!(self.state.restore.is_some(), Outdated, "no recovery is in progress");
+                Ok(get_blob_table(BlobKind::Model).delete_record(self.store, &hash)?)
+            }
+            RecoveryCommand::ReportSite { site, key_hash, history, outcomes } => {
+                if self.store.get_site(&site)?.is_some_and(|known| known.accepts_key(key_hash)) {
+                    let mut own_outcomes = outcomes.into_iter().filter(|upload| upload.receipt.site == site);
+                    own_outcomes.try_for_each(|upload| self.adopt_outcome(upload))?;
+                }
+                Ok(REPORTS.put_record(self.store, &(key_hash, site.clone()), &(site, key_hash, history))?)
+            }
+            RecoveryCommand::Finish { force, now_ms } => self.finish_recovery(force, now_ms),
+        }
+    }
+
+    fn start_recovery(&mut self, epoch: u64, wait_ms: u64, now_ms: u64) -> Outcome<()> {
+        require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
+        require!(epoch <= MAX_EPOCH, InvalidArgument, "epoch {epoch} is greater than {MAX_EPOCH}");
+        self.interrupt_pending_uploads()?;
+        self.invalidate_restored_tokens()?;
+        let active_round = self.state.active_round;
+        self.cancel_last_run(now_ms)?;
+        if let Some(number) = active_round {
+            let detail = Some("the round was active in the restored state, and may have published a version".into());
+            let round = Round { detail, missing_sites: None, ..self.load_round(number)? };
+            ROUNDS.put_record(self.store, &number, &round)?;
+        }
+        self.create_roster(0)?;
+        REPORTS.take_all(self.store)?;
+        APPLIED_REVERSALS.take_all(self.store)?;
+        // An unfinished recovery passes on what it has learned.
+        let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
+        let recovery = unfinished.unwrap_or(Recovery { best_head: self.state.chain, ..Recovery::default() });
+        RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, ..recovery })?;
+        (self.state.epoch, self.state.lost_decision) = (epoch, None);
+        self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
+        Ok(())
+    }
+
+    fn cancel_last_run(&mut self, now_ms: u64) -> Outcome<()> {
+        if let Some(run) = RUNS.get_record(self.store, &self.state.last_run)? {
+            self.finish_run(run.run, RunStatus::Cancelled, Some(CANCELLATION_DETAIL.into()), now_ms)?;
+        }
+        Ok(())
+    }
+
+    fn update_recovery(&mut self, update: impl FnOnce(&mut Recovery)) -> Outcome<()> {
+        let mut recovery = RECOVERY.get_record(self.store, &())?.unwrap_or_default();
+        update(&mut recovery);
+        Ok(RECOVERY.put_record(self.store, &(), &recovery)?)
+    }
+
+    fn offer_records(&mut self, records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64) -> Outcome<()> {
+        let mut unknown_records = Vec::new();
+        for bytes in records {
+            let record: DecisionRecord =
+                decode_value(&bytes).map_err(|error| CommandError::InvalidArgument(error.to_string()))?;
+            require!(record.rows.iter().all(|(key, _)| is_decision_key(key)), InvalidArgument, "a row is no decision");
+            if !self.store.has_records(record.compute_mark(&bytes))? {
+                unknown_records.push((record, bytes));
+            }
+        }
+        let Some(parent) = unknown_records.first().map(|(record, _)| record.parent) else { return Ok(()) };
+        let own = self.state.chain;
+        if self.state.restore.is_some() && (parent == own.records || rank > (own.generation, own.records.count)) {
+            require!(self.store.has_records(parent)?, Outdated, "record {} is not in the chain", parent.count);
+            return self.adopt_records(parent.count, unknown_records);
+        }
+        unknown_records.into_iter().try_for_each(|(record, _)| self.abandon_record(record))?;
+        if self.state.restore.is_some() {
+            return Ok(());
+        }
+        if self.store.can_skip_numbers()? {
+            self.cancel_last_run(now_ms)?;
+            self.skip_numbers();
+            self.continue_versions(now_ms)?;
+        }
+        self.apply_abandoned_rows(now_ms)
+    }
+
+    /// Undoes the records after the first `kept_count`, and applies `records` in their place.
+    fn adopt_records(&mut self, kept_count: u64, records: Vec<(DecisionRecord, Vec<u8>)>) -> Outcome<()> {
+        let undone_numbers = (kept_count + 1..=self.state.chain.records.count).rev();
+        let mut restored_rows = BTreeMap::new();
+        for number in undone_numbers.clone() {
+            restored_rows.extend(REPLACED_ROWS.get_existing(self.store, &number)?);
+        }
+        // A chain's checkpoint follows no record, so only the versions show whether it continues this ledger.
+        for (key, value) in
+            records.iter().flat_map(|(record, _)| &record.rows).filter(|(key, _)| MANIFESTS.has_key(key))
+        {
+            let known = restored_rows.get(key).cloned().map_or_else(|| self.store.get_value(key), Ok)?;
+            // The first byte is the format in which the row was written.
+            let is_same =
+                known.is_none_or(|known| value.as_ref().is_some_and(|value| value.get(1..) == known.get(1..)));
+            require!(
+                is_same,
+                InvalidArgument,
+                "the backup has other versions than the chain; it is of another history"
+            );
+        }
+
+        for number in undone_numbers {
+            self.abandon_record(decode_value(&DECISION_RECORDS.get_existing(self.store, &number)?)?)?;
+            DECISION_RECORDS.delete_record(self.store, &number)?;
+            REPLACED_ROWS.delete_record(self.store, &number)?;
+        }
+        for row in restored_rows {
+            if MANIFESTS.has_key(&row.0) {
+                self.store.delete_key(&UPLOAD_LISTS.encode_key(&row.0[1..].to_vec()))?;
+            }
+            self.replace_row(row)?;
+        }
+        let latest_version = self.state.latest_version;
+        for (record, bytes) in records {
+            let mark = record.compute_mark(&bytes);
+            let replaced_rows: Outcome<Vec<_>> = record.rows.into_iter().map(|row| self.replace_row(row)).collect();
+            REPLACED_ROWS.put_record(self.store, &mark.count, &Vec::from_iter(replaced_rows?.into_iter().rev()))?;
+            DECISION_RECORDS.put_record(self.store, &mark.count, &bytes)?;
+            (self.state.chain.generation, self.state.chain.records) = (record.generation, mark);
+        }
+        if let Some(decided) = DECIDED_STATE.get_record(self.store, &())? {
+            self.state = decided.with_local_fields(&self.state);
+        }
+        self.state.active_run = None;
+        // An operator's withdrawal during this recovery has a higher number than every record.
+        let last_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
+        self.state.last_release = self.state.last_release.max(last_release.release);
+        if self.state.latest_version != latest_version {
+            self.replace_merge_state(None)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the row as the chain had it.
+    fn replace_row(&mut self, (key, value): Row) -> Outcome<Row> {
+        let earlier_value = match UNRECORDED_ROWS.get_record(self.store, &key)? {
+            Some((_, value)) => UNRECORDED_ROWS.delete_record(self.store, &key).map(|()| value)?,
+            None => self.store.get_value(&key)?,
+        };
+        match value {
+            Some(value) => self.store.put_value(&key, &value)?,
+            None => self.store.delete_key(&key)?,
+        }
+        Ok((key, earlier_value))
+    }
+
+    fn abandon_record(&mut self, record: DecisionRecord) -> Outcome<()> {
+        self.abandon_rows(record.generation, record.rows)?;
+        self.update_recovery(|recovery| recovery.has_fork = true)
+    }
+
+    /// Keeps the rows that can only restrict, until it is known whether their generation was replaced.
+    fn abandon_rows(&mut self, generation: Generation, rows: Vec<Row>) -> Outcome<()> {
+        for (key, value) in rows {
+            if let Some(value) = value.filter(|_| is_restriction_key(&key)) {
+                let row = (generation, key, value);
+                ABANDONED_ROWS.put_record(self.store, &Hash::digest_bytes(&encode_value(&row)), &row)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn offer_restrictions(
+        &mut self,
+        Restrictions { generation, rows, entries }: Restrictions,
+        now_ms: u64,
+    ) -> Outcome<()> {
+        self.abandon_rows(generation, rows)?;
+        if self.state.restore.is_some() {
+            return self.stage_entries(generation, entries);
+        }
+        entries.iter().try_for_each(|entry| self.repeat_revocation(generation, entry))?;
+        self.apply_abandoned_rows(now_ms)
+    }
+
+    /// A rotation follows a theft. Since it continues the same chain, it makes nothing of its predecessor's necessary.
+    fn is_generation_replaced(&self, generation: Generation) -> Outcome<bool> {
+        Ok(GENERATIONS.get_record(self.store, &generation.epoch)?.is_some_and(|latest| latest > generation))
+    }
+
+    fn apply_abandoned_rows(&mut self, now_ms: u64) -> Outcome<()> {
+        for (generation, key, value) in ABANDONED_ROWS.take_all(self.store)? {
+            if self.is_generation_replaced(generation)? {
+                continue;
+            }
+            if REVOKED_IDENTITIES.has_key(&key) {
+                self.revoke_identity(decode_value(&value)?)?;
+            } else if let Some(reversal) = Some(decode_value::<Release>(&value)?).filter(Release::is_reversal) {
+                self.repeat_reversal(reversal, now_ms)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records a lost withdrawal or rollback as a withdrawal, which undoes at least as much and needs no model.
+    ///
+    /// It keeps its number if that is free, so that the releases since the recovery stand.
+    fn repeat_reversal(&mut self, lost: Release, now_ms: u64) -> Outcome<()> {
+        let key = (lost.release, lost.released_at_ms);
+        let known = RELEASES.get_record(self.store, &lost.release)?;
+        if known.is_some_and(|known| known.is_reversal() && known.released_at_ms == lost.released_at_ms)
+            || APPLIED_REVERSALS.get_record(self.store, &key)?.is_some()
+        {
+            return Ok(());
+        }
+        APPLIED_REVERSALS.put_record(self.store, &key, &())?;
+        let (release, released_at_ms) = if known.is_none() { key } else { (self.state.last_release + 1, now_ms) };
+        let is_known = self.store.get_version(lost.version)?.is_some_and(|version| version.hash == lost.hash);
+        let (version, hash) =
+            if is_known && lost.is_withdrawal { (lost.version, lost.hash) } else { Default::default() };
+        let withdrawal = Release { release, version, hash, released_at_ms, is_withdrawal: true, ..Release::default() };
+        RELEASES.put_record(self.store, &release, &withdrawal)?;
+        self.state.last_release = self.state.last_release.max(release);
+        if self.store.get_withdrawal()? == Some(withdrawal) {
+            self.set_release_hold(Some(HoldReason::Withdrawal));
+        }
+        Ok(())
+    }
+
+    fn offer_roster(&mut self, head: ChainHead, entries: Vec<RosterEntry>) -> Outcome<()> {
+        if self.state.restore.is_none() {
+            return entries.into_iter().try_for_each(|entry| self.repeat_revocation(head.generation, &entry));
+        }
+        self.stage_entries(head.generation, entries)?;
+        self.update_recovery(|recovery| {
+            recovery.best_head = std::cmp::max_by_key(head, recovery.best_head, |head| (head.generation, head.index));
+        })
+    }
+
+    fn stage_entries(&mut self, generation: Generation, entries: Vec<RosterEntry>) -> Outcome<()> {
+        for entry in entries {
+            let key = (generation, entry.site.clone());
+            if RETURNED_ROSTER.get_record(self.store, &key)?.is_none_or(|(_, known)| known.position < entry.position) {
+                RETURNED_ROSTER.put_record(self.store, &key, &(generation, entry))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Revokes the site if `lost`, which was signed in `generation`, has revoked or replaced its current key.
+    fn repeat_revocation(&mut self, generation: Generation, lost: &RosterEntry) -> Outcome<()> {
+        let Some(known) = ROSTER.get_record(self.store, &RosterEntry::compute_key(&lost.site))? else { return Ok(()) };
+        let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
+            true => {
+                lost.status == SiteStatus::Revoked && (lost.certificate.is_some() || lost.position > known.position)
+            }
+            false => lost.position > known.position,
+        };
+        if is_revoked && known.status != SiteStatus::Revoked && !self.is_generation_replaced(generation)? {
+            self.set_site_status(&lost.site, SiteStatus::Revoked)?;
+        }
+        Ok(())
+    }
+
+    fn adopt_model(&mut self, version: u64, model: Blob) -> Outcome<()> {
+        let is_expected = self.store.get_version(version)?.is_some_and(|known| known.manifest.model_hash == model.hash);
+        require!(is_expected, InvalidArgument, "the model is not that of version {version}");
+        self.check_copies(BlobKind::Model, &model)?;
+        self.save_blob(BlobKind::Model, model)
+    }
+
+    fn finish_recovery(&mut self, force: bool, now_ms: u64) -> Outcome<()> {
+        if self.state.restore.is_none() {
+            return Ok(());
+        }
+        let progress = compute_progress(self.store, &self.state)?;
+        if !(progress.has_majority || force) {
+            return Err(CommandError::RestoreIncomplete(progress.describe_gap().unwrap_or_default()).into());
+        }
+        let best_head = RECOVERY.get_record(self.store, &())?.unwrap_or_default().best_head;
+        self.state.chain.index = self.state.chain.index.max(best_head.index);
+        self.state.last_round = progress.last_round;
+        // Without the latest model, a version is published before any site has stored a record of this epoch.
+        let has_latest_model = self.state.latest_version.map_or(Ok(true), |latest| self.has_model(latest))?;
+        if !progress.has_all_sites() || progress.has_lost_numbers || !has_latest_model {
+            self.skip_numbers();
+        } else if progress.has_lost_rounds {
+            self.state.last_round = self.state.last_round.max(self.state.epoch * EPOCH_STRIDE);
+        }
+        self.cancel_last_run(now_ms)?;
+        for RosterEntry { site: id, status, certificate, .. } in progress.roster {
+            let site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
+            let get_key_hash = |site: &Site| site.certificate.map(|certificate| certificate.key_hash);
+            let recovered = Site { certificate, previous_key_hash: None, ..site.clone() };
+            self.save_site(if get_key_hash(&site) == get_key_hash(&recovered) { site } else { recovered }, status)?;
+        }
+        for (generation, entry) in RETURNED_ROSTER.take_all(self.store)? {
+            if generation != best_head.generation {
+                self.repeat_revocation(generation, &entry)?;
+            }
+        }
+        self.continue_versions(now_ms)?;
+        self.apply_abandoned_rows(now_ms)?;
+        self.record_generation(Generation { epoch: self.state.epoch, rotation: 0 })?;
+        self.state.restore = None;
+        self.reject_interrupted_uploads()?;
+        // No site may have learned of the last hold or withdrawal.
+        self.set_release_hold(Some(HoldReason::Restore));
+        Ok(WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?)
+    }
+
+    fn skip_numbers(&mut self) {
+        let (first_number, state) = (self.state.epoch * EPOCH_STRIDE, &mut self.state);
+        for number in [&mut state.next_version, &mut state.last_round, &mut state.last_release] {
+            *number = first_number.max(*number);
+        }
+    }
+
+    /// Makes the latest version one that has a model and directly precedes the next, since merges count their staleness
+    /// by subtraction. If no model of the current policy survives, the next run starts a new policy.
+    fn continue_versions(&mut self, now_ms: u64) -> Outcome<()> {
+        let Some(latest) = self.state.latest_version else { return Ok(()) };
+        let versions = self.store.list_versions(self.state.first_policy_version, usize::MAX)?;
+        let later_first = versions.iter().rev().map(|version| version.manifest.version);
+        let mut candidates = self.state.best_version.take().into_iter().chain(later_first);
+        while self.state.best_version.is_none()
+            && let Some(version) = candidates.next()
+        {
+            self.state.best_version = self.has_model(version)?.then_some(version);
+        }
+        let Some(best) = self.state.best_version else { return Ok(()) };
+        if self.state.next_version == latest + 1 {
+            return Ok(());
+        }
+        let best = get_existing_version(self.store, best)?.manifest;
+        let manifest = Manifest {
+            kind: VersionKind::Restored,
+            is_untrained: !best.is_releasable(),
+            round: None,
+            parent_score: None,
+            best_score: None,
+            roster_size: 0,
+            ..best
+        };
+        self.append_version(manifest, &[], now_ms)?;
+        self.state.best_version = self.state.latest_version;
+        self.replace_merge_state(None)
+    }
+}

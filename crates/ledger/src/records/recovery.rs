@@ -1,0 +1,228 @@
+//! The commands and the progress of a recovery. `apply/recovery.rs` has the protocol.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::codec::{is_omitted, since_format_4};
+use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
+use crate::{
+    Blob, ChainHead, DecisionQueries, Generation, Hash, LedgerState, LostDecision, Queries, ReadStore, RosterEntry,
+    Row, RunStatus, SiteId, StoreResult, Upload,
+};
+
+/// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
+/// At 50 rounds a night, a cluster needs 54 years to use that many.
+pub const EPOCH_STRIDE: u64 = 1_000_000;
+/// Keeps the numbers below `Manifest::MAX_NUMBER`. Earlier releases used the Unix time as the epoch.
+pub const MAX_EPOCH: u64 = 1 << 32;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum RecoveryCommand {
+    /// Records that the nodes have an authority of `generation`, unless the chain has that or a later one.
+    RecordGeneration(Generation),
+    /// Stops the cluster. The caller has verified the decision's signature, and that the ledger lacks it.
+    RecordLostDecision(LostDecision),
+    /// Begins a recovery in `epoch`, and cancels the active run.
+    Start { epoch: u64, wait_ms: u64, now_ms: u64 },
+    /// Offers consecutive records of a signed chain. `rank` is its last record's generation, and its length.
+    OfferRecords { records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64 },
+    /// Offers the contents of a verified `Statement`.
+    OfferRoster { head: ChainHead, entries: Vec<RosterEntry> },
+    /// Offers what an operator has decided during an earlier recovery, which may never have ended.
+    OfferRestrictions { restrictions: Restrictions, now_ms: u64 },
+    /// Supplies the model of a recovered version.
+    AdoptModel { version: u64, model: Blob },
+    /// Records that no node has the model `hash`.
+    ForgetModel { hash: Hash },
+    /// Records that the holder of `key_hash` refuses earlier epochs, and has returned all that it keeps.
+    /// `outcomes` are what the site was told of its uploads that are pending in the restored state.
+    ReportSite { site: SiteId, key_hash: Hash, history: SiteHistory, outcomes: Vec<Upload> },
+    /// Needs the reports of over half of the sites, or `force`. Does nothing outside a recovery.
+    Finish { force: bool, now_ms: u64 },
+}
+
+/// The withdrawals and revocations of a recovery in progress. They enter the chain only at its end, so until then the
+/// sites keep them apart.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Restrictions {
+    pub generation: Generation,
+    pub rows: Vec<Row>,
+    pub entries: Vec<RosterEntry>,
+}
+
+/// A recovery in progress.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Restore {
+    pub started_at_ms: u64,
+    /// Unused since ledger version 5, like the bounds and `confirmed_epochs`.
+    #[serde(default, skip_serializing_if = "is_omitted")]
+    pub highest_seen: SiteHistory,
+    /// The enrolled sites that have not reported. Only the status fills it in.
+    pub awaited_sites: Vec<SiteId>,
+    #[serde(default, skip_serializing_if = "is_omitted")]
+    pub version_bound: u64,
+    #[serde(default, skip_serializing_if = "is_omitted")]
+    pub round_bound: u64,
+    #[serde(default, with = "since_format_4", skip_serializing_if = "is_omitted")]
+    pub confirmed_epochs: Vec<u64>,
+}
+
+/// The highest numbers that a site has seen.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteHistory {
+    pub version: Option<u64>,
+    pub round: u64,
+    /// The release number, or 0.
+    pub release: u64,
+}
+
+/// The recovery that began the current epoch.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// How long it waits for the other sites once over half have reported.
+    pub wait_ms: u64,
+    /// The latest head that the backup or any site has.
+    pub best_head: ChainHead,
+    /// Two chains have contradicted each other, so they may have used one number twice.
+    pub has_fork: bool,
+}
+
+/// What a recovery has learned so far.
+#[derive(Debug, Clone, PartialEq)]
+pub struct RecoveryProgress {
+    pub awaited_sites: Vec<SiteId>,
+    /// Over half of the enrolled sites have reported.
+    pub has_majority: bool,
+    /// The recovered roster is that of the latest head. Otherwise the recovery may not know every site.
+    pub is_roster_complete: bool,
+    /// A number after the recovered ones may be in use, although every site has reported.
+    pub has_lost_numbers: bool,
+    /// A site has seen a round that no record implies, as one of a run after a backup of release 0.3.0.
+    pub has_lost_rounds: bool,
+    pub wait_ms: u64,
+    pub(crate) roster: Vec<RosterEntry>,
+    pub(crate) last_round: u64,
+}
+
+impl RecoveryProgress {
+    /// Tells whether no further site can add anything.
+    pub fn has_all_sites(&self) -> bool {
+        self.has_majority && self.awaited_sites.is_empty() && self.is_roster_complete
+    }
+
+    pub(crate) fn count_sites(&self) -> u32 {
+        self.roster.len() as u32
+    }
+
+    /// Describes what the recovery waits for, if anything.
+    pub fn describe_gap(&self) -> Option<String> {
+        let cause = match self.awaited_sites.first() {
+            _ if self.has_all_sites() => return None,
+            Some(site) => format!("{} sites have not reported, including {site}", self.awaited_sites.len()),
+            None if self.roster.is_empty() => "no site has reported".into(),
+            None => "no site has returned the last decision on some other site".into(),
+        };
+        Some(match self.has_majority {
+            true => format!("{cause}; the recovery ends {} s after over half had reported", self.wait_ms / 1000),
+            false => format!("{cause}; the recovery needs over half of the sites"),
+        })
+    }
+}
+
+/// The queries about a recovery, available on every `ReadStore`.
+pub trait RecoveryQueries: ReadStore {
+    /// Tells whether the last recovery still lacks what the holder of `key_hash` keeps. It can have ended.
+    fn is_report_due(&self, site: &SiteId, key_hash: Hash) -> StoreResult<bool> {
+        let has_recovery = RECOVERY.get_record(self, &())?.is_some() || self.get_state()?.restore.is_some();
+        Ok(has_recovery && REPORTS.get_record(self, &(key_hash, site.clone()))?.is_none())
+    }
+
+    /// Tells whether a recovery has ended, and can still skip the numbers that a site unknown to it has seen. Only the
+    /// first version of an epoch may skip.
+    fn can_skip_numbers(&self) -> StoreResult<bool> {
+        let state = self.get_state()?;
+        Ok(state.restore.is_none()
+            && RECOVERY.get_record(self, &())?.is_some()
+            && self.get_latest_version()?.is_none_or(|latest| latest.manifest.epoch < state.epoch))
+    }
+
+    /// Returns what `site` must keep, if anything.
+    fn find_restrictions(&self, site: &SiteId) -> StoreResult<Option<Restrictions>> {
+        let generation = Generation { epoch: self.get_state()?.epoch, rotation: 0 };
+        let keys =
+            UNRECORDED_ROWS.list_all(self)?.into_iter().map(|(key, _)| key).filter(|key| is_restriction_key(key));
+        let rows: Vec<Row> =
+            keys.map(|key| self.get_value(&key).map(|value| (key, value))).collect::<StoreResult<_>>()?;
+        let mut entries = self.list_witnessed_entries(site)?;
+        entries.retain(|entry| entry.position.0 == generation);
+        Ok((!rows.is_empty() || !entries.is_empty()).then_some(Restrictions { generation, rows, entries }))
+    }
+
+    /// Returns `None` outside a recovery. It reads all sites.
+    fn assess_recovery(&self) -> StoreResult<Option<RecoveryProgress>> {
+        let state = self.get_state()?;
+        state.restore.as_ref().map(|_| compute_progress(self, &state)).transpose()
+    }
+}
+
+impl<S: ReadStore + ?Sized> RecoveryQueries for S {}
+
+/// Returns the ledger's roster, updated from the statements of `generation`. Earlier ones may be forged.
+fn merge_roster(store: &(impl ReadStore + ?Sized), generation: Generation) -> StoreResult<Vec<RosterEntry>> {
+    let mut roster = BTreeMap::from_iter(ROSTER.list_all(store)?.into_iter().map(|entry| (entry.site.clone(), entry)));
+    for (_, entry) in RETURNED_ROSTER.list_all(store)?.into_iter().filter(|(signed, _)| *signed == generation) {
+        if roster.get(&entry.site).is_none_or(|known| known.position < entry.position) {
+            roster.insert(entry.site.clone(), entry);
+        }
+    }
+    Ok(roster.into_values().collect())
+}
+
+pub(crate) fn compute_progress(
+    store: &(impl ReadStore + ?Sized),
+    state: &LedgerState,
+) -> StoreResult<RecoveryProgress> {
+    let Recovery { wait_ms, best_head, has_fork } = RECOVERY.get_record(store, &())?.unwrap_or_default();
+    let roster = merge_roster(store, best_head.generation)?;
+    // The opening of a round is no decision, so an active run may have opened one more than it has closed.
+    let last_round = RUNS.get_record(store, &state.last_run)?.map_or(0, |run| {
+        run.first_round + u64::from(run.count_closed_rounds()) - u64::from(run.status != RunStatus::Running)
+    });
+    let last_round = last_round.max(state.last_round);
+    let mut reports = BTreeMap::<SiteId, Vec<_>>::new();
+    for (site, key_hash, history) in REPORTS.list_all(store)? {
+        reports.entry(site).or_default().push((key_hash, history));
+    }
+
+    let mut has_lost_numbers = has_fork || best_head.records != state.chain.records;
+    let (mut awaited_sites, mut reported_count, mut has_lost_rounds) = (Vec::new(), 0, false);
+    for entry in roster.iter().filter(|entry| entry.status.receives_releases()) {
+        let mut own_reports = reports.get(&entry.site).into_iter().flatten();
+        match own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash)) {
+            Some((_, SiteHistory { version, round, release })) => {
+                reported_count += 1;
+                has_lost_numbers |= *version > state.latest_version || *release > state.last_release;
+                has_lost_rounds |= *round > last_round;
+            }
+            None => awaited_sites.push(entry.site.clone()),
+        }
+    }
+    let digest = roster.iter().fold(Hash::default(), |digest, entry| entry.toggle_in_digest(digest));
+    let is_roster_complete = digest == best_head.roster_digest;
+    let known_count = reported_count + awaited_sites.len();
+    let enrolled_count =
+        if is_roster_complete { known_count } else { known_count.max(best_head.enrolled_count as usize) };
+    let has_majority = 2 * reported_count > enrolled_count;
+    Ok(RecoveryProgress {
+        awaited_sites,
+        has_majority,
+        is_roster_complete,
+        has_lost_numbers,
+        has_lost_rounds,
+        wait_ms,
+        roster,
+        last_round,
+    })
+}

@@ -1,0 +1,250 @@
+//! `pessimist recover`, which writes a new epoch's credentials and data into the cluster directory.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use pessimist_coordinator::{BackupSummary, NodeConfig, RecoverySource};
+use pessimist_ledger::{MAX_EPOCH, Queries};
+use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role, Root};
+use pessimist_protocol::{Client, ClientOptions};
+use serde_json::json;
+use tokio::net::TcpStream;
+
+use super::members::list_api_addresses;
+use super::setup::{
+    ClusterDirectory, Staging, advise_on_root, check_distinct, lock_cluster_directory, read_task_archive,
+};
+use super::values::{NodeAddress, parse_duration};
+use super::{Connection, run_to_completion};
+use crate::local::read_local_replicas;
+use crate::output::Output;
+use crate::recovery::{describe_versions, parse_local_path};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A backup, a copy of a stopped replica's data directory, or its `consensus.replaced-*`
+    #[arg(required_unless_present = "force", value_parser = parse_local_path)]
+    source: Option<PathBuf>,
+    /// The replicas, which must all start. The default is those of SOURCE. Sites dial the earlier addresses
+    #[arg(value_name = "NAME=HOST:PORT")]
+    replicas: Vec<NodeAddress>,
+    /// Only rehearse the recovery and audit SOURCE; this opens no socket and needs only root/backup-key.txt
+    #[arg(long, conflicts_with_all = ["replicas", "epoch"])]
+    verify: bool,
+    /// End the running cluster's recovery now; without over half of the sites, an earlier cluster may continue
+    #[arg(long, conflicts_with_all = ["source", "verify", "epoch"])]
+    force: bool,
+    /// The cluster directory, which needs only its `root`
+    #[arg(long, default_value = "cluster")]
+    directory: PathBuf,
+    /// How long to wait for the other sites once over half have reported
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = parse_duration)]
+    wait: Duration,
+    /// The new epoch, if the sites have seen a later one than SOURCE and `root` have
+    #[arg(long)]
+    epoch: Option<u64>,
+    /// The task directory, for a SOURCE of release 0.3.0 or earlier that has none
+    #[arg(long, value_name = "DIRECTORY")]
+    task: Option<PathBuf>,
+    /// How long each certificate is valid
+    #[arg(long, value_name = "DURATION", default_value = "365d", value_parser = parse_duration)]
+    certificate_lifetime: Duration,
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    run_to_completion(async {
+        let Some(path) = &arguments.source else {
+            arguments.connection.create_client().await?.finish_restore(true).await?;
+            return arguments
+                .output
+                .print_result(&json!({"is_restoring": false}), || "No recovery is in progress now.".into());
+        };
+        let source = RecoverySource::open_path(path, &arguments.directory.join("root"))?;
+        if arguments.verify {
+            verify_source(&source, arguments.output).await
+        } else {
+            recover_cluster(&source, &arguments).await
+        }
+    })
+}
+
+async fn verify_source(source: &RecoverySource, output: Output) -> anyhow::Result<()> {
+    let (summary, mut violations) = source.verify_contents().await?;
+    violations.extend(summary.missing_models.iter().map(|hash| format!("the model {hash} is missing or damaged")));
+    let mut report = json!(summary);
+    report["violations"] = json!(violations);
+    output.print_result(&report, || {
+        let (versions, model_count) = (describe_versions(summary.latest_version), summary.model_count);
+        let lines = violations.iter().map(|violation| format!("violation: {violation}\n"));
+        lines
+            .chain([format!("Checked {versions} and {model_count} models. Violations: {}.", violations.len())])
+            .collect()
+    })?;
+    ensure!(violations.is_empty(), "the verification failed");
+    Ok(())
+}
+
+async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyhow::Result<()> {
+    let path = &arguments.directory;
+    let saved_authority = source.find_authority()?;
+    if saved_authority.is_some() {
+        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
+    }
+    let _lock = lock_cluster_directory(path)?;
+    let authority_path = path.join("authority");
+    let previous =
+        if authority_path.exists() { Some(Authority::load_directory(&authority_path)?) } else { saved_authority };
+    let local_replicas = read_local_replicas(path)?;
+    let replicas = select_replicas(source, &arguments.replicas)?;
+    let nodes =
+        local_replicas.clone().unwrap_or_else(|| replicas.iter().map(|replica| replica.to_config(false)).collect());
+    check_distinct(&nodes)?;
+    if let Some(previous) = &previous {
+        check_no_working_cluster(previous, path, &nodes).await?;
+    }
+    let (root, authority) = create_authority(source, arguments, previous.as_ref())?;
+    let (epoch, wait_ms) = (authority.get_generation().epoch, arguments.wait.as_millis() as u64);
+    let cluster =
+        ClusterDirectory { path: path.clone(), authority, certificate_lifetime: arguments.certificate_lifetime };
+
+    let staging = cluster.begin_staging(&root)?;
+    let get_directory = |name: &str| if local_replicas.is_some() { name.into() } else { Path::new("nodes").join(name) };
+    // `pessimist local` writes its credentials and configurations itself.
+    if local_replicas.is_none() {
+        stage_credentials(source, arguments, &cluster, &staging, &replicas)?;
+    }
+    let data_directories: Vec<_> = nodes
+        .iter()
+        .map(|node| (node.clone(), staging.get_path().join(get_directory(&node.name)).join("data")))
+        .collect();
+    let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
+    cluster.install_staging(staging)?;
+    if previous.is_some_and(|previous| !previous.has_root()) {
+        advise_on_root(path);
+    }
+    print_summary(&summary, nodes.iter().map(|node| path.join(get_directory(&node.name))).collect(), arguments.output)
+}
+
+fn select_replicas(source: &RecoverySource, listed: &[NodeAddress]) -> anyhow::Result<Vec<NodeAddress>> {
+    let replicas = match listed {
+        [] => source.list_replicas()?.iter().map(|(name, address)| format!("{name}={address}").parse()).collect(),
+        listed => anyhow::Ok(listed.to_vec()),
+    }?;
+    ensure!(!replicas.is_empty(), "SOURCE has no ledger yet; use a backup, or another replica's data directory");
+    let revoked_identities = source.ledger.list_revoked_identities()?;
+    for NodeAddress { name, .. } in &replicas {
+        ensure!(
+            !revoked_identities.contains(&Identity::new(Role::Node, name).to_string()),
+            "node {name} is revoked; choose another name"
+        );
+    }
+    Ok(replicas)
+}
+
+/// The cluster directory would lose its access to a working cluster, and the new one would take its sites.
+async fn check_no_working_cluster(authority: &Authority, path: &Path, nodes: &[NodeConfig]) -> anyhow::Result<()> {
+    let mut addresses = Credentials::read_replica_addresses(&path.join("operator")).unwrap_or_default();
+    addresses.extend(list_api_addresses(nodes));
+    let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
+    let credentials = authority.issue_credentials(directory.path(), &identity, &addresses, Duration::from_hours(24))?;
+    // A running replica may be electing a leader.
+    let connect = |address: &String| tokio::time::timeout(Duration::from_secs(2), TcpStream::connect(address.clone()));
+    let has_listener = join_all(addresses.iter().map(connect)).await.iter().any(|result| matches!(result, Ok(Ok(_))));
+    let retry_timeout = Duration::from_secs(if has_listener { 10 } else { 0 });
+    let client = Client::new(credentials, ClientOptions { retry_timeout, ..ClientOptions::default() })?;
+    let is_working = client
+        .get_status()
+        .await
+        .is_ok_and(|status| status.state.lost_decision.is_none() && status.state.restore.is_none());
+    ensure!(!is_working, "the cluster is working; a replica that lost its disk rejoins when it is started");
+    Ok(())
+}
+
+fn create_authority(
+    source: &RecoverySource,
+    arguments: &Arguments,
+    previous: Option<&Authority>,
+) -> anyhow::Result<(Root, Authority)> {
+    let root_path = arguments.directory.join("root");
+    let mut root = match previous {
+        Some(previous) if !previous.has_root() && !Root::is_in_directory(&root_path) => None,
+        _ => Some(Root::load_directory(&root_path).context("a recovery needs the directory `root` in --directory")?),
+    };
+    if let Some((root, previous)) = root.as_mut().zip(previous) {
+        root.record_authority(previous)?;
+    }
+    let last_epoch = source.ledger.get_state()?.epoch.max(root.as_ref().map_or(0, |root| root.get_generation().epoch));
+    let generation = Generation { epoch: arguments.epoch.unwrap_or(last_epoch + 1), rotation: 0 };
+    ensure!(
+        (last_epoch + 1..=MAX_EPOCH).contains(&generation.epoch),
+        "--epoch must be from {} to {MAX_EPOCH}",
+        last_epoch + 1
+    );
+    let (root, authority) = match root {
+        Some(mut root) => root.issue_authority(generation).map(|authority| (root, authority))?,
+        None => Root::generate_after(previous, generation)?,
+    };
+    source.check_cluster_id(&root.compute_cluster_id())?;
+    Ok((root, authority))
+}
+
+fn stage_credentials(
+    source: &RecoverySource,
+    arguments: &Arguments,
+    cluster: &ClusterDirectory,
+    staging: &Staging,
+    replicas: &[NodeAddress],
+) -> anyhow::Result<()> {
+    let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
+    let revoked_identities = source.ledger.list_revoked_identities()?;
+    for role in [Role::Operator, Role::Monitor] {
+        let own_identity = Credentials::read_identity(&cluster.path.join(role.as_str())).ok();
+        let numbered_names = (2..).map(|number| format!("{}-{number}", role.as_str()));
+        let names = std::iter::once(role.as_str().into()).chain(numbered_names);
+        let mut identities = own_identity.into_iter().chain(names.map(|name| Identity::new(role, name)));
+        let identity = identities
+            .find(|identity| !revoked_identities.contains(&identity.to_string()))
+            .expect("the list is finite");
+        cluster.issue_credentials(&staging.get_path().join(role.as_str()), &identity, &list_api_addresses(&nodes))?;
+    }
+    let task_archive = read_task_archive(arguments.task.clone().or(source.find_task_directory()?))?;
+    for replica in replicas {
+        let directory = staging.get_path().join("nodes").join(&replica.name);
+        cluster.write_node(&directory, replica, &nodes, task_archive.as_deref())?;
+        pessimist_coordinator::write_joined_marker(&directory.join("credentials"))?;
+        // The node's own list may name a replica, which must take part until the sites have returned its revocation.
+        Credentials::write_revoked_identities(&directory.join("credentials"), &revoked_identities)?;
+    }
+    Ok(())
+}
+
+/// Names who runs the command, for the list of changes.
+fn describe_user() -> String {
+    let user = ["SUDO_USER", "USER", "LOGNAME"].into_iter().find_map(|name| std::env::var(name).ok());
+    format!("{} with the root key", user.as_deref().unwrap_or("a user"))
+}
+
+fn print_summary(summary: &BackupSummary, directories: Vec<PathBuf>, output: Output) -> anyhow::Result<()> {
+    for hash in &summary.missing_models {
+        tracing::warn!(%hash, "SOURCE has no valid copy of this model; a replica or a site may have one");
+    }
+    let mut report = json!(summary);
+    report["directories"] = json!(directories);
+    output.print_result(&report, || {
+        let lines: String = directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect();
+        format!(
+            "{lines}Each has {} as epoch {}. Copy it over its replica's directory, and start all replicas.\n\
+             Runs resume when the sites have returned the later decisions; see `pessimist status`. Releases are then \
+             held until `pessimist releases resume`.",
+            describe_versions(summary.latest_version),
+            summary.epoch
+        )
+    })
+}

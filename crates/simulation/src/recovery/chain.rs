@@ -1,0 +1,403 @@
+//! An exhaustive model of `pessimist recover`, in which three sites select a chain of decisions.
+//!
+//! Every earlier cluster keeps running, and a recovery may start from any backup. With three sites, each keeps every
+//! roster entry, so enrolments and revocations are records like the others. The ledger's tests cover what a losing
+//! chain contributes.
+
+use std::collections::BTreeSet;
+
+use stateright::{Model, Property};
+
+const SITE_COUNT: u8 = 3;
+const EPOCH_STRIDE: u8 = 10;
+/// The site that lies, if one does.
+const LYING_SITE: u8 = 0;
+
+/// A weakened rule. Each one must lead to a violation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum ChainFlaw {
+    /// A recovery ends with one report.
+    NoMajority,
+    /// Numbers continue although a site is silent.
+    NoSkip,
+    /// Numbers continue although a site has seen a version whose record it has not stored.
+    NoReportedNumbers,
+    /// The longest chain wins, whatever its epoch.
+    NoEpochRank,
+    /// The longest chain of an epoch wins, whatever its rotation.
+    NoRotationRank,
+    /// A site that has reported still accepts earlier epochs.
+    NoFence,
+    /// Sites train before they have stored the first record of the epoch.
+    EarlyRound,
+    /// The recovery waits for the sites of its backup, and not for those of the winning chain.
+    BackupRoster,
+}
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct ChainModel {
+    #[arg(long = "versions")]
+    pub version_limit: u8,
+    #[arg(long = "recoveries")]
+    pub recovery_limit: u8,
+    /// The number of sites that are enrolled at the start.
+    #[arg(long = "enrolled", default_value_t = SITE_COUNT)]
+    pub enrolled_count: u8,
+    /// The number of later enrolments and revocations.
+    #[arg(long = "roster-changes", default_value_t = 0)]
+    pub roster_change_limit: u8,
+    /// One site breaks its promises, hides records and numbers, and signs with a key that a rotation has replaced.
+    #[arg(long = "lying-site")]
+    pub has_lying_site: bool,
+    /// A recovery may use an epoch again, as with an outdated copy of the root's directory.
+    #[arg(long = "outdated-root")]
+    pub has_outdated_root: bool,
+    #[arg(long)]
+    pub flaw: Option<ChainFlaw>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Authority {
+    epoch: u8,
+    rotation: u8,
+    /// Distinguishes two recoveries with one epoch.
+    cluster_id: u8,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Decision {
+    Publish {
+        version: u8,
+    },
+    /// Enrols or revokes the site.
+    ToggleSite(u8),
+    Rotate,
+    FinishRecovery {
+        next_version: u8,
+    },
+    Forge,
+}
+
+type Record = (Authority, Decision);
+type Chain = Vec<Record>;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Site {
+    trusted: Authority,
+    chain: Chain,
+    highest_version: u8,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Recovery {
+    authority: Authority,
+    backup_roster: u8,
+    best_chain: Chain,
+    /// A bit for each site, like a roster.
+    reported_sites: u8,
+    highest_version: u8,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    sites: [Site; SITE_COUNT as usize],
+    clusters: Vec<Chain>,
+    recovery: Option<Recovery>,
+    recovery_count: u8,
+    highest_epoch: u8,
+    version_count: u8,
+    roster_change_count: u8,
+    has_rotated: bool,
+    /// The versions that honest sites have seen.
+    seen_versions: BTreeSet<Record>,
+    /// What honest sites that were over half of the roster have stored.
+    stable_records: BTreeSet<Record>,
+    has_received_older_version: bool,
+    has_lost_stable_record: bool,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Action {
+    Decide {
+        cluster: usize,
+        decision: Decision,
+    },
+    /// The site sees the cluster's latest version, and stores the first `length` records unless it crashes.
+    Poll {
+        cluster: usize,
+        site: u8,
+        length: Option<usize>,
+    },
+    StartRecovery {
+        cluster: usize,
+        backup_length: usize,
+        epoch: u8,
+    },
+    Report {
+        site: u8,
+    },
+    /// The lying site returns its first `length` records, followed by forged ones if `is_forged`.
+    ReportFalsely {
+        length: usize,
+        is_forged: bool,
+    },
+    AbandonRecovery,
+    FinishRecovery,
+}
+
+fn get_authority(chain: &[Record]) -> Authority {
+    chain.last().map_or_else(Authority::default, |(authority, _)| *authority)
+}
+
+fn get_next_version(chain: &[Record]) -> u8 {
+    let find_next = |(_, decision): &Record| match *decision {
+        Decision::Publish { version } => Some(version + 1),
+        Decision::FinishRecovery { next_version } => Some(next_version),
+        _ => None,
+    };
+    chain.iter().rev().find_map(find_next).unwrap_or(1)
+}
+
+fn list_sites(roster: u8) -> impl Iterator<Item = u8> {
+    (0..SITE_COUNT).filter(move |site| roster >> site & 1 == 1)
+}
+
+impl ChainModel {
+    fn has_flaw(&self, flaw: ChainFlaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn is_honest(&self, site: u8) -> bool {
+        !self.has_lying_site || site != LYING_SITE
+    }
+
+    fn get_roster(&self, chain: &[Record]) -> u8 {
+        chain.iter().fold((1 << self.enrolled_count) - 1, |roster, (_, decision)| match decision {
+            Decision::ToggleSite(site) => roster ^ 1 << site,
+            _ => roster,
+        })
+    }
+
+    fn get_rank(&self, chain: &[Record]) -> (u8, u8, usize) {
+        let Authority { epoch, rotation, .. } = get_authority(chain);
+        let get_counter = |counter, flaw| if self.has_flaw(flaw) { 0 } else { counter };
+        (get_counter(epoch, ChainFlaw::NoEpochRank), get_counter(rotation, ChainFlaw::NoRotationRank), chain.len())
+    }
+
+    fn accepts_cluster(&self, state: &State, site: u8, offered: Authority) -> bool {
+        let trusted = state.sites[usize::from(site)].trusted;
+        offered == trusted
+            || (offered.epoch, offered.rotation) > (trusted.epoch, trusted.rotation)
+            || !self.is_honest(site)
+            || self.has_flaw(ChainFlaw::NoFence)
+    }
+
+    /// A round needs the uploads of 60% of the roster, each of which has stored the epoch's first record
+    /// and the last roster change.
+    fn has_quorum(&self, state: &State, chain: &[Record]) -> bool {
+        let roster = self.get_roster(chain);
+        let is_required = |(_, decision): &Record| match decision {
+            Decision::FinishRecovery { .. } => !self.has_flaw(ChainFlaw::EarlyRound),
+            decision => matches!(decision, Decision::ToggleSite(_)),
+        };
+        let length = chain.iter().rposition(is_required).map_or(0, |index| index + 1);
+        let is_current = |site: &u8| state.sites[usize::from(*site)].chain.starts_with(&chain[..length]);
+        roster != 0 && 5 * list_sites(roster).filter(is_current).count() >= 3 * roster.count_ones() as usize
+    }
+
+    fn list_cluster_actions(&self, state: &State, cluster: usize, actions: &mut Vec<Action>) {
+        let chain = &state.clusters[cluster];
+        let mut add_decision = |decision| actions.push(Action::Decide { cluster, decision });
+        if state.version_count < self.version_limit && self.has_quorum(state, chain) {
+            add_decision(Decision::Publish { version: get_next_version(chain) });
+        }
+        if state.roster_change_count < self.roster_change_limit {
+            (0..SITE_COUNT).map(Decision::ToggleSite).for_each(&mut add_decision);
+        }
+        if self.has_lying_site && !state.has_rotated {
+            add_decision(Decision::Rotate);
+        }
+        let authority = get_authority(chain);
+        for site in list_sites(self.get_roster(chain)).filter(|&site| self.accepts_cluster(state, site, authority)) {
+            let stored = &state.sites[usize::from(site)].chain;
+            // A page never shortens the site's chain, unless the cluster lacks its last record.
+            let min_length =
+                if chain.starts_with(stored) { stored.len() + 1 } else { count_common_records(chain, stored) + 1 };
+            let lengths = (min_length..=chain.len()).map(Some).chain([None]);
+            actions.extend(lengths.map(|length| Action::Poll { cluster, site, length }));
+        }
+        if state.recovery.is_none() && state.recovery_count < self.recovery_limit {
+            for backup_length in 0..=chain.len() {
+                let epochs = match self.has_outdated_root {
+                    true => get_authority(&chain[..backup_length]).epoch + 1..=state.highest_epoch + 1,
+                    false => state.highest_epoch + 1..=state.highest_epoch + 1,
+                };
+                actions.extend(epochs.map(|epoch| Action::StartRecovery { cluster, backup_length, epoch }));
+            }
+        }
+    }
+
+    fn list_recovery_actions(&self, state: &State, recovery: &Recovery, actions: &mut Vec<Action>) {
+        actions.push(Action::AbandonRecovery);
+        for site in list_sites(!recovery.reported_sites) {
+            let Site { trusted, chain, .. } = &state.sites[usize::from(site)];
+            if !self.is_honest(site) {
+                actions.extend((0..=chain.len()).map(|length| Action::ReportFalsely { length, is_forged: false }));
+                // Until over half of the sites have the rotation, the stolen key is as good as a replica's.
+                let is_stable_rotation =
+                    |record: &Record| record.1 == Decision::Rotate && state.stable_records.contains(record);
+                actions.extend(
+                    chain
+                        .iter()
+                        .position(is_stable_rotation)
+                        .map(|length| Action::ReportFalsely { length, is_forged: true }),
+                );
+            } else if recovery.authority.epoch > trusted.epoch {
+                actions.push(Action::Report { site });
+            }
+        }
+        let roster = self.get_awaited_roster(recovery);
+        let reported_count = (recovery.reported_sites & roster).count_ones();
+        if 2 * reported_count > roster.count_ones() || reported_count > 0 && self.has_flaw(ChainFlaw::NoMajority) {
+            actions.push(Action::FinishRecovery);
+        }
+    }
+
+    fn get_awaited_roster(&self, recovery: &Recovery) -> u8 {
+        if self.has_flaw(ChainFlaw::BackupRoster) {
+            recovery.backup_roster
+        } else {
+            self.get_roster(&recovery.best_chain)
+        }
+    }
+
+    fn poll_cluster(&self, state: &mut State, chain: &[Record], site_index: u8, length: Option<usize>) {
+        let site = &mut state.sites[usize::from(site_index)];
+        site.trusted = get_authority(chain);
+        if let Some(length) = length {
+            site.chain = chain[..length].to_vec();
+        }
+        if !self.is_honest(site_index) {
+            return;
+        }
+        let version = get_next_version(chain) - 1;
+        state.has_received_older_version |= version < site.highest_version;
+        site.highest_version = version;
+        state.seen_versions.extend(chain.iter().filter(|(_, decision)| matches!(decision, Decision::Publish { .. })));
+        for (index, record) in chain.iter().enumerate() {
+            let has_stored = |site: &u8| {
+                let Site { trusted, chain: stored, .. } = &state.sites[usize::from(*site)];
+                self.is_honest(*site) && trusted.cluster_id == record.0.cluster_id && stored.get(index) == Some(record)
+            };
+            let roster = self.get_roster(&chain[..=index]);
+            if 2 * list_sites(roster).filter(has_stored).count() > roster.count_ones() as usize {
+                state.stable_records.insert(*record);
+            }
+        }
+    }
+
+    fn record_report(&self, state: &mut State, site: u8, chain: Chain, highest_version: u8) -> Option<()> {
+        let recovery = state.recovery.as_mut()?;
+        if self.get_rank(&chain) > self.get_rank(&recovery.best_chain) {
+            recovery.best_chain = chain;
+        }
+        recovery.reported_sites |= 1 << site;
+        recovery.highest_version = recovery.highest_version.max(highest_version);
+        Some(())
+    }
+
+    fn finish_recovery(&self, state: &mut State, recovery: Recovery) {
+        let has_all_sites = self.get_awaited_roster(&recovery) & !recovery.reported_sites == 0;
+        let Recovery { authority, best_chain: mut chain, highest_version, .. } = recovery;
+        let is_continued = (has_all_sites || self.has_flaw(ChainFlaw::NoSkip))
+            && (highest_version < get_next_version(&chain) || self.has_flaw(ChainFlaw::NoReportedNumbers));
+        let next_version = if is_continued { get_next_version(&chain) } else { authority.epoch * EPOCH_STRIDE + 1 };
+        state.has_lost_stable_record |= state.stable_records.iter().any(|record| !chain.contains(record));
+        // A skip repeats a model under the first new number, without a round.
+        let decision = match is_continued {
+            true => Decision::FinishRecovery { next_version },
+            false => Decision::Publish { version: next_version - 1 },
+        };
+        chain.push((authority, decision));
+        state.clusters.push(chain);
+    }
+}
+
+fn count_common_records(left: &[Record], right: &[Record]) -> usize {
+    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+}
+
+impl Model for ChainModel {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { clusters: vec![Chain::new()], ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        (0..state.clusters.len()).for_each(|cluster| self.list_cluster_actions(state, cluster, actions));
+        if let Some(recovery) = &state.recovery {
+            self.list_recovery_actions(state, recovery, actions);
+        }
+    }
+
+    fn next_state(&self, previous: &State, action: Action) -> Option<State> {
+        let mut state = previous.clone();
+        match action {
+            Action::Decide { cluster, decision } => {
+                let mut authority = get_authority(&state.clusters[cluster]);
+                authority.rotation += u8::from(decision == Decision::Rotate);
+                state.clusters[cluster].push((authority, decision));
+                state.has_rotated |= decision == Decision::Rotate;
+                state.version_count += u8::from(matches!(decision, Decision::Publish { .. }));
+                state.roster_change_count += u8::from(matches!(decision, Decision::ToggleSite(_)));
+            }
+            Action::Poll { cluster, site, length } => {
+                self.poll_cluster(&mut state, &previous.clusters[cluster], site, length)
+            }
+            Action::StartRecovery { cluster, backup_length, epoch } => {
+                state.recovery_count += 1;
+                state.highest_epoch = state.highest_epoch.max(epoch);
+                let best_chain = state.clusters[cluster][..backup_length].to_vec();
+                let authority = Authority { epoch, rotation: 0, cluster_id: state.recovery_count };
+                let backup_roster = self.get_roster(&best_chain);
+                state.recovery =
+                    Some(Recovery { authority, backup_roster, best_chain, reported_sites: 0, highest_version: 0 });
+            }
+            Action::Report { site } => {
+                let Site { chain, highest_version, .. } = previous.sites[usize::from(site)].clone();
+                state.sites[usize::from(site)].trusted = previous.recovery.as_ref()?.authority;
+                self.record_report(&mut state, site, chain, highest_version)?;
+            }
+            Action::ReportFalsely { length, is_forged } => {
+                let mut chain = previous.sites[usize::from(LYING_SITE)].chain[..length].to_vec();
+                let forged_count = if is_forged { previous.clusters.iter().map(Vec::len).max()? + 1 } else { 0 };
+                chain.extend(std::iter::repeat_n((get_authority(&chain), Decision::Forge), forged_count));
+                self.record_report(&mut state, LYING_SITE, chain, 0)?;
+            }
+            Action::AbandonRecovery => state.recovery = None,
+            Action::FinishRecovery => {
+                let recovery = state.recovery.take()?;
+                self.finish_recovery(&mut state, recovery);
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a version number has one manifest", |_, state: &State| {
+                BTreeSet::from_iter(state.seen_versions.iter().map(|(_, decision)| decision)).len()
+                    == state.seen_versions.len()
+            }),
+            Property::always("no site receives an older version", |_, state: &State| !state.has_received_older_version),
+            Property::always("a record that over half of the sites stored survives", |_, state: &State| {
+                !state.has_lost_stable_record
+            }),
+            Property::always("no cluster adopts a forged record", |_, state: &State| {
+                state.clusters.iter().flatten().all(|(_, decision)| *decision != Decision::Forge)
+            }),
+        ]
+    }
+}
