@@ -79,8 +79,7 @@ class Plant:
         self.estimate_constants()
 
     def estimate_constants(self) -> None:
-        entries = self.task.get("inputs", []) + self.task.get("constraints", [])
-        if any("estimate" in entry or "soft_sensor" in entry for entry in entries):
+        if any("estimate" in entry for entry in self.task.get("inputs", [])):
             run_command(
                 self.options.pessimist, "check-log", self.task_path, "--config", self.config_path, "--write-constants"
             )

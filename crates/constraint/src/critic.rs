@@ -74,12 +74,10 @@ impl Effects<'_> {
 
     /// Returns the relevant effects of the site's actions, the largest first.
     fn list_effects(&self, outcome: Outcome) -> Vec<MergedEffect> {
-        let mut effects: Vec<_> =
-            (0..self.sample.log.action_count).filter_map(|index| self.find_effect(index, outcome)).collect();
+        let actions = (0..self.sample.log.action_count).filter(|&index| !self.sample.log.is_action_absent[index]);
+        let mut effects: Vec<_> = actions.filter_map(|index| self.find_effect(index, outcome)).collect();
         let min_size = MIN_EFFECT_FRACTION * effects.iter().map(MergedEffect::measure_size).fold(0.0, f32::max);
-        effects.retain(|effect| {
-            effect.measure_size() > min_size && !self.sample.log.is_action_absent[effect.action_index]
-        });
+        effects.retain(|effect| effect.measure_size() > min_size);
         effects.sort_by(|left, right| right.measure_size().total_cmp(&left.measure_size()));
         effects
     }
@@ -265,6 +263,11 @@ impl ConstraintCritic {
 
     pub(crate) fn list_limits(&self, action_index: usize, side: Side) -> impl Iterator<Item = &Limit> {
         self.limits.iter().filter(move |limit| (limit.action_index, limit.get_side()) == (action_index, side))
+    }
+
+    /// Returns whether the curve of a limit reads the observation.
+    pub fn reads_observation(&self, index: usize) -> bool {
+        self.limits.iter().flat_map(|limit| &limit.curve.terms).any(|(term, _)| term.observation_index == index)
     }
 
     /// Returns the controlled observations that the curves read.

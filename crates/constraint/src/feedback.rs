@@ -16,6 +16,8 @@ use crate::sample::Sample;
 const CORRECTION_PER_DELAY: f32 = 0.4;
 /// A response is slow from this time constant over its delay.
 const MIN_SLOW_RATIO: f32 = 3.0;
+/// With a known gain, strong feedback is needed less, and is used only from this ratio.
+const MIN_LAG_DOMINANT_RATIO: f32 = 10.0;
 /// A loop gain below 1 is stable with any delay, and a transport delay may be several times its usual length.
 const DELAYED_LOOP_GAIN: f32 = 0.5;
 const MAX_LOOP_GAIN: f32 = 10.0;
@@ -61,7 +63,7 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
     let changes = sample.spread_rows(16_000, 1).into_iter().map(|row| margin.values[row] - margin.values[row - 1]);
     let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
     let max_feedback_gain = MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index) / noise;
-    if is_known && (is_capacity || !is_slow) {
+    if is_known && (is_capacity || f32::from(lag.time_constant) < MIN_LAG_DOMINANT_RATIO * delay) {
         let feedback_gain = (DELAYED_LOOP_GAIN / (factor * max_gain)).min(max_feedback_gain);
         return create_loop(feedback_gain, factor * max_gain, lag.stretch_response(factor));
     }

@@ -99,8 +99,6 @@ pub struct Log {
     pub safe_ranges: Vec<SafeRange>,
     /// One for each of the task's constraints, or none in a log that was not imported.
     pub constraint_formulas: Vec<ConstraintFormulas>,
-    /// The constraints that a soft sensor gives instead. A value outside the bounds is no evidence of a violation.
-    pub estimated_constraints: Vec<LoggedConstraint>,
     /// For each row, whether `pessimist control` recorded that a policy chose its action. Empty if it never did.
     pub is_policy_action: Vec<bool>,
     /// The contracts that were proposed from this log, or stored before.
@@ -121,11 +119,6 @@ impl Log {
         self.is_policy_action.get(row) == Some(&true)
     }
 
-    /// Returns the measured constraints and then the estimated ones.
-    pub fn list_all_constraints(&self) -> impl Iterator<Item = &LoggedConstraint> + Clone {
-        self.constraints.iter().chain(&self.estimated_constraints)
-    }
-
     pub fn count_transitions(&self) -> usize {
         self.segments.iter().map(|segment| segment.get_transition_rows().len()).sum()
     }
@@ -137,11 +130,11 @@ impl Log {
             let fields = [*series_index as i64, *start_microseconds, *end_row as i64, i64::from(*is_terminal)];
             hasher.update(fields.map(i64::to_le_bytes).as_flattened());
         }
-        let constraint_bounds = self.list_all_constraints().map(|constraint| (constraint.min, constraint.max));
+        let constraint_bounds = self.constraints.iter().map(|constraint| (constraint.min, constraint.max));
         let limits = (&self.action_limits, constraint_bounds.collect::<Vec<_>>(), &self.is_observation_absent);
         hasher.update(&serde_json::to_vec(&limits).expect("plain data serializes"));
         let blocks = [&self.observations, &self.actions, &self.rewards].into_iter().chain(&self.action_bases);
-        let blocks = blocks.chain(self.list_all_constraints().map(|constraint| &constraint.values));
+        let blocks = blocks.chain(self.constraints.iter().map(|constraint| &constraint.values));
         for values in blocks.flat_map(|block| block.chunks(16_384)) {
             hasher.update(values.iter().map(|value| value.to_le_bytes()).collect::<Vec<_>>().as_flattened());
         }
@@ -194,15 +187,10 @@ impl Log {
             self.is_policy_action.extend((0..other.count_rows()).map(|row| other.has_policy_action(row)));
         }
         self.action_bases.iter_mut().zip(&other.action_bases).for_each(|(bases, other)| bases.extend(other));
-        for (constraints, others) in [
-            (&mut self.constraints, &other.constraints),
-            (&mut self.estimated_constraints, &other.estimated_constraints),
-        ] {
-            for constraint in constraints {
-                let other = others.iter().find(|other| other.name == constraint.name);
-                constraint.values.extend(other.into_iter().flat_map(|other| &other.values));
-                constraint.values.resize(self.rewards.len(), f32::NAN);
-            }
+        for constraint in &mut self.constraints {
+            let other = other.constraints.iter().find(|other| other.name == constraint.name);
+            constraint.values.extend(other.into_iter().flat_map(|other| &other.values));
+            constraint.values.resize(self.rewards.len(), f32::NAN);
         }
         self.is_observation_absent.iter_mut().zip(&other.is_observation_absent).for_each(|(own, other)| *own &= other);
         self.absent_columns.retain(|name| other.absent_columns.contains(name));
@@ -248,7 +236,6 @@ impl Log {
             constraints: self.constraints.iter().map(copy_constraint).collect(),
             safe_ranges: self.safe_ranges.clone(),
             constraint_formulas: self.constraint_formulas.clone(),
-            estimated_constraints: self.estimated_constraints.iter().map(copy_constraint).collect(),
             is_policy_action: copy_flags(&self.is_policy_action),
             signals: self.signals.clone(),
             omitted_steps: Vec::new(),

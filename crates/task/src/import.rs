@@ -13,7 +13,6 @@ use crate::read::{RawRows, SKIPPED_SERIES, read_files};
 use crate::schema::{INVALID, OUT_OF_RANGE, Slot};
 use crate::sensors::{inspect_derived_columns, inspect_logged_columns};
 use crate::settings::Settings;
-use crate::soft_sensors::{apply_soft_sensors, copy_setpoints};
 use crate::transitions::build_log;
 use crate::{ImportError, ImportErrorKind, ImportReport, Log, PlantConfig, Task, WarningKind};
 
@@ -63,7 +62,6 @@ fn import_rows(mut rows: RawRows, settings: &Settings) -> Result<(Log, ImportRep
     let mut rows = align_rows(rows, &settings.stored_signals, settings)?;
     check_reward_interval(&mut rows, settings);
     exclude_sparse_sensors(&mut rows, settings, &exported_cells);
-    let setpoints = copy_setpoints(&rows, settings);
     derive_running(&mut rows, settings);
     // Faults are marked first, so that they reach every lag, mean and difference that reads them.
     let (mut columns, contracts) = inspect_logged_columns(&mut rows, settings);
@@ -74,7 +72,6 @@ fn import_rows(mut rows: RawRows, settings: &Settings) -> Result<(Log, ImportRep
         settle_rewards(&mut rows.table, &chains, &contracts, &rows.is_absent, settings);
     }
     columns.extend(inspect_derived_columns(&mut rows, settings));
-    apply_soft_sensors(&mut rows, settings, &setpoints);
     columns.sort_by_key(|&(index, _)| index);
     rows.report.columns = columns.into_iter().map(|(_, column)| column).collect();
     let absent_fields = settings.schema.fields.iter().zip(&rows.is_absent).filter(|&(_, &is_absent)| is_absent);

@@ -27,7 +27,6 @@ mod rows;
 mod safe_ranges;
 mod sensors;
 mod settings;
-mod soft_sensors;
 mod sparse_cells;
 mod table;
 mod transitions;

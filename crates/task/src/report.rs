@@ -28,8 +28,6 @@ pub struct ImportReport {
     pub columns: Vec<ColumnReport>,
     /// Optional columns that the site lacks, and the constraints that are therefore unmeasured.
     pub absent_columns: Vec<String>,
-    /// The unmeasured constraints for which a soft sensor gives values.
-    pub estimated_constraints: Vec<String>,
     /// The sensors and meters that are still frozen at the end of the log, by their names in the task.
     pub frozen_columns: Vec<String>,
     /// The values that the log gives for the site's constants that have an `estimate` in the task. A soft sensor's

@@ -105,16 +105,11 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         values.map(|value| if value.is_finite() { value as f32 } else { f32::NAN }).collect::<Vec<_>>()
     };
     let action_bases = schema.base_slots.iter().map(|slot| slot.map(copy_column).unwrap_or_default()).collect();
-    let (mut constraints, mut estimated_constraints) = (Vec::new(), Vec::new());
-    for (index, &slot) in schema.constraint_slots.iter().enumerate() {
+    let mut constraints = Vec::new();
+    for (index, &slot) in schema.constraint_slots.iter().enumerate().filter(|&(_, &slot)| !is_absent(slot)) {
         let (min, max) = settings.constraint_bounds[index];
         let name = settings.task.constraints[index].name.clone();
-        let destination = match is_absent(slot) {
-            false => &mut constraints,
-            true if report.estimated_constraints.contains(&name) => &mut estimated_constraints,
-            true => continue,
-        };
-        destination.push(LoggedConstraint { name, min, max, values: copy_column(slot) });
+        constraints.push(LoggedConstraint { name, min, max, values: copy_column(slot) });
     }
     let get_limits = |index: usize| {
         let value = settings.task.actions[index].get_placeholder().into();
@@ -144,7 +139,6 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         constraints,
         safe_ranges,
         constraint_formulas,
-        estimated_constraints,
         is_policy_action,
         signals: proposal.clone(),
         omitted_steps,

@@ -58,4 +58,3 @@ Soft sensors:
 - A gain that depends on the conditions. Stale plants reach only half of their ceiling in summer.
 - The handover above: on `independent`, a minimum policy in the file alone still adds 1.7 and 4 points of violations at two of 12 plants.
 - Testing a constraint on the time of day in the file, by its strictest hour.
-- Import still computes the former soft-sensor estimates (`crates/task/src/soft_sensors.rs`). Only `--write-constants` and `check-log` use them.

@@ -1,5 +1,7 @@
 # Soft sensors
 
+This entry describes ec42743, which also holds its benchmark. The [constraint critic](../learner/constraint-critic.md) replaced the calibration.
+
 ## Problem
 
 A quarter of the plants in the year benchmark lack a constraint's sensor. They realized 11% of their ceiling, against 48%

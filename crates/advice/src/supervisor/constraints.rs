@@ -24,7 +24,6 @@ impl Supervisor {
         self.margins.resize_with(2 * row.constraints.len(), Margin::default);
         for (index, margin) in self.margins.iter_mut().enumerate() {
             let (value, (min, max)) = (row.constraints[index / 2], settings.constraint_bounds[index / 2]);
-            let value = if row.is_constraint_absent[index / 2] { f32::NAN } else { value };
             let distance = f64::from([value - min, max - value][index % 2]);
             if let Some(previous) = previous {
                 let compute_change =

@@ -105,7 +105,7 @@ impl Run {
         let action_ranges = normalizations.action.normalize_limits(&task.actions);
         let typical_variations = model.header.action_variations.as_ref().unwrap_or(&statistics.action_variations);
         let identifiabilities = statistics.measure_identifiabilities(typical_variations);
-        let is_monitored = log.list_all_constraints().count() >= task.constraints.len().max(1);
+        let is_monitored = log.constraints.len() >= task.constraints.len().max(1);
         let limits = if is_monitored { &MONITORED_LIMITS } else { &DEFAULT_LIMITS };
         // The critic has to see what the plant would run, also beyond the log.
         let rollout_settings = &Settings { support_limit: f32::INFINITY, ..settings.clone() };

@@ -129,9 +129,6 @@ fn format_check(
     if !report.absent_columns.is_empty() {
         writeln!(output, "\nOptional and absent at this plant: {}", report.absent_columns.join(", "))?;
     }
-    if !report.estimated_constraints.is_empty() {
-        writeln!(output, "Estimated by a soft sensor: {}", report.estimated_constraints.join(", "))?;
-    }
     if !report.estimated_constants.is_empty() {
         let constants = report.estimated_constants.iter().map(|(name, value)| format!("{name} = {value}"));
         writeln!(output, "\nEstimated from the log: {}", constants.collect::<Vec<_>>().join(", "))?;

@@ -103,7 +103,6 @@ fn copy_configuration(task: &Task, source_path: &Path, exports: &[PathBuf]) -> a
 
 fn has_estimates(task: &Task) -> bool {
     task.inputs.iter().any(|input| input.estimate.is_some())
-        || task.constraints.iter().any(|constraint| constraint.soft_sensor.is_some())
 }
 
 pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {

@@ -56,7 +56,9 @@ impl Guard {
         let count = self.ranges.len();
         for index in (0..count).filter(|&index| !self.is_integrator[index]) {
             let (variable, mean, scale) = (&self.task.observations[index], tests.means[index], tests.scales[index]);
-            if !self.is_varying(index) || (is_disturbance[index] && !has_feedback) {
+            // Without a declared role, the fleet's effects may show a response that this log alone does not.
+            let is_disturbance = is_disturbance[index] && (variable.role.is_some() || critic.reads_observation(index));
+            if !self.is_varying(index) || (is_disturbance && !has_feedback) {
                 continue;
             }
             for (side, bounds, end) in
@@ -64,7 +66,7 @@ impl Guard {
             {
                 let sign = side.get_sign();
                 // A faulty sensor must not widen a limit beyond what the log has shown.
-                if is_disturbance[index] || !critic.is_loosened_by(&tests.means, index, sign * scale) {
+                if is_disturbance || !critic.is_loosened_by(&tests.means, index, sign * scale) {
                     bounds[index] = sign
                         * (sign * (end - mean) / scale + RANGE_TOLERANCE)
                             .min(sign * self.ranges[index].exact[side as usize]);

@@ -13,7 +13,6 @@ use crate::contracts::settle_rewards;
 use crate::derive::derive_fields;
 use crate::report::convert_timestamp;
 use crate::schema::{MISSING, Slot};
-use crate::soft_sensors::estimate_live_constraints;
 use crate::table::Table;
 
 /// Steps with all expressions evaluated, for the plant and, if it lacks a column of the plant, for the policy.
@@ -38,12 +37,11 @@ impl Answerer<'_> {
     }
 
     fn derive_steps(&self, steps: &Table) -> DerivedSteps {
-        let (settings, last_row) = (self.context.settings, steps.count_rows() - 1);
+        let settings = self.context.settings;
         let chains = split_chains(steps, 0..steps.count_rows(), self.context.contracts.grid);
         let derive_table = |is_absent| {
             let mut table = steps.clone();
             chains.iter().for_each(|chain| derive_fields(&mut table, chain.clone(), settings, is_absent));
-            estimate_live_constraints(&mut table, settings, is_absent, |slot| steps.get_value(last_row, slot));
             table
         };
         DerivedSteps { tables: self.list_absent_fields().map(derive_table).collect(), chains }

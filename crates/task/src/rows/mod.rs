@@ -70,9 +70,6 @@ pub struct Row {
     pub is_constraint_absent: Vec<bool>,
     /// For each constraint, whether its reading is blank or invalid, as opposed to beyond the range on a bounded side.
     pub is_constraint_missing: Vec<bool>,
-    /// For each constraint, whether it is absent and a soft sensor gives its value in this row. Such a value never
-    /// sets `violation`. Only live rows have one.
-    pub is_constraint_estimated: Vec<bool>,
 }
 
 /// A column that the task reads from the plant.
@@ -492,11 +489,9 @@ impl RowReader {
                 }
                 slot if schema.constraint_slots.contains(&slot) => {
                     let (min, max) = self.settings.constraint_bounds[result.constraints.len()];
-                    let is_estimated = is_absent[index] && stored_value.is_finite();
-                    result.constraints.push(if is_estimated { stored_value as f32 } else { value });
+                    result.constraints.push(value);
                     result.is_constraint_absent.push(is_absent[index]);
                     result.is_constraint_missing.push(stored_value.is_nan() || stored_value == INVALID);
-                    result.is_constraint_estimated.push(is_estimated);
                     if !is_absent[index] && !(min..=max).contains(&value) {
                         result.violation.get_or_insert_with(|| match value {
                             _ if value < min => format!("{} is {value}, below its minimum of {min}", field.name),

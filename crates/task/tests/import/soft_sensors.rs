@@ -1,8 +1,8 @@
 //! Constraints that a site estimates because it lacks their sensor.
 
-use pessimist_task::{ImportReport, Log, PlantConfig, Row, RowReader, Task, WarningKind, import_log};
+use pessimist_task::{ImportReport, Log, PlantConfig, RowReader, Task, import_log};
 
-use crate::support::{find_warning, write_files};
+use crate::support::write_files;
 
 const TASK: &str = r#"
 name = "network"
@@ -34,95 +34,22 @@ fn import_text(task: &Task, text: &str, config: &str) -> (Log, ImportReport) {
     import_log(task, &paths, &parse_plant(config)).unwrap()
 }
 
-/// The flow is 2. The pump is at 3 on 30% of the rows, at 5 on 20%, and else at 9. Then a policy holds it at 2.
-fn create_log(own_row_count: usize, policy_row_count: usize) -> String {
-    let format_row = |row: usize| {
-        let own_pump = [3, 3, 3, 5, 5].get(row % 10).unwrap_or(&9);
-        let (pump, is_active) = if row < own_row_count { (own_pump, 0) } else { (&2, 1) };
-        format!("{},2,{pump},{is_active}\n", 300 * row)
-    };
-    let rows: String = (0..own_row_count + policy_row_count).map(format_row).collect();
-    format!("timestamp,flow,pump,pessimist_active\n{rows}")
-}
-
-fn estimate_constant(text: &str, config: &str) -> Option<f64> {
-    import_text(&create_task(), text, config).1.estimated_constants.get("resistance").copied()
-}
-
-fn read_live_rows(text: &str, config: &str) -> Vec<Row> {
-    let reader = RowReader::new(&create_task(), &parse_plant(config)).unwrap();
-    reader.follow_stream(text.as_bytes()).unwrap().map(Result::unwrap).collect()
-}
-
 #[test]
-fn a_log_gains_only_the_estimate_from_the_setpoint_in_force() {
+fn a_soft_sensor_has_formulas_only_if_it_reads_observations_and_is_no_measurement() {
     let text = "timestamp,flow,pump\n0,1,4\n300,2,6\n600,3,8\n";
-    let (mut log, report) = import_text(&create_task(), text, "constants.resistance = 0.5");
-    let estimate = log.estimated_constraints.pop().unwrap();
-    assert!(estimate.values[0].is_nan());
-    assert_eq!((estimate.min, &estimate.values[1..]), (1.0, &[1.75, 1.25][..]));
-    assert_eq!(report.estimated_constraints, ["pressure"]);
-    assert!(log.constraints.is_empty() && log.is_action_absent[0]);
-    for task in [create_task(), Task::parse_toml(TASK).unwrap()] {
-        let constraint_formulas = log.constraint_formulas.clone();
-        assert_eq!(log, Log { constraint_formulas, ..import_text(&task, text, "").0 });
-    }
-}
+    assert_eq!(import_text(&create_task(), text, "").0.constraint_formulas[0].soft_sensor, None);
 
-#[test]
-fn a_live_estimate_needs_the_constant_and_its_readings_and_is_no_violation() {
-    let text = "timestamp,flow,pump\n0,2,4\n300,3,5\n600,3,\n900,,5\n1200,0,5\n";
-    let rows = read_live_rows(text, "constants.resistance = 0.5");
-    let estimates: Vec<_> =
-        rows.iter().map(|row| row.is_constraint_estimated[0].then_some(row.constraints[0])).collect();
-    assert_eq!(estimates, [Some(1.75), Some(0.25), None, None, None]);
-    assert!(rows.iter().all(|row| row.violation.is_none() && row.is_constraint_absent[0] && row.is_action_absent[0]));
-    for config in ["", "constants.resistance = 0.5\nshared_columns = ['flow']"] {
-        assert!(read_live_rows(text, config).iter().all(|row| !row.is_constraint_estimated[0]), "{config}");
-    }
-    let mut reader = RowReader::new(&create_task(), &parse_plant("constants.resistance = 0.5")).unwrap();
-    assert_eq!(reader.push_values(Default::default(), "", &[("flow", 2.0), ("pump", 4.0)]).constraints, [1.75]);
-}
+    let task =
+        Task::parse_toml(&format!("{TASK}{SOFT_SENSOR}").replace("source = 'pump'", "source = '9 - flow'")).unwrap();
+    let (log, report) = import_text(&task, text, "constants.resistance = 0.5\nlimits.pressure.min = 2");
+    let formulas = &log.constraint_formulas[0];
+    let values = formulas.soft_sensor.as_ref().unwrap().each_ref().map(|formula| formula.compute_value(&[3.0]));
+    assert_eq!((values, formulas.min, formulas.soft_sensor_constant), ([6.0, 9.0], 2.0, Some(0.5)));
+    assert!(log.constraints.is_empty() && log.is_action_absent[0] && report.estimated_constants.is_empty());
 
-#[test]
-fn a_sensor_takes_precedence() {
-    let text = "timestamp,flow,pump,remote\n0,1,4,3\n300,2,6,\n";
-    let (log, _) = import_text(&create_task(), text, "constants.resistance = 0.5");
-    assert_eq!((log.constraints[0].values[0], log.estimated_constraints.len()), (3.0, 0));
-    let rows = read_live_rows(text, "constants.resistance = 0.5");
-    assert_eq!(rows[0].constraints, [3.0]);
-    assert_eq!(
-        (rows[1].violation.as_deref(), rows[1].is_constraint_estimated[0]),
-        (Some("pressure is missing"), false)
-    );
-}
-
-#[test]
-fn the_constant_is_a_low_quantile_at_the_sites_bound() {
-    let text = create_log(2_100, 0);
-    assert_eq!(estimate_constant(&text, ""), Some(1.0));
-    assert_eq!(estimate_constant(&text, "limits.pressure.min = 2"), Some(0.75));
-    let task = Task::parse_toml(&(TASK.replace("min = 1", "max = 11") + SOFT_SENSOR)).unwrap();
-    let (log, report) = import_text(&task, &text, "constants.resistance = 0.25");
-    assert_eq!((report.estimated_constants["resistance"], log.estimated_constraints[0].values[1]), (0.5, 4.25));
-}
-
-#[test]
-fn a_policys_rows_do_not_lower_the_constant() {
-    let text = create_log(2_100, 2_100);
-    assert_eq!(estimate_constant(&text, ""), Some(1.0));
-    assert_eq!(estimate_constant(&text, "constants.resistance = 0.5"), Some(1.0));
-    assert_eq!(estimate_constant(&text.replace("pessimist_active", "unused"), "constants.resistance = 1"), None);
-}
-
-#[test]
-fn a_short_or_violating_log_gives_no_constant() {
-    for (row_count, config, cause) in [(100, "", "99 of the 2000 rows"), (2_100, "limits.pressure.min = 6", "over 40%")]
-    {
-        let (_, report) = import_text(&create_task(), &create_log(row_count, 0), config);
-        assert!(report.estimated_constants.is_empty());
-        assert!(find_warning(&report, WarningKind::AbsentColumn).unwrap().contains(cause), "{:?}", report.warnings);
-    }
+    let reader = RowReader::new(&task, &parse_plant("constants.resistance = 99")).unwrap();
+    let rows: Vec<_> = reader.follow_stream(text.as_bytes()).unwrap().map(Result::unwrap).collect();
+    assert!(rows.iter().all(|row| row.violation.is_none() && row.is_constraint_absent[0]));
 }
 
 #[test]
