@@ -277,8 +277,9 @@ def merge_stale_upload_into_lost_version(events):
 
 
 def serve_restored_version(events):
-    poll = next(call for call in find_calls(events, "/v1/poll") if call["body"]["is_restoring"])
-    poll.update(request={}, body=poll["body"] | {"latest_version": 1})
+    """A recovery can end before any poll is answered."""
+    poll = find_calls_after_restore(events, "/v1/poll")[0]
+    poll.update(body=poll["body"] | {"is_restoring": True, "latest_version": 1})
 
 
 def omit_hold_after_restore(events):

@@ -33,8 +33,9 @@ from .plant import time_plant_commands
 from .processes import Runner, Timings, time_commands
 
 OPENAPI_PATH = Path(__file__).parents[2] / "docs/openapi.json"
-# `enrol`, `nodes add`, `nodes remove` and `recover --force` are timed instead.
+# `enrol`, `nodes add`, `nodes remove`, `recover --force` and `tasks` are timed instead. A discard is not timed.
 OPERATIONS_OF_COMMANDS = {"enrol_site", "add_node", "remove_node", "finish_recovery"}
+OPERATIONS_OF_COMMANDS |= {"propose_task", "activate_task", "discard_task"}
 
 
 class Size(NamedTuple):
@@ -131,6 +132,7 @@ class EndpointTimer:
         self.parameters["round"] = 1
 
     def call_remaining_reads(self) -> None:
+        self.parameters["bundle"] = json.loads(self.call_operation("list_tasks"))["active"]["bundle"]
         for operation, (method, _, _) in self.routes.items():
             if method == "GET" and operation not in self.seconds:
                 self.call_operation(operation)
@@ -165,6 +167,7 @@ def time_operator_commands(cluster: TimedCluster) -> Timings:
         *("status", "audit", "nodes list", "uploads --round 1", "uploads --site | site-0001"),
         *("sites list", "sites invite | new", "sites suspend | site-0001", "sites resume | site-0001"),
         *("sites revoke | site-0002", "runs list", "runs show | 1", "runs wait | 1", "runs start", "runs cancel"),
+        *("tasks propose | task", "tasks show", "tasks activate"),
         *("schedule set | 00:00 --time-zone UTC", "schedule show", "schedule clear"),
         *("versions list", "versions show | 1", "versions export | 1 exported.onnx", "releases list"),
         *("releases create | 2", "releases rollback", "releases withdraw", "releases hold", "releases resume"),

@@ -1,5 +1,7 @@
 # What a restore may state, and what a backup must hold
 
+This describes release 0.3.0. The [decision log](decision-log.md) has replaced all of it but the handling of pending uploads.
+
 ## Uploads that were pending in the restored state
 
 Three restores on separate machines listed 137 uploads as `rejected: run_finished` whose sites had been told `merged`.

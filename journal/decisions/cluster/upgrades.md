@@ -42,3 +42,12 @@ agent, and a key that workers lack. Only a restored ledger verifies it, so a key
 return it unchanged. Whoever holds a backup or a node's disk, and also a site's key, can still forge a version during a restore.
 
 Revocations in manifests would miss those after the last version. Sites therefore keep a separate signed list.
+
+## Ledger version 5: no mixed builds
+
+An upgrade now stops all replicas between two nights, and the support for mixed builds is deleted. A night has that gap anyway, and each new rule
+had needed a path for old peers. Old rows and log entries still decode and replay under their rules, since a killed replica has entries that are only in its log.
+`tests/operations/test_upgrade.py` opens directories and backups that releases 0.1.0, 0.2.0 and 0.3.0 wrote.
+
+A restore's commands are retired. A replica whose log still has one unapplied stops with an error, so the earlier release must end its restore first.
+Key prefix 128 is reserved for the rows of further tasks, and 44 to 47 for batches of uploads. Neither is built.
