@@ -88,6 +88,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [sampled-merge](decisions/learner/sampled-merge.md): A merge whose work does not grow with the fleet
 - [simulator](decisions/learner/simulator.md): The heating simulator and its operators
 - [site-adaptation](decisions/learner/site-adaptation.md): Each site trains its own policy
+- [site-contexts](decisions/learner/site-contexts.md): One set of weights, and an origin at each site
 - [site-policies](decisions/learner/site-policies.md): Site policies, the veto and the fleet check
 - [supervised-fleet-check](decisions/learner/supervised-fleet-check.md): A fleet check for supervised policies
 - [template-reward](decisions/learner/template-reward.md): The district heating template's reward

@@ -32,4 +32,25 @@ Two attempts at a stronger return ran on these two fleets only, so neither was a
 
 The second is the better lead, but [`battery` needed that tolerance](../../decisions/learner/learner-bias.md).
 
+## Later attempts
+
+These are the last scores on `hard`, with the peaks in brackets. Any small change redraws them: cross-fitting and the new votes alone took seed 0 from -174 to -24, and one run passed through -380 on its way to 16.
+
+| Change | Seed 0 | Seed 1 | Seed 3 |
+|---|---|---|---|
+| None, with the earlier votes | 23 (40) | 20 (32) | 24 (34) |
+| The return range shrinks with the state's distance, halved at 2 (**committed**) | 16 (40) | 0 (34) | 22 (36) |
+| That, with perturbations up to 10 and beyond the fleet's range | 12 (41) | 4 (31) | 23 (34) |
+| That, with `pessimism` 0.8 too | 21 (35) | 20 (30) | 21 (32) |
+| The committed rule with five times the range penalty | -272 (40) | 22 (32) | 11 (34) |
+| With the clipped mean wherever it points more toward the logs | 23 (40) | 6 (33) | 22 (36) |
+| With the step's decay to the power 2.5 | 35 (47) | 32 (33) | 37 (38) |
+| Halved at 2.5, with 15% more states at 6 to 16 deviations whose target is the unperturbed state's action | 41 (47) | 22 (29) | 36 (38) before a false dispute |
+
+The committed rule does not fix this. It stays because a policy that starts far from the logs now recovers: `the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs` costs 0.4 instead of 4.3 at a distance of 2.5.
+With the new votes, it took `building` from -53 to -40, `reactor` from 23 to 27, and `battery` from 50 to 46.
+
+The faster decay only stops earlier. It cost `standard` 4 points, and later nights would continue the decline. The last row is the best lead, since it bounds the feedback itself, and its curves were smooth.
+It was not run on other tasks, and without the committed rule it raised that test's cost to 9.
+
 **Test.** `policy_keeps_its_peak_score_without_a_check` is an expected failure.

@@ -44,4 +44,12 @@ All five lacked a skilled site. Two of them were run without the poor sites too,
 
 **Not tried.** Applying the limit only while the wide sites are at most a quarter of the roster. That would cover absent sites, but not a fleet of nine such logs, as in the test.
 
+## Votes by the size of the effect
+
+A site whose effect is far above its reward's noise now needs [only 15% of the typical variation](bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
+Two other such fleets rose from -3 and 32 to 24 and 38 after 30 rounds. Seed 73060 scores -84 after 8 rounds and -63 after 30, so the votes were only a part of the cause.
+
+Its first policy scores -200, and each round gains less than the one before. Removing the shared range (-83), letting the first policy go further from the median operator (-84),
+capping each site's standard deviation in the weights (-91) and sharper weights (-109) did not help.
+
 **Expected failure.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.

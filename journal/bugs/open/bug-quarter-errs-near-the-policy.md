@@ -98,14 +98,23 @@ weight too, and most others oppose it.
 
 [results.md](../../../docs/results.md#faulty-sites) has the measurement on new seeds.
 
+## A quarter that runs beyond the optimum
+
+Its operators' range included the error, so the dispute never began. A state now also counts as disputed inside that range, beyond 1.5 standard deviations from the other three quarters' means,
+and there the action returns to that narrower range. Three `unmetered-shortfall` fleets scored 44 with and without this and the new votes.
+
+A first version used the narrower range for every disputed action and for the rule of one opposed site. That disputed the pressure of a clean `hard` fleet, which fell from 35 to -42.
+Replacing the shared range by a cap on each site's standard deviation took one of two faulty fleets from 51 to -830, so the shared range stays.
+
 ## Still open
 
 - Faulty sites with skilled operators and ordinary exploration have no wide minority. With the simulator's exploration changed to that, six fleets scored -149 to 46 without a dispute.
-  The new dispute repaired the worst, but one at -49 stayed below its limit. A dispute also needs an overshoot, which the fleet check can release.
-- If the faulty operators themselves run beyond the optimum, their range includes the error. Where no honest site has logged the optimum, the uploads
-  equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.
+  The new dispute repaired the worst, but one at -49 stayed below its limit. That was not measured again. A dispute also needs an overshoot, which the fleet check can release.
+- Where no honest site's log shows the loss, the uploads equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.
 
 **Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`, `a_dispute_outlasts_a_refusal_and_ends_with_its_run`,
-`one_opposed_site_disputes_an_action_that_only_a_quarter_has_logged` and
+`one_opposed_site_disputes_an_action_that_only_a_quarter_has_logged`, `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`,
+`a_quarter_with_a_small_error_leaves_the_policy_above_the_honest_operators` and
 `rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator`, whose fleet scored -2479 before.
-So does `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`.
+
+**Expected failure.** `a_quarter_beside_noisy_honest_rewards_leaves_the_policy_above_the_honest_operators`.

@@ -1,8 +1,9 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** Without constants that describe the designs, the shared `policy.onnx` is only about as good as
-unlike plants' own operators, and cost 80% more at the worst plant. Run the site policies. It lost to the best operator in six of
-six fleets of six unlike plants, and can on `building`, Hopper and PID logs.
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints and each site's context, and is then little better than the best operator on
+`field`. `policy.onnx`, which has no context, is far worse there. Run the site policies. The shared policy can also lose to the best operator on `building`, Hopper and PID logs.
+
+[Site contexts](../../decisions/learner/site-contexts.md) have replaced the bias toward the margin that is described below, and its test.
 
 Covers K21, J4 and J43. Found by testers of release 0.2.0, and by reading its journal.
 

@@ -61,12 +61,6 @@ pub(crate) struct Header {
     pub site_constants: Vec<usize>,
     /// The standard deviation of each logged action at a typical site, in raw units.
     pub action_variations: Option<Vec<f32>>,
-    /// See [`GlobalModel::get_effect_signs`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub effect_signs: Vec<f32>,
-    /// See [`GlobalModel::get_majority_effect_signs`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub majority_effect_signs: Vec<f32>,
     #[serde(default)]
     pub constraints: FleetConstraints,
     /// The raw offset from a site's origin that an output of 1 stands for. It is empty unless the network is relative.
@@ -98,8 +92,6 @@ impl GlobalModel {
             coverage: None,
             site_constants: Vec::new(),
             action_variations: None,
-            effect_signs: Vec::new(),
-            majority_effect_signs: Vec::new(),
             constraints: Default::default(),
             action_units: Vec::new(),
             settings: settings.clone(),
@@ -114,8 +106,6 @@ impl GlobalModel {
     pub fn convert_to_task(&self, task: &Task, indices: &[usize]) -> Result<Self, Error> {
         let (task_hash, observations, actions) = (task.compute_hash(), task.observations.clone(), task.actions.clone());
         let mut header = Header { task_hash, observations, actions, ..self.header.clone() };
-        // `task` may have another reward, so its first merge measures the signs again.
-        (header.effect_signs, header.majority_effect_signs) = (Vec::new(), Vec::new());
         let intersect_ranges = |(earlier, current): (Variable, &Variable)| {
             let [min, max] = [earlier.min.max(current.min), earlier.max.min(current.max)];
             if min < max && self.is_trained() { [min, max] } else { [current.min, current.max] }
@@ -196,25 +186,6 @@ impl GlobalModel {
     /// Returns [`Task::compute_hash`] of the task that the model is for.
     pub fn get_task_hash(&self) -> &str {
         &self.header.task_hash
-    }
-
-    /// Returns, for each action, the sign of its effect on the reward at most sites of the last merge, or 0. It is empty
-    /// if no merge has recorded them.
-    pub fn get_effect_signs(&self) -> &[f32] {
-        &self.header.effect_signs
-    }
-
-    pub fn set_effect_signs(&mut self, signs: &[f32]) {
-        self.header.effect_signs = signs.to_vec();
-    }
-
-    /// Like [`Self::get_effect_signs`], but each sign is of the last merge in which enough sites showed that action's effect.
-    pub fn get_majority_effect_signs(&self) -> &[f32] {
-        &self.header.majority_effect_signs
-    }
-
-    pub fn set_majority_effect_signs(&mut self, signs: &[f32]) {
-        self.header.majority_effect_signs = signs.to_vec();
     }
 
     /// Returns the shared policy without a context, in raw units. Its metadata holds `task_hash` and, after the first

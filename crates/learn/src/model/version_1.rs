@@ -48,8 +48,6 @@ pub fn parse_description(json: &str) -> serde_json::Result<(Architecture, Header
         coverage: stored.coverage,
         site_constants: Vec::new(),
         action_variations: None,
-        effect_signs: Vec::new(),
-        majority_effect_signs: Vec::new(),
         constraints: Default::default(),
         action_units: Vec::new(),
         settings: Settings::default(),

@@ -353,3 +353,24 @@ fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_o
     let cost = measure_cost(&model.get_policy());
     assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }
+
+/// See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
+#[test]
+fn a_quarter_with_a_small_error_leaves_the_policy_above_the_honest_operators() {
+    let logs = generate_logs_with_wrong_optimum(-3.0, 6.0);
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let cost = measure_cost(&model.get_policy());
+    assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
+}
+
+/// The honest sites see no loss at their own setpoints, and their rewards are too noisy to show one beyond them. See
+/// `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
+#[test]
+#[should_panic(expected = "the policy loses to the honest operators")]
+fn a_quarter_beside_noisy_honest_rewards_leaves_the_policy_above_the_honest_operators() {
+    let (mut logs, mut rng) = (generate_logs_with_wrong_optimum(-6.0, 12.0), ChaCha8Rng::seed_from_u64(0));
+    logs[3..].iter_mut().flat_map(|log| &mut log.rewards).for_each(|reward| *reward += rng.random_range(-150.0..150.0));
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let cost = measure_cost(&model.get_policy());
+    assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
+}
