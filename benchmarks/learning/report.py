@@ -10,11 +10,11 @@ from .experiments import PROBLEMS, UNLIKE_FLEETS, VARIANTS
 Result = dict[str, Any]
 HEADER = """\
 Normalized scores are 0 at the best operator and 100 at the oracle policy; a task without one shows the percent gained.
-Views: the global policy for each site's size and sensors. Loss: the fall from the same fleet without its faulty sites'
+Shared: with each site's context on a generated fleet. Loss: the fall from the same fleet without its faulty sites'
 logs, in the same points. A cell with brackets has the mean and the range over the seeds.
 
 | Problem | Variant | Seeds \
-| Shared | Views | Adapted | Single site | First night | Loss | Faulty flagged | Honest flagged | GB |
+| Shared | No context | Adapted | Single site | First night | Loss | Faulty flagged | Honest flagged | GB |
 |---|---|---|---|---|---|---|---|---|---|---|---|"""
 UNLIKE_HEADER = """
 Changes against the plants' own operators, as means over the plants: cost in percent, and violations in points.
@@ -49,7 +49,7 @@ def list_cells(results: dict[str, Result], clean_results: dict[str, Result]) -> 
         str(len(runs)),
         *(
             format_values([normalize_score(run[key], run) for run in runs if run[key] is not None])
-            for key in ("score", "site_view_score", "site_scaled_score", "best_single_site")
+            for key in ("score", "context_free_score", "site_scaled_score", "best_single_site")
         ),
         format_values([normalize_score(run["night_scores"][0], run) for run in runs if len(run["night_scores"]) > 1]),
         format_values(

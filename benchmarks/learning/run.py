@@ -52,9 +52,9 @@ def run_experiment(binary: Path, experiment: Experiment, directory: Path) -> Res
         return run_nights(binary, experiment, options + FLEETS[problem].split())
     if problem in UNLIKE_FLEETS:
         fleet = UnlikeFleet(*UNLIKE_FLEETS[problem], experiment.seed, binary, directory)
-        policy_path, proposal_directory = directory / "policy.onnx", directory / "proposals"
-        options += [str(directory), f"--policy-output={policy_path}", f"--proposal-output={proposal_directory}"]
-        return run_nights(binary, experiment, options) | fleet.score_policies(policy_path, proposal_directory)
+        output_directory, proposal_directory = directory / "out", directory / "proposals"
+        options += [str(directory), f"--output={output_directory}", f"--proposal-output={proposal_directory}"]
+        return run_nights(binary, experiment, options) | fleet.score_policies(output_directory, proposal_directory)
     for command in experiment.list_generator_commands(directory):
         subprocess.run(command, cwd=directory, stdout=subprocess.DEVNULL, check=True)
     ceiling = json.loads((directory / "held-out.json").read_text()).get("ceiling")

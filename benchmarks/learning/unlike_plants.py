@@ -98,9 +98,9 @@ class UnlikeFleet:
             results.append((sum(daily["cost"]), 100 * sum(daily["violation"]) / (DAY_COUNT * STEPS_PER_DAY)))
         return results
 
-    def score_policies(self, shared_path: Path, proposal_directory: Path) -> Table:
+    def score_policies(self, output_directory: Path, proposal_directory: Path) -> Table:
         return {
             "own": self.measure_plants(None),
-            "shared": self.measure_plants([shared_path] * SITE_COUNT),
+            "shared": self.measure_plants([output_directory / f"sites/{site.id}/shared.onnx" for site in self.sites]),
             "adapted": self.measure_plants([proposal_directory / f"{site.id}.onnx" for site in self.sites]),
         }
