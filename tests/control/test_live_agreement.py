@@ -49,7 +49,8 @@ async def test_live_advice_equals_that_of_control_after_an_operators_setpoint(mo
 
     statuses = [row["pessimist_status"] for row in recorded_rows]
     assert [answer["status"] for answer in answers] == statuses
-    assert len(statuses) == STEP_COUNT and "ok" in statuses and statuses[11] not in ("ok", "limited")
+    is_advised = [status in ("ok", "limited") for status in statuses]
+    assert len(statuses) == STEP_COUNT and all(is_advised[1:11]) and not is_advised[11]
     expected = [float(row["pessimist_advice_setpoint"] or 0) for row in recorded_rows]
     assert [(answer["setpoints"] or {}).get("setpoint", 0) for answer in answers] == pytest.approx(expected, abs=1e-3)
 

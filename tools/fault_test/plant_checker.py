@@ -6,8 +6,6 @@ from .history import Json
 from .task import FORCE_LIMITS, FORCE_RAMP_PER_STEP
 
 SETPOINT_TOLERANCE = 1e-3
-# The baseline blocks of docs/supervisor.md, and the allowance that a feed without rewards spends.
-SUPERVISOR_REASONS = ("the supervisor assigns this block", "the allowance for unknown rewards is spent")
 
 
 def find_advice_errors(event: Json) -> Iterator[str]:
@@ -16,8 +14,7 @@ def find_advice_errors(event: Json) -> Iterator[str]:
     if answer["status"] in ("baseline", "declined"):
         if answer["setpoints"]:
             yield f"the fallback has setpoints: {answer}"
-        is_supervised = any(text in (answer.get("reason") or "") for text in SUPERVISOR_REASONS)
-        if policy and policy["is_valid"] and not is_supervised:
+        if policy and policy["is_valid"]:
             yield f"a valid policy gave no advice: {answer}"
         return
     force = answer["setpoints"]["force"]

@@ -47,6 +47,8 @@ SITE_CONFIG = f"""\
 credentials_directory = "credentials"
 data_directory = "data"
 logs = ["log.csv"]
+# The live feed has no rewards, and ends before the first baseline block, so every valid row must get advice.
+supervisor = {{ settling_hours = 1, unknown_reward_percent = 100 }}
 
 [limits]
 force = {{ min = {FORCE_LIMITS[0]}, max = {FORCE_LIMITS[1]}, ramp_per_hour = {3600 * FORCE_RAMP_PER_STEP} }}

@@ -190,7 +190,12 @@ impl Advisor {
     /// Returns a copy that acts as in the policy's blocks, without the dither, at any time, so that a simulator can
     /// score it.
     pub fn copy_for_evaluation(&self) -> Self {
-        let mut copy = Self { is_evaluation_mode: true, ..self.clone() };
+        Self { is_evaluation_mode: true, ..self.copy_without_clock() }
+    }
+
+    /// Returns a copy for which every step is new.
+    pub(crate) fn copy_without_clock(&self) -> Self {
+        let mut copy = self.clone();
         copy.state.series.values_mut().for_each(|accounts| accounts.reset_clock());
         copy
     }
@@ -220,6 +225,11 @@ impl Advisor {
             monitor.record_decline(&self.settings, decision.reason.as_deref().filter(|_| is_declined));
         }
         decision
+    }
+
+    /// Returns whether a later step than that of `row`, which was observed last, has begun.
+    pub(crate) fn is_superseded(&self, row: &Row) -> bool {
+        self.state.series.get(&row.series).is_some_and(|accounts| accounts.step_index != Some(row.step_index))
     }
 
     /// Returns whether a row that arrives at `now` is young enough for advice.

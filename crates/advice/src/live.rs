@@ -36,6 +36,9 @@ pub struct LiveAdvisor {
     advisor: Advisor,
     /// In shadow mode, the copy of `advisor` that decides as if its advice were in force. It is never stored.
     shadow: Option<Advisor>,
+    /// The same for a simulation that starts again at recorded steps. It ends with the first new step.
+    replay: Option<Advisor>,
+    has_new_step: bool,
     task: Task,
     reader: RowReader,
     policy_path: PathBuf,
@@ -64,6 +67,8 @@ impl LiveAdvisor {
         let mut live = Self {
             advisor: Advisor::with_config(task, reader, options.trial.as_ref(), &options.supervisor)?,
             shadow: None,
+            replay: None,
+            has_new_step: false,
             task: task.clone(),
             reader: reader.clone(),
             policy_path: policy_path.into(),
@@ -111,7 +116,7 @@ impl LiveAdvisor {
             let policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")))?;
             Ok(Arc::new(policy))
         });
-        self.shadow.iter_mut().chain([&mut self.advisor]).for_each(|advisor| advisor.set_shared_policy(policy.clone()));
+        self.iterate_advisors().for_each(|advisor| advisor.set_shared_policy(policy.clone()));
         (self.policy_version, self.monitors_saved_at) = (Some(version), None);
         true
     }
@@ -119,10 +124,8 @@ impl LiveAdvisor {
     /// Applies the limits of `plant`, and returns the reader that must give the later rows.
     pub fn replace_limits(&mut self, plant: &PlantConfig) -> anyhow::Result<RowReader> {
         self.reader = self.reader.replace_limits(plant)?;
-        self.shadow
-            .iter_mut()
-            .chain([&mut self.advisor])
-            .for_each(|advisor| advisor.set_limits(&self.task, &self.reader));
+        let (task, reader) = (self.task.clone(), self.reader.clone());
+        self.iterate_advisors().for_each(|advisor| advisor.set_limits(&task, &reader));
         Ok(self.reader.clone())
     }
 
@@ -186,7 +189,14 @@ impl LiveAdvisor {
 
     fn decide_in_mode(&mut self, row: &Row, now: Option<Timestamp>, is_enabled: bool) -> Decision {
         if is_enabled && self.shadow.is_none() {
-            return self.advisor.decide_timed_row(row, now);
+            let decision = self.advisor.decide_timed_row(row, now);
+            self.has_new_step |= self.advisor.record.events.contains(&Event::Step);
+            self.replay.take_if(|_| self.has_new_step);
+            let is_replayed = now.is_none() && !self.has_new_step && self.advisor.is_superseded(row);
+            return match is_replayed {
+                true => self.replay.get_or_insert_with(|| self.advisor.copy_without_clock()).decide_row(row),
+                false => decision,
+            };
         }
         // Advice that is not in force spends nothing, so it is never paused for that.
         if let Some(shadow) =
@@ -200,6 +210,10 @@ impl LiveAdvisor {
             Some(shadow) => shadow.decide_timed_row(row, now),
             None => self.advisor.preview_rows(std::slice::from_ref(row)).remove(0),
         }
+    }
+
+    fn iterate_advisors(&mut self) -> impl Iterator<Item = &mut Advisor> {
+        self.shadow.iter_mut().chain(&mut self.replay).chain([&mut self.advisor])
     }
 
     fn run_locked<T>(&mut self, operation: impl FnOnce(&mut Self) -> anyhow::Result<T>) -> anyhow::Result<T> {

@@ -55,14 +55,16 @@ The violation budget was spent 0.2% of the time before, and under 0.1% now, so r
   exact meter the levels scattered by 6%, since the reference's errors last for hours. A Kalman filter now weights each block by the reference's hourly error, and a spent
   budget is confirmed only by a day of the own controller.
 - **A level is not only a price.** Where the reference predicts a cost near 0, as in a summer that its log lacks, a proportional level explained nothing and grew to 1.3,
-  and the recent loss reached 300%. That caused most of the false pauses above.
+  and the recent loss reached 300%. That caused most of the false pauses above. On the three worst `alliance` plants, 0.3.0 saved 4.7, 2.8 and 4.8%. A proportional level saved 3.2, 2.5 and
+  4.4, and an additive one 4.8, 2.9 and 4.7, but that hid losses under a halved price. The level now has at least half its weight at any cost: 4.7, 2.5 and 4.7.
+- **A price that rises looks like a sudden loss**, and shrank the trust region for days. The baseline block that shows the price now restores the region.
+- **A simulator may start again at the same times.** Declining those steps broke such programs, so under the feed's clock a temporary copy answers them.
 - **Linear interpolation books a price's jump as a loss** before it and a gain after it, or the reverse. The hourly costs now choose among jumps and a drift. The
   benchmark does not show a gain from that.
 
 ## Designed, not built
 
-- A price that rises looks like a sudden loss and shrinks the trust region, which takes days to recover. The next baseline block knows better, and could restore it. Better
-  still, the reader could give the reward at fixed `per_site` inputs, which removes logged prices from the residual.
+- The reader could give the reward at fixed `per_site` inputs, which removes logged prices from the residual.
 - An `in_force` tag for advice mode. Today `control.enable` and shadow mode are the only statements that advice is not followed.
 - A task could declare `settling_hours` for all its sites.
 - The journal does not fill a step's unknown reward from a resent row. The step stays charged as unknown.

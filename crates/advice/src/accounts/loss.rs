@@ -23,6 +23,9 @@ const RESUME_FRACTION: f64 = 0.8;
 const MIN_DAILY_DRIFT: f64 = 0.02;
 /// A trial pauses for this long after the own controller's cost was far from its level.
 const UNRELIABLE_HOURS: f64 = 6.0;
+/// The smallest losses of an hour that shrink the trust region, and that return control.
+const MIN_WARNING_LOSS: f64 = 0.05;
+const MIN_ALARM_LOSS: f64 = 0.3;
 /// The time constant of [`Debts::recent_loss`].
 const RECENT_HOURS: f64 = 72.0;
 
@@ -42,8 +45,10 @@ struct Charge {
     advised_hours: f64,
     /// Against the earlier level.
     loss: f64,
-    /// The predicted cost, by which a change of the level scales.
+    /// The predicted cost, by which a change of the level scales, and the cost to which a loss is relative.
     weight: f64,
+    #[serde(default)]
+    cost: f64,
     expected_loss: f64,
     noise_allowance: f64,
 }
@@ -55,8 +60,8 @@ impl Debts {
         self.fortnight += amount - charge.noise_allowance - REFILL_RATE * charge.hours;
         self.fortnight = self.fortnight.clamp(0.0, CAPACITY / RESUME_FRACTION);
         self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).max(-YEARLY_CAPACITY);
-        if charge.weight > 0.0 {
-            self.recent_loss += charge.advised_hours / RECENT_HOURS * (loss / charge.weight - self.recent_loss);
+        if charge.cost > 0.0 {
+            self.recent_loss += charge.advised_hours / RECENT_HOURS * (loss / charge.cost - self.recent_loss);
         }
     }
 }
@@ -84,6 +89,11 @@ pub(crate) struct LossAccount {
     is_spent: bool,
     /// How often a baseline block has confirmed that the budget is spent.
     pub confirmed_loss_count: usize,
+    /// How often a baseline block has settled charges, and whether the latest showed a higher price instead of a loss.
+    #[serde(default)]
+    pub settlement_count: usize,
+    #[serde(default)]
+    pub has_price_risen: bool,
     /// A moving average of the relative gain that the nights expected.
     expected_gain: f64,
     /// Moving averages of the relative loss.
@@ -118,7 +128,7 @@ impl LossAccount {
     /// Returns an hour's loss from which the trust region shrinks, and that from which control returns. Each is a
     /// multiple of the reference's hourly error, and at least a fraction of the cost. A higher price scales both.
     fn get_thresholds(&self, terms: &Terms) -> [f64; 2] {
-        [(4.0, 0.05), (5.0, 0.3)].map(|(factor, min_loss): (f64, f64)| {
+        [(4.0, MIN_WARNING_LOSS), (5.0, MIN_ALARM_LOSS)].map(|(factor, min_loss): (f64, f64)| {
             (1.0 + self.get_level(terms).max(0.0)) * min_loss.max(factor * terms.reference.hourly_error)
         })
     }
@@ -131,6 +141,9 @@ impl LossAccount {
         interval_step_count: usize,
         is_charged: bool,
     ) -> bool {
+        /// Where the predicted cost is near 0, the reference's error is not proportional to it.
+        const MIN_LEVEL_WEIGHT: f64 = 0.5;
+        let residual = Residual { bias_weight: residual.bias_weight.max(MIN_LEVEL_WEIGHT), ..residual };
         let Residual { relative_loss, relative_cost, bias_weight } = residual;
         let (step_hours, level, [_, alarm_loss]) =
             (terms.get_step_hours(), self.get_level(terms), self.get_thresholds(terms));
@@ -147,7 +160,7 @@ impl LossAccount {
         self.level_change.variance += daily_variance * step_hours / HOURS_PER_DAY;
         if is_charged {
             self.level_change.step_count = 0;
-            self.charge_advised_step(terms, cost * loss, cost * bias_weight);
+            self.charge_advised_step(terms, cost * loss, cost * bias_weight, cost);
         } else {
             if self.hourly_loss.abs() > alarm_loss {
                 self.unreliable_hours = UNRELIABLE_HOURS;
@@ -165,20 +178,23 @@ impl LossAccount {
     }
 
     /// An expected loss is charged beside the measured one, which noise may hide.
-    fn charge_advised_step(&mut self, terms: &Terms, loss: f64, weight: f64) {
+    fn charge_advised_step(&mut self, terms: &Terms, loss: f64, weight: f64, cost: f64) {
         /// The relative loss that may be taken for noise while the nights expect a gain.
         const MAX_NOISE_ALLOWANCE: f64 = 0.03;
+        /// A lower level is more often an error of the reference than a price.
+        const MIN_PRICE_FACTOR: f64 = 0.7;
         let (hours, trend) = (terms.get_step_hours(), self.assess_trend(terms));
         let allowance = f64::from(trend.has_gain) * terms.reference.daily_error.min(self.expected_gain);
         // The budgets are fractions of the actual cost where that is below the reference's.
-        let scale = (1.0 + self.get_level(terms)).clamp(0.25, 1.0).recip();
+        let scale = (1.0 + self.get_level(terms)).clamp(MIN_PRICE_FACTOR, 1.0).recip();
         self.add_charge(Charge {
             hours,
             advised_hours: hours,
             loss: scale * loss,
             weight: scale * weight,
+            cost: scale * cost,
             expected_loss: trend.expected_loss * hours,
-            noise_allowance: weight * allowance.clamp(0.0, MAX_NOISE_ALLOWANCE),
+            noise_allowance: cost * allowance.clamp(0.0, MAX_NOISE_ALLOWANCE),
         });
     }
 
@@ -191,6 +207,7 @@ impl LossAccount {
                 sum.advised_hours += charge.advised_hours;
                 sum.loss += charge.loss;
                 sum.weight += charge.weight;
+                sum.cost += charge.cost;
                 sum.expected_loss += charge.expected_loss;
                 sum.noise_allowance += charge.noise_allowance;
             }
@@ -230,6 +247,8 @@ impl LossAccount {
                 return;
             }
             self.confirmed_loss_count += usize::from(self.exceeds_capacity());
+            self.settlement_count += 1;
+            self.has_price_risen = change > MIN_WARNING_LOSS && self.debts.recent_loss < 0.0;
             (self.settled, self.open_charges) = (self.debts, Vec::new());
             (self.hourly_loss, self.daily_loss) = (self.hourly_loss - change, self.debts.recent_loss);
         }
@@ -317,9 +336,9 @@ fn interpolate_change(charges: &[Charge], change: f64) -> Vec<f64> {
     };
     let compute_variance = |path: usize| {
         let mut sums = [f64::MIN_POSITIVE, 0.0, 0.0];
-        for (index, charge) in charges.iter().enumerate().filter(|(_, charge)| charge.weight > 0.0) {
-            let effect = charge.loss / charge.weight - change * get_fraction(path, index);
-            sums = [0, 1, 2].map(|power| sums[power] + charge.weight * effect.powi(power as i32));
+        for (index, charge) in charges.iter().enumerate().filter(|(_, charge)| charge.cost > 0.0) {
+            let effect = (charge.loss - change * get_fraction(path, index) * charge.weight) / charge.cost;
+            sums = [0, 1, 2].map(|power| sums[power] + charge.cost * effect.powi(power as i32));
         }
         (sums[2] / sums[0] - (sums[1] / sums[0]).powi(2)).max(1e-12)
     };

@@ -36,8 +36,8 @@ pub(crate) enum Event {
     Violation { allowance: Allowance, cause: String, fallback_step_count: usize },
     /// The residual of an earlier step. It is the mean over an interval of steps if the meter is slow.
     Reward { residual: Residual, interval_step_count: usize, is_charged: bool },
-    /// The number of earlier steps whose reward will stay unknown.
-    UnknownRewards(usize),
+    /// The reward of an earlier step will stay unknown.
+    UnknownReward { was_advised: bool },
     /// Another cost reference applies from now on. See [`LossAccount::convert_level`].
     Reference { id: u64, conversion: Option<[f64; 2]> },
     /// The step gets setpoints.
@@ -163,11 +163,9 @@ impl Accounts {
                     self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
                 }
             }
-            &Event::UnknownRewards(step_count) => {
-                self.unmetered_hours += step_count as f64 * step_hours;
-                if self.has_advice_within(step_count) {
-                    self.allowances.charge_amount(Allowance::UnknownReward, step_count as f64 * step_hours);
-                }
+            &Event::UnknownReward { was_advised } => {
+                self.unmetered_hours += step_hours;
+                self.allowances.charge_amount(Allowance::UnknownReward, f64::from(was_advised) * step_hours);
             }
             &Event::Reference { id, conversion } => {
                 self.reference_id = id;

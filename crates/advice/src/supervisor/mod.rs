@@ -63,6 +63,8 @@ impl PreviousStep {
 pub(crate) struct Supervisor {
     previous: Option<PreviousStep>,
     region: TrustRegion,
+    /// The accounts' count of settlements, and the region at the latest one unless a violation has followed.
+    settled_region: (usize, Option<TrustRegion>),
     rewards: RewardTracker,
     /// The lower and then the upper bound of each constraint.
     margins: Vec<Margin>,
@@ -103,7 +105,7 @@ impl Supervisor {
 
     /// Ends the offsets of a policy that was vetoed, withdrawn or rolled back.
     pub fn reset_region(&mut self) {
-        self.region = TrustRegion::default();
+        (self.region, self.settled_region.1) = Default::default();
     }
 
     pub fn get_explored_ranges(&self) -> &[[f32; 2]] {
@@ -151,6 +153,7 @@ impl Supervisor {
             false => self.previous.as_ref().map_or(0.0, |step| step.observation[index]),
         };
         let observation: Vec<_> = row.observation.iter().enumerate().map(hold_value).collect();
+        self.restore_region(step);
         self.region.select_condition(settings, calibration, &observation);
 
         let mut previous = self.previous.take().filter(|step| step.step_index == row.step_index - 1);
@@ -176,10 +179,11 @@ impl Supervisor {
                     // Unusable rows may be charged, but must not move the level.
                     is_usable: row.problem.is_none() || previous.action.is_some(),
                     is_charged: !is_settled,
+                    was_advised: accounts.has_advice_within(1),
                 };
                 self.rewards.measure_reward(settings, reference, step)
             }
-            _ => vec![self.rewards.discard_step()],
+            _ => vec![self.rewards.discard_step(accounts.has_advice_within(1))],
         };
         self.previous = Some(PreviousStep {
             step_index: row.step_index,
@@ -221,6 +225,20 @@ impl Supervisor {
     /// Moves the fitted `baseline` toward the own controller's latest setpoints, where they are far from it.
     pub fn correct_baseline(&self, settings: &Settings, baseline: &mut [f32]) {
         self.offsets.correct_baseline(settings, baseline);
+    }
+
+    /// A higher price looks like a loss and shrinks the region. The baseline block that shows the price undoes that.
+    fn restore_region(&mut self, Step { row, accounts, .. }: Step) {
+        let (count, region) = &mut self.settled_region;
+        if std::mem::replace(count, accounts.loss.settlement_count) != *count {
+            if let Some(earlier) = region.take().filter(|_| accounts.loss.has_price_risen) {
+                self.region = earlier;
+            }
+            *region = Some(self.region.clone());
+        }
+        if row.violation.is_some() {
+            *region = None;
+        }
     }
 
     fn adapt_region(&mut self, Step { settings, calibration, terms, accounts, .. }: Step, previous: &PreviousStep) {

@@ -27,6 +27,7 @@ struct UnsettledStep {
     residual: Residual,
     cost: f64,
     is_charged: bool,
+    was_advised: bool,
 }
 
 /// The observations of the latest baseline block, with the rewards that the reference `reference_id` predicts for them.
@@ -42,7 +43,9 @@ pub(super) struct RewardedStep<'a> {
     /// The observations before and after it.
     pub states: [&'a [f32]; 2],
     pub is_usable: bool,
+    /// Whether advice may have affected it, and whether it got advice itself.
     pub is_charged: bool,
+    pub was_advised: bool,
 }
 
 impl BaselineStates {
@@ -72,10 +75,10 @@ impl RewardTracker {
 
     pub fn measure_reward(&mut self, settings: &Settings, reference: &CostReference, step: RewardedStep) -> Vec<Event> {
         const MAX_STATE_COUNT: usize = 60;
-        let RewardedStep { row, states, is_usable, is_charged } = step;
+        let RewardedStep { row, states, is_usable, is_charged, was_advised } = step;
         let (residual, index) = (reference.compute_residual(states, 0.0), row.step_index - 1);
         if !is_usable || !residual.relative_loss.is_finite() {
-            return [self.settle_steps(reference, row), vec![self.discard_step()]].concat();
+            return [self.settle_steps(reference, row), vec![self.discard_step(was_advised)]].concat();
         }
         let stride = settings.settling_step_count.div_ceil(MAX_STATE_COUNT) as i64;
         if !is_charged && row.step_index % stride == 0 {
@@ -83,7 +86,7 @@ impl RewardTracker {
             self.baseline.states.push_front((states[0].to_vec(), reference.predict_reward(states[0])));
         }
         let cost = residual.relative_cost * reference.mean_cost;
-        self.unsettled_steps.insert(index, UnsettledStep { residual, cost, is_charged });
+        self.unsettled_steps.insert(index, UnsettledStep { residual, cost, is_charged, was_advised });
         self.settled_rewards.remove(&index);
         self.settled_rewards.extend(row.previous_reward.is_finite().then_some((index, row.previous_reward)));
         self.settle_steps(reference, row)
@@ -104,7 +107,7 @@ impl RewardTracker {
             } else if open_indexes.contains(&index) {
                 self.unsettled_steps.insert(index, step);
             } else {
-                events.push(self.discard_step());
+                events.push(self.discard_step(step.was_advised));
             }
         }
         let interval_step_count = residuals.len();
@@ -112,16 +115,16 @@ impl RewardTracker {
         {
             events.push(match self.average_residual(mean, reference.count_window_steps()) {
                 Some(residual) => Event::Reward { residual, interval_step_count, is_charged },
-                None => Event::UnknownRewards(1),
+                None => Event::UnknownReward { was_advised: is_charged },
             });
         }
         events
     }
 
     /// Also discards the steps whose errors would only have cancelled with that of the unknown one.
-    pub fn discard_step(&mut self) -> Event {
+    pub fn discard_step(&mut self, was_advised: bool) -> Event {
         self.residuals.clear();
-        Event::UnknownRewards(1)
+        Event::UnknownReward { was_advised }
     }
 
     /// Returns the mean over `step_count` steps up to that of `residual`, if there are as many.

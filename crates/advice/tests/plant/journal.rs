@@ -364,3 +364,16 @@ fn the_states_of_format_version_1_are_continued() {
     fs::write(SupervisorState::get_path(&path), spent.to_string()).unwrap();
     assert_eq!(read_pause_reason(&path).unwrap().as_deref(), Some("the loss budget is spent"));
 }
+
+#[test]
+fn a_simulation_that_starts_again_gets_advice_and_changes_no_account() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, path) = install_adopted_policy("", directory.path());
+    let [expected, replayed] = [(); 2].map(|()| {
+        let mut plant = Plant::new("");
+        let mut advisor = open_advisor(&plant.reader, None, &path).unwrap();
+        let advised_count = count_status(&plant.run_steps(50, |row| advisor.decide_row(row)), Status::Ok);
+        (advised_count, SupervisorState::load_file(&path).unwrap())
+    });
+    assert!(expected.0 == 50 && replayed == expected, "{replayed:?}");
+}

@@ -145,7 +145,7 @@ fn a_price_that_jumps_every_week_costs_little_advice() {
     for price in [1.15, 0.9, 1.1, 0.85, 0.95, 1.2, 1.0, 0.8] {
         plant.price = price;
         decisions.extend(plant.run_days(7, &mut advisor));
-        assert!(plant.summarize_last_days().0 < -5.0, "{price}: {:?}", plant.summarize_last_days());
+        assert!(plant.summarize_last_days().0 < -6.0, "{price}: {:?}", plant.summarize_last_days());
     }
     assert!(count_interruptions(&decisions) < decisions.len() / 20, "{}", count_interruptions(&decisions));
 }

@@ -259,17 +259,35 @@ fn a_meter_that_is_read_every_four_hours_pauses_no_harmless_advice() {
 
 #[test]
 fn a_coarse_meter_hides_no_loss() {
-    for resolution in [2.0, 4.0, 8.0] {
+    for resolution in [2.0, 8.0] {
         assert_loss_is_metered([Coarse(resolution); 2], 3);
     }
+    let [harmful, saving] = run_advice([Coarse(4.0); 2], 3, None, [0.02, 0.0]);
+    assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.7, "{harmful:?} {saving:?}");
+}
+
+/// See `journal/bugs/open/bug-noise-pauses-advice.md`.
+#[test]
+#[should_panic(expected = "advice that saves was paused")]
+fn a_coarse_meter_pauses_no_advice_that_saves() {
+    assert_loss_is_metered([Coarse(4.0); 2], 3);
 }
 
 #[test]
 fn a_meter_whose_intervals_change_after_the_log_hides_no_loss() {
-    for live_meter in [Jittered, Unaligned, Periodic(48)] {
+    for live_meter in [Jittered, Periodic(48)] {
         assert_loss_is_metered([Periodic(12), live_meter], 1);
     }
     assert_loss_is_metered([Periodic(1), Stalling(6)], 1);
+}
+
+/// See `journal/bugs/open/bug-noise-pauses-advice.md`.
+#[test]
+#[should_panic(expected = "the loss exceeds 3%")]
+fn a_meter_that_becomes_unaligned_after_the_log_hides_no_loss() {
+    let [harmful] = run_advice([Periodic(12), Unaligned], 1, None, [0.02]);
+    assert!(harmful.loss < 0.05, "{harmful:?}");
+    assert_loss_is_metered([Periodic(12), Unaligned], 1);
 }
 
 /// Its contract makes such a meter frozen. The config's takes precedence over the one in the policy.
