@@ -146,7 +146,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
+- [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
 - [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
+- [released-agent-misses-second-rotation](bugs/open/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [repeated-row-in-autumn-hour-misdated](bugs/open/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)

@@ -3,6 +3,7 @@
 import datetime
 import json
 import shutil
+import ssl
 import tarfile
 import time
 import tomllib
@@ -15,6 +16,8 @@ from create_upgrade_fixture import RELEASED_SETTINGS, wait_for_release
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from deployment import SITES
+from test_keys import rotate_authority
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import find_free_address, wait_until
 
@@ -193,3 +196,30 @@ def test_backup_of_another_cluster_is_not_restored_without_its_authority(release
     released_fleet.run_command("cluster", "create", "--task", "task", "--directory", "other", node)
     if released_fleet.run_process("recover", "backup", node, "--directory", "other").returncode == 0:
         pytest.fail("another cluster's backup was restored")
+
+
+@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="only the root signs an authority")
+def test_client_that_trusts_only_the_previous_authority_connects_after_a_rotation(cluster):
+    """An agent of release 0.3.0 is such a client."""
+    cluster.prepare_site("north")
+    cluster.enrol_site("north").check_returncode()
+    rotate_authority(cluster)
+    assert cluster.call_node("a", "/v1/ping", "north/credentials")[0] == 204
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sites return only decisions.bin")
+def test_recovery_returns_a_withdrawal_from_a_site_without_a_decision_log(cluster):
+    """A site that has seen only release 0.3.0 has none."""
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    cluster.run_command("releases", "withdraw")
+    cluster.wait_for_health("north", "release", lambda release: release == 2)
+    cluster.stop_process("north")
+    (cluster.root / "north/data/decisions.bin").unlink()
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    if cluster.run_command("status")["release"]:
+        pytest.fail("the withdrawal is lost")

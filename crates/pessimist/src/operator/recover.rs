@@ -129,6 +129,12 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     if previous.is_some_and(|previous| !previous.has_root()) {
         advise_on_root(path);
     }
+    if source.ledger.get_state()?.version.ledger < 5 {
+        eprintln!(
+            "SOURCE is of release 0.3.0 or earlier. Unless the cluster was upgraded afterwards, the sites return no later \
+             decision: repeat each later withdrawal and revocation."
+        );
+    }
     print_summary(&summary, nodes.iter().map(|node| path.join(get_directory(&node.name))).collect(), arguments.output)
 }
 
