@@ -346,3 +346,11 @@ def test_opaque_tags_are_answered_once_for_all_sites_with_that_export(run_comman
         config = tomllib.loads((sites / f"{site}.toml").read_text())
         assert (report["transition_count"], config["constants"]["usual_efficiency"]) == (TRANSITION_COUNT, efficiency)
         assert "signals" not in config
+
+
+def test_draft_finds_the_tags_and_units_of_an_influxdb_export(binary, tmp_path):
+    rows = [("#datatype", "long", "dateTime:RFC3339", "double", "string", "string")]
+    rows.append(("", "table", "_time", "_value", "_measurement", "entity_id"))
+    for table, (tag, unit) in enumerate([("supply", "°C"), ("setpoint", "°C"), ("meter", "kWh")]):
+        rows += [("", table, time.isoformat(), 80 + step / 9, unit, tag) for step, time in enumerate(TIMES[:50])]
+    assert check_drafted_log(binary, tmp_path, rows)["transition_count"] == 49

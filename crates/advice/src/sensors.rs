@@ -311,7 +311,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/fixed/import/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_slowly_updated_sensor_that_freezes_is_detected() {
         let (original, end) = (round_values(&generate_temperatures(1), 0.01), 10 * STEPS_PER_DAY);
@@ -406,7 +406,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+    /// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
     #[test]
     fn a_constraint_may_stay_at_a_recurring_extreme_of_its_log() {
         for (hold_count, sign) in [(1, 1.0), (3, 1.0), (1, -1.0)] {
@@ -420,7 +420,7 @@ mod tests {
         }
     }
 
-    /// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+    /// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
     #[test]
     fn a_constraint_may_stay_at_a_recurring_value_between_its_extremes() {
         let mut logged = generate_constraint(0, 0.001, 1);
@@ -428,7 +428,7 @@ mod tests {
         assert!(list_constraint_faults(&logged, &logged, Some(0.0)).is_empty(), "a working sensor has a fault");
     }
 
-    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/fixed/import/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing() {
         let mut live = generate_constraint(1, 0.001, 24);
@@ -437,7 +437,7 @@ mod tests {
         assert!(indexes.contains(&(live.len() - 1)), "the freeze is not detected");
     }
 
-    /// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
+    /// See `journal/bugs/fixed/import/bug-slow-sensor-freeze-undetected.md`.
     #[test]
     fn a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise() {
         let mut rng = StdRng::seed_from_u64(1);

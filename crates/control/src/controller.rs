@@ -53,6 +53,7 @@ pub struct Controller {
     expected_ranges: BTreeMap<String, RangeInclusive<f64>>,
     /// Whether the limits were replaced after the latest poll.
     has_new_limits: bool,
+    mode: Mode,
 }
 
 /// Joins `cause` and the failures among the `readings`. Tags with the same failure are listed together.
@@ -102,6 +103,7 @@ impl Controller {
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             expected_ranges: BTreeMap::new(),
             has_new_limits: false,
+            mode,
             reader,
         })
     }
@@ -165,6 +167,8 @@ impl Controller {
         let fault = describe_faults(disable_cause, &readings);
         // A restart continues from this copy, so it must include the stored history. The decision reports an error.
         self.advisor.follow_replaced_files().ok();
+        // The policy has the contracts under which the row is read.
+        self.advisor.reload_policy();
         let sensor_history = self.reader.get_sensor_history();
         let mut row = self.reader.push_values(step_start, &self.series, &values);
         let poll_time = PollTime { step_start, now, read_duration };
@@ -177,6 +181,13 @@ impl Controller {
         let cause = setpoints.as_ref().err();
         self.record.start_step(&self.reader, poll_time, raw_readings, &decision, cause, sensor_history)?;
         Ok(Update::Replace(setpoints))
+    }
+
+    fn find_problem(&self, row: &Row, reading_fault: Option<String>) -> Option<String> {
+        let unconfirmed_key = self.reader.find_unconfirmed_key().filter(|_| self.mode == Mode::Control);
+        let format_request =
+            |key| format!("{key} is only proposed; confirm it with check-log --write-signals, and restart");
+        reading_fault.or(row.problem.clone()).or(unconfirmed_key.map(format_request))
     }
 
     /// Without `is_enabled`, the result is a preview that must not be written. The plant's clock is that of the steps.
@@ -194,7 +205,7 @@ impl Controller {
                 row.previous_reward = f32::NAN;
             }
         }
-        row.problem = reading_fault.or(row.problem);
+        row.problem = self.find_problem(&row, reading_fault);
         match is_enabled {
             true => self.advisor.decide_row_at(&row, row.timestamp),
             false => self.advisor.preview_row_at(&row, row.timestamp),
@@ -329,6 +340,26 @@ mod tests {
         let state = serde_json::to_value(controller.advisor.get_advisor().get_supervisor_state()).unwrap();
         let accounts = &state["series"][""];
         format!("{} {}", accounts["fallback_step_count"], accounts["fallback_cause"])
+    }
+
+    #[test]
+    fn the_mode_control_declines_every_step_until_a_proposed_rest_is_confirmed() {
+        let signals_text = "columns.flow = { kind = 'sample', max_constant_seconds = 21600, rests_at = [0] }";
+        for (mode, is_declared, is_declined) in
+            [(Mode::Control, false, true), (Mode::Control, true, false), (Mode::Advice, false, false)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let task_text = format!("{TASK_TEXT}\n[signals]\n{}", if is_declared { signals_text } else { "" });
+            let mut controller = Controller { mode, ..create_controller(&task_text, directory.path()) };
+            controller.reader.set_proposed_signals(&toml::from_str(signals_text).unwrap());
+            let values = [("flow", 0.9), ("burner", 1.0), ("setpoint", 90.0)];
+            let row = controller.reader.push_values(Timestamp::from_second(1_700_006_400).unwrap(), "", &values);
+            let problem = controller.find_problem(&row, None);
+            assert_eq!(
+                problem.is_some_and(|problem| problem.starts_with("signals.columns.flow.rests_at")),
+                is_declined
+            );
+        }
     }
 
     #[test]

@@ -1,10 +1,9 @@
 # A slow, coarse or irregular meter hides a loss (partly open)
 
-**Known issue (harm to a plant).** A daily meter allows two to three times the budget. A meter that becomes coarser than in the
-log, or a boiler whose rests no disturbance explains, can hide a whole loss (up to 22% in 28 days). A second meter that is updated
-every four hours allowed 9%.
+**Known issue (harm to a plant).** Advice that burns 2% more fuel can lose more than the budgets allow: 4 to 14% in 28 days with a daily
+meter, up to 5% with one that becomes coarser than in the log, and up to 6% with a boiler whose rests no disturbance explains.
 
-Found by the testers of the [hourly meter's fix](bug-hourly-meter-misleads-learner.md), and by the developer's table below.
+Found by the testers of the [hourly meter's fix](../fixed/import/bug-hourly-meter-misleads-learner.md), and by the developer's table below.
 
 **Symptom.** With the district-heating template, advice that burns 2% more fuel loses up to 31% of the cost in 28 days. The budgets allow about 1.75%.
 
@@ -80,3 +79,7 @@ Eight other exact or finely rounded meters changed by at most 0.1 points in the 
 
 **Tests.** `crates/advice/tests/plant/meters.rs`. The expected failures are `a_daily_meter_hides_no_loss`, `a_meter_that_becomes_coarse_after_the_log_hides_no_loss` and
 `a_boiler_whose_rests_no_disturbance_explains_hides_no_loss`. The further costs have none of their own.
+
+**With the resampler,** counters are interpolated in the reader, and the calibration has no meter profile. Losses in percent on the seeds 1 to 3, measured before late
+updates were merged: `Periodic(288)` 4.1, 7.2 and 14.1; `Periodic(1)`, then `Coarse(2.0)` 5.3, 4.3 and 3.1; `Resting(1)` 4.5, 4.6 and 2.3; `Resting(12)` 4.3, 6.3 and 1.0.
+A daily reading spans several blocks, so no baseline block measures the level. Blocks of several of the meter's intervals would, and are not built.

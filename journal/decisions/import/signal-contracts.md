@@ -24,7 +24,10 @@ input is refused with the key that settles it.
 - An export of changes that has files only on weekdays needs `export_period = "none"`.
 - A live feed with unevenly spaced amounts needs `interval_seconds`. Without it, its rewards are unknown.
 - A site policy from before the contracts has none, so until the next night only the supervisor checks single sensors.
-- A signed power that is 0 from some point to the end of its first log counts as frozen, since no run has ended.
+- A sensor that jumps to 0 and stays there to the end of its first log counts as frozen, since no run has ended.
+- A feed that breaks its contract is declined until that is declared: a meter that turns hourly gets 8% of its advice.
+- Five rows of `crates/advice/src/sensors/max_errors.txt` rose, and 15 fell. A sensor that is fine in the log and has 0.5 K live is wrongly declined in 335 of 4,032
+  steps, against 152. One that is logged every 12 steps and is fine live is found frozen after 224 steps, against 70.
 
 **Not built.**
 

@@ -364,20 +364,20 @@ fn assert_never_declined(name: &str) {
     assert_eq!(measure_case(name)[0], 0, "a working sensor is declined");
 }
 
-/// See `journal/bugs/open/bug-slow-sensor-freeze-undetected.md`.
+/// See `journal/bugs/fixed/import/bug-slow-sensor-freeze-undetected.md`.
 #[test]
 fn a_coarse_constraint_that_freezes_is_detected() {
     assert!(measure_case("1 K")[1] < FAULT_STEP_COUNT, "the freeze is not detected");
 }
 
-/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
 fn a_signed_input_may_rest_at_zero() {
     assert_never_declined("signed tank power");
     assert_never_declined("signed peak boiler");
 }
 
-/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
 fn equipment_that_was_never_off_in_the_log_may_be_off_if_its_contract_says_so() {
     let case = find_case("boiler never off in the log");

@@ -274,7 +274,7 @@ fn a_trial_pauses_and_books_no_saving_while_its_reward_has_failed_to_zero() {
     }
 }
 
-/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/fixed/import/bug-overlapping-feed-hides-loss.md`.
 #[test]
 fn a_short_query_with_revised_readings_keeps_a_long_window() {
     let observation =

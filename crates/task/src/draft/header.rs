@@ -138,7 +138,7 @@ impl ExportHeader {
         };
 
         let find_trend_columns = |value: usize| {
-            let (tag, suffix) = self.names[value].rsplit_once([' ', '_'])?;
+            let (tag, suffix) = self.names[value].rsplit_once([' ', '_']).filter(|(tag, _)| !tag.is_empty())?;
             let is_own_time =
                 |&column: &usize| TREND_TIME_SUFFIXES.iter().any(|time| names[column] == normalize_name(tag) + time);
             let timestamp =

@@ -83,7 +83,7 @@ fn a_shutdown_and_a_new_price_are_no_faults() {
     assert_eq!(find_frozen_column(shut_down), None);
 }
 
-/// See `journal/bugs/open/bug-standby-boiler-stops-advice.md`.
+/// See `journal/bugs/fixed/import/bug-standby-boiler-stops-advice.md`.
 #[test]
 fn a_meter_is_not_frozen_while_a_second_meter_records_its_consumption() {
     let task = METER_TASK
@@ -217,7 +217,7 @@ fn count_declined_zeros(rest_count: u32, config: &str, first_step: usize, is_zer
     rows[first_step..].iter().filter(|row| row.problem.is_some()).count()
 }
 
-/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
 fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
     let is_weekend = |step| (300.0..500.0).contains(&(step % 2016.0));
@@ -227,7 +227,7 @@ fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
     }
 }
 
-/// See `journal/bugs/open/bug-resting-constraint-declined.md`.
+/// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
 fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
     for (rest_count, start_step) in [(0, 1300), (0, 2316), (1, 2316), (1, 512)] {
@@ -237,7 +237,7 @@ fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
     }
 }
 
-/// See `journal/bugs/open/bug-signed-sensor-dead-at-zero-kept.md`.
+/// See `journal/bugs/fixed/import/bug-signed-sensor-dead-at-zero-kept.md`.
 #[test]
 fn a_signed_temperature_without_a_unit_is_frozen_at_zero() {
     assert_eq!(detect_freeze_at_zero(""), [true; 2], "a failed sensor is kept");
@@ -275,7 +275,7 @@ fn the_sensor_history_carries_faults_across_a_restart() {
     assert_eq!((row.is_observation_absent[1], row.is_constraint_absent[0]), (true, true));
 }
 
-/// See `journal/bugs/open/bug-sensor-frozen-at-an-extreme.md`.
+/// See `journal/bugs/fixed/import/bug-sensor-frozen-at-an-extreme.md`.
 #[test]
 fn an_equipment_sensor_is_frozen_also_at_an_extreme() {
     for value in [300.25, 5000.0] {

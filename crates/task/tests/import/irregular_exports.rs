@@ -100,7 +100,7 @@ fn the_period_of_a_missing_file_is_reported() {
     }
 }
 
-/// See `journal/bugs/open/bug-complete-monthly-export-loses-rows.md`.
+/// See `journal/bugs/fixed/import/bug-complete-monthly-export-loses-rows.md`.
 #[test]
 fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
     let signals = "signals.columns.setpoint.export_period = 'none'";
@@ -109,7 +109,7 @@ fn a_complete_export_of_monthly_changes_keeps_a_month_without_a_change() {
     assert_eq!(count, expected_count, "a month without a change is dropped");
 }
 
-/// See `journal/bugs/open/bug-extra-rows-disable-phase-search.md`.
+/// See `journal/bugs/fixed/import/bug-extra-rows-disable-phase-search.md`.
 #[test]
 fn a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row() {
     for has_extra_rows in [false, true] {

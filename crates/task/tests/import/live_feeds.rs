@@ -55,7 +55,7 @@ fn follow_autumn_steps(steps: impl Iterator<Item = i64>, is_long: bool) -> Vec<[
         .collect()
 }
 
-/// See `journal/bugs/open/bug-repeated-row-in-autumn-hour-misdated.md`.
+/// See `journal/bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md`.
 #[test]
 fn no_resent_row_is_misdated_in_the_autumn_hours() {
     for (overlap_count, is_long) in (0..26).flat_map(|count| [(count, false), (count, true)]) {
@@ -66,7 +66,7 @@ fn no_resent_row_is_misdated_in_the_autumn_hours() {
     }
 }
 
-/// See `journal/bugs/open/bug-stream-starts-in-second-autumn-hour.md`.
+/// See `journal/bugs/fixed/import/bug-stream-starts-in-second-autumn-hour.md`.
 #[test]
 fn a_feed_that_starts_or_resumes_in_the_autumn_hours_is_declined_until_they_end() {
     for steps in [(0..30).collect::<Vec<_>>(), (14..30).collect(), [-5].into_iter().chain(14..30).collect()] {
@@ -231,7 +231,7 @@ fn a_violation_of_held_values_between_two_rows_reaches_the_next_row() {
     }
 }
 
-/// See `journal/bugs/open/bug-trial-continues-on-zero-reward.md`.
+/// See `journal/bugs/fixed/import/bug-trial-continues-on-zero-reward.md`.
 #[test]
 fn a_zero_in_the_reward_is_unknown_unless_the_cost_may_rest() {
     let metered_task =
@@ -445,7 +445,7 @@ fn a_ramped_setpoint_that_preceded_the_sensors_may_follow_them_at_its_next_chang
     assert_eq!(follow_on_change_setpoint("", "600,setpoint,90")[2].as_ref().unwrap().previous_action, [90.0]);
 }
 
-/// See journal/bugs/open/bug-on-change-setpoint-delays-every-answer.md.
+/// See journal/bugs/fixed/import/bug-on-change-setpoint-delays-every-answer.md.
 #[test]
 fn a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once() {
     assert!(
@@ -550,7 +550,7 @@ fn an_unshared_sensor_may_be_repeated_and_have_another_decimal_mark() {
     }
 }
 
-/// See `journal/bugs/open/bug-relative-seconds-read-as-days.md`.
+/// See `journal/bugs/fixed/import/bug-relative-seconds-read-as-days.md`.
 #[test]
 fn a_first_timestamp_that_may_be_seconds_or_days_is_declined_unless_its_unit_is_declared() {
     for (times, unit, expected) in [

@@ -167,7 +167,7 @@ fn a_corrupt_file_takes_the_date_order_of_the_others_and_ends_holds_only_in_its_
     assert_eq!(report.transition_count, 299 + 120);
 }
 
-/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/fixed/import/bug-held-value-survives-damage.md`.
 #[test]
 fn an_undecodable_file_that_may_update_a_held_value_is_refused() {
     let csv = format!("timestamp,tag,value\n{},setpoint,90\n", get_seconds(40));
@@ -256,7 +256,7 @@ fn a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it() {
     assert!(!loads.contains(&2.0), "the setpoint outlives its missing file");
 }
 
-/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/fixed/import/bug-held-value-survives-damage.md`.
 #[test]
 fn a_missing_export_of_under_an_hour_ends_a_hold() {
     for step_count in [24, 6] {
@@ -265,7 +265,7 @@ fn a_missing_export_of_under_an_hour_ends_a_hold() {
     }
 }
 
-/// See `journal/bugs/open/bug-held-value-survives-damage.md`.
+/// See `journal/bugs/fixed/import/bug-held-value-survives-damage.md`.
 #[test]
 fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
     for step_range in [1, 36] {
@@ -283,7 +283,7 @@ fn a_missing_file_of_changes_at_varying_times_ends_a_hold() {
     }
 }
 
-/// See `journal/bugs/open/bug-gaps-end-held-values.md`.
+/// See `journal/bugs/fixed/import/bug-gaps-end-held-values.md`.
 #[test]
 fn missing_exports_of_the_same_weekday_end_a_hold() {
     let format_day = |day: i64| {

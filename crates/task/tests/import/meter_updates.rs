@@ -96,7 +96,7 @@ fn interpolation_restores_the_rewards_of_a_meter_whose_period_changes() {
     assert_true_rewards(&log, ROW_COUNT - 24, 0.0);
 }
 
-/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
+/// See journal/bugs/fixed/import/bug-hourly-meter-misleads-learner.md.
 #[test]
 fn interpolation_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum() {
     for resolution in [13.0, 25.0, 50.0] {
@@ -105,7 +105,7 @@ fn interpolation_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum(
     }
 }
 
-/// See journal/bugs/open/bug-hourly-meter-misleads-learner.md.
+/// See journal/bugs/fixed/import/bug-hourly-meter-misleads-learner.md.
 #[test]
 fn interpolation_restores_the_rewards_of_an_hourly_meter_with_jitter() {
     assert_true_rewards(&import_meters(read_meter_with_jitter, read_meter), ROW_COUNT - 26, 0.0);
@@ -149,7 +149,7 @@ fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds
     (0..6 * 3600).step_by(interval_seconds).flat_map(push_row).map(|(_, reward)| reward).collect()
 }
 
-/// See `journal/bugs/open/bug-two-minute-feed-hides-metered-loss.md`.
+/// See `journal/bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md`.
 #[test]
 fn a_live_feed_whose_interval_does_not_divide_the_step_has_the_whole_cost() {
     for interval_seconds in [61, 90, 120, 240, 305] {

@@ -455,7 +455,7 @@ fn stream_ignores_a_similar_tag_whose_first_reading_is_the_newest() {
     assert!(loads.len() >= 3 && loads.iter().all(|&load| load == 900.0), "{loads:?}");
 }
 
-/// See `journal/bugs/open/bug-misread-time.md`.
+/// See `journal/bugs/fixed/import/bug-misread-time.md`.
 #[test]
 fn leading_two_digit_year_is_not_misread_in_a_log_of_one_day() {
     let csv = create_indexed_csv((0..100).map(|index| format_time(300 * index).strftime("%y/%m/%d %H:%M")));
@@ -490,7 +490,7 @@ fn short_row_is_damaged_near_the_start_of_an_export_that_writes_its_empty_fields
     }
 }
 
-/// See `journal/bugs/open/bug-wrong-column.md`.
+/// See `journal/bugs/fixed/import/bug-wrong-column.md`.
 #[test]
 fn a_last_line_that_is_truncated_in_its_last_field_is_not_read() {
     let csv = create_csv("timestamp,reward,setpoint,outdoor_temperature,load", 100, |index| {
@@ -557,7 +557,7 @@ fn rare_short_rows_are_damaged_but_runs_and_frequent_ones_are_read() {
     assert_eq!(count_damaged_rows(200, &|index| index < 100), 0);
 }
 
-/// See `journal/bugs/open/bug-misread-time.md`.
+/// See `journal/bugs/fixed/import/bug-misread-time.md`.
 #[test]
 fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
     let csv = create_indexed_csv(["22/03/24 12:00", "22/03/24 12:05"]);
@@ -567,7 +567,7 @@ fn leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year() {
     }
 }
 
-/// See `journal/bugs/open/bug-merged-header-reads-minimum.md`.
+/// See `journal/bugs/fixed/import/bug-merged-header-reads-minimum.md`.
 #[test]
 fn name_over_statistics_with_unknown_labels_gives_no_minimum() {
     for labels in ["Low,Mean,High", "Lo,Norm,Hi", "Bottom,Center,Top"] {

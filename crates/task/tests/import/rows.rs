@@ -396,7 +396,7 @@ fn coverage_ignores_spikes_and_copies_no_logged_value() {
     );
 }
 
-/// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
+/// See `journal/bugs/fixed/import/bug-partial-reward-sum-hides-loss.md`.
 #[test]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
     let sum_rewards = |config: &str, lost_seconds| {
@@ -414,7 +414,7 @@ fn a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed() {
     }
 }
 
-/// See `journal/bugs/open/bug-partial-reward-sum-hides-loss.md`.
+/// See `journal/bugs/fixed/import/bug-partial-reward-sum-hides-loss.md`.
 #[test]
 fn a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed() {
     let reader = create_reader(TASK, "format.reward_aggregation = 'sum'\nformat.hold_seconds = 300");
@@ -493,7 +493,7 @@ fn repeated_live_rows_change_no_later_row() {
     }
 }
 
-/// See `journal/bugs/open/bug-overlapping-feed-hides-loss.md`.
+/// See `journal/bugs/fixed/import/bug-overlapping-feed-hides-loss.md`.
 #[test]
 fn revised_readings_keep_the_lags() {
     let rows = follow_lagged_feed((0..20).chain(18..25).zip(900..), false);

@@ -130,7 +130,7 @@ fn a_meter_that_sticks_on_standby_is_frozen_when_its_boiler_resumes() {
     assert!(steps == (504..700).collect::<Vec<_>>() && columns.contains(&"gas".to_string()), "{steps:?} {columns:?}");
 }
 
-/// See `journal/bugs/open/bug-standby-extends-frozen-timeout.md`.
+/// See `journal/bugs/fixed/import/bug-standby-extends-frozen-timeout.md`.
 #[test]
 fn a_stuck_meter_is_frozen_within_three_hours_after_daily_changeovers() {
     let fault_step = 16 * 288 + 100;
@@ -139,7 +139,7 @@ fn a_stuck_meter_is_frozen_within_three_hours_after_daily_changeovers() {
     assert_eq!(steps, (fault_step + 4..17 * 288).collect::<Vec<_>>());
 }
 
-/// See `journal/bugs/open/bug-standby-boiler-stops-advice.md`.
+/// See `journal/bugs/fixed/import/bug-standby-boiler-stops-advice.md`.
 #[test]
 fn boilers_that_alternate_lose_no_step_at_any_update_interval() {
     let alternate_weekly = |step: usize| f64::from((step / 2016).is_multiple_of(2));

@@ -425,7 +425,7 @@ fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_gap() {
     }
 }
 
-/// See `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
+/// See `journal/bugs/fixed/import/bug-short-gap-shifts-import-grid.md`.
 #[test]
 fn a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap() {
     for gap_minutes in [22, 72] {
@@ -535,7 +535,7 @@ fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_other_transitions() {
     assert_eq!(transition_count, 199 - 2 * 9);
 }
 
-/// See `journal/bugs/open/bug-short-gap-shifts-import-grid.md`.
+/// See `journal/bugs/fixed/import/bug-short-gap-shifts-import-grid.md`.
 #[test]
 fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase() {
     assert!(list_loads(&import_fine_log_with_jitter()).iter().all(|load| load % 5.0 == 0.0), "jitter moved the phase");

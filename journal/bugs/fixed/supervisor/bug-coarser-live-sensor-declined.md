@@ -7,7 +7,7 @@ Found by the tester of the site's programs. Release 0.2.0 did not have it.
 **Cause.** The supervisor took the improbable number of equal readings from the log's rate of repeats alone.
 
 **Fix.** `SensorMonitor` also measures that rate in the live runs that have ended, and applies the larger limit. From a rate of 0.5 only that limit
-applies to equal readings. Leaving them to the row reader [was a regression](../../open/bug-slow-sensor-freeze-undetected.md). A run counts as at most 12 readings, so that a
+applies to equal readings. Leaving them to the row reader [was a regression](../import/bug-slow-sensor-freeze-undetected.md). A run counts as at most 12 readings, so that a
 fault hardly raises the rate. The same case declines no step.
 
 **Cost.** The first run of a new supervisor can still be declined, since nothing yet tells it from a frozen sensor. After a fault, the next

@@ -1,6 +1,6 @@
 # A resent row with a future timestamp reset the supervisor's budgets
 
-**Found by** the tester of b65eb1c, which [restores the supervisor after a resend](../../open/bug-overlapping-feed-hides-loss.md). It is a regression of that commit, and was in no release.
+**Found by** the tester of b65eb1c, which [restores the supervisor after a resend](../import/bug-overlapping-feed-hides-loss.md). It is a regression of that commit, and was in no release.
 
 **Symptom.** Each query of a live feed returned one row dated a year ahead. Every 1,440 rows the budgets returned to their earlier state: 24 hours of violation in 12 days instead of 8,
 and 33 hours of a 50% loss instead of 15. One row dated three days ahead, or a setback of the clock by a day, did so once if the queries overlapped.

@@ -14,4 +14,4 @@ by an hour.
 
 **Test.** `a_live_feed_tells_the_two_autumn_hours_apart`, `a_repeated_line_stays_in_the_first_autumn_hour`.
 
-**Cost.** None. A stream that starts within the second occurrence [needs the system clock](../../open/bug-stream-starts-in-second-autumn-hour.md).
+**Cost.** None. A stream that starts within the second occurrence [needs the system clock](../import/bug-stream-starts-in-second-autumn-hour.md).

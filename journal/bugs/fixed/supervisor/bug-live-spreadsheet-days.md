@@ -12,5 +12,5 @@ from 30,000 to 80,000 are days.
 
 **Test.** `live_numeric_timestamps_have_the_unit_that_import_finds`.
 
-**Cost.** If a stream counts seconds from an episode's start and begins in that range [off the grid](../../open/bug-relative-seconds-read-as-days.md), its first row is misdated, unless
+**Cost.** If a stream counts seconds from an episode's start and begins in that range [off the grid](../import/bug-relative-seconds-read-as-days.md), its first row is misdated, unless
 `timestamp_unit` is set.

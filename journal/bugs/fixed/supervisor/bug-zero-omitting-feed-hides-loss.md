@@ -1,6 +1,6 @@
 # A live feed that omits a zero reward in every step hides any loss
 
-**Found by** the tester of the fix for [partial sums in a held feed](../../open/bug-partial-reward-sum-hides-loss.md), which caused it.
+**Found by** the tester of the fix for [partial sums in a held feed](../import/bug-partial-reward-sum-hides-loss.md), which caused it.
 
 **Symptom.** A long feed with `reward_aggregation = "sum"` and `hold_seconds` omitted one zero of the five rewards in each step. A loss of 30% caused no fallback.
 

@@ -1,9 +1,4 @@
-# A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
-
-**Known issue (a worse policy).** A plant rarely adopts a policy, and can be flagged as reversed, if over an hour sometimes passes
-between its meter's updates. Nor does it adopt if the meter's resolution is about one step's consumption, or if an hourly meter
-enters the reward only through `lag` or a derived input. With an hourly or two-hourly meter, 2 to 3% missing rows cost a trial 17
-to 41% of its advised steps. A peak boiler with hourly meters can pause a trial for 2 to 3 days.
+# A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed
 
 Found by the tester of the site's programs.
 
@@ -15,7 +10,7 @@ noise, which is many times a setpoint's effect.
 
 **Fix.** Import marks the rows in which such a meter is updated, and leaves the rewards as they are. The learner and the site model replace the
 rewards of their samples by the mean between updates, so sums over these intervals stay the same. Intervals are merged to an hour or 12 steps.
-The [supervisor](../fixed/supervisor/bug-stepwise-meter-hides-loss.md) and `savings` still read the logged rewards, and a frozen meter is dropped before.
+The [supervisor](../supervisor/bug-stepwise-meter-hides-loss.md) and `savings` still read the logged rewards, and a frozen meter is dropped before.
 Nothing is marked if the meter changes in every step, if the burner runs for several steps between rests, if the meter hardly affects the reward, or
 if an action causes the increases.
 
@@ -39,7 +34,7 @@ stepwise rewards was not used, since it also holds for any reward near 0, where 
 policy whose loss the supervisor cannot meter (10 to 22% in 28 days), and a daily pump meter blur the whole reward. Only intervals of at most an hour now mark
 a meter, so such plants behave as before the fix. The next tester saw the same loss (8 to 20%) with hourly readings that jitter by 60 s
 (`hourly-meter-jitter-hides-loss`), so at most 0.2% of the intervals may be longer. `other_meters_keep_their_rewards` shows both. The supervisor now
-[measures between updates](bug-irregular-meter-hides-loss.md), so it no longer needs that limit. The limit remains, since that test asserts it for jitter.
+[measures between updates](../../open/bug-irregular-meter-hides-loss.md), so it no longer needs that limit. The limit remains, since that test asserts it for jitter.
 
 That limit also prevents a hidden loss of 13% with a resolution of 2 MWh at spring load. It costs adoptions (`rare-long-interval-stops-adoption`): 1 of 9 plants with that meter
 adopted, and 2 of 9 whose hourly meter misses 0.5% of its readings.
@@ -47,9 +42,11 @@ adopted, and 2 of 9 whose hourly meter misses 0.5% of its readings.
 **Cost.** At such a plant, every term of the reward is averaged, a penalty for moving a setpoint too. A log's sample changes, so a run in progress
 repeats that site's preprocessing.
 
-**Open.** A coarse meter that advances in most steps is not averaged: with a resolution of 1 MWh, 0 of 9 plants adopted, and none was flagged. Its updates
+**What remained.** A coarse meter that advances in most steps is not averaged: with a resolution of 1 MWh, 0 of 9 plants adopted, and none was flagged. Its updates
 look like those of a burner that rarely rests. A meter that the reward reads only through `lag` or a derived input is not recognized either, nor one that
 is stepwise in less than a quarter of the log or is ever more than rarely an hour old.
 
 **Tests.** `test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged` and `crates/task/tests/import/meter_updates.rs`.
-**Expected failure.** `averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps` and `averaging_restores_the_rewards_of_an_hourly_meter_with_jitter`.
+**Former expected failure.** `averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps` and `averaging_restores_the_rewards_of_an_hourly_meter_with_jitter`.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). Import interpolates a slow or coarse counter between its updates. `interpolation_restores_the_rewards_of_an_hourly_meter_with_jitter` and `interpolation_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum` show it.

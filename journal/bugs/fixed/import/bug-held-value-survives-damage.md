@@ -1,8 +1,4 @@
-# A held setpoint outlived a damaged line or a lost export (partly open)
-
-**Known issue (wrong rows or no advice).** Import holds a value past an update that was lost in a recurring gap, in a gap of at
-most an hour, or in a missing or undecodable part of a file of only held tags. It notices the last two if a whole file of a
-regular export is missing, unless that export has only changes at varying times.
+# A held setpoint outlived a damaged line or a lost export
 
 Case: `held-value-survives-damage`. **Found by** a tester of the site's tools. Release 0.2.0 has it too.
 
@@ -41,7 +37,9 @@ The control is `a_corrupt_copy_of_an_intact_file_ends_no_hold`.
 
 **Cost.** With held values, an unreadable file is opened twice. A garbled time can end a hold too: beside an intact copy, 1 of 366 bit flips cost 16 transitions, and none of 366 truncations cost any.
 
-**Open.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost or undecodable part of a file of only held tags is unknown.
-A missing file of only changes at varying times cannot be told from a period without a change. The expected failures are
+**What remained.** Without a regular export, a gap of at most an hour looks like a logger's restart, and the period of a lost or undecodable part of a file of only held tags is unknown.
+A missing file of only changes at varying times cannot be told from a period without a change. The expected failures were
 `an_update_in_the_undecodable_part_of_a_file_ends_a_hold`, `a_missing_export_of_under_an_hour_ends_a_hold` and `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
 The last has the same kind of input as `a_late_first_change_or_a_day_without_a_change_is_no_missing_file`, so a fix needs more than the rows, such as a declared export period.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A hold ends after a gap of four steps, and in each `export_period` without a file. A file with an undecodable part that may update a held value is refused. `a_missing_export_of_under_an_hour_ends_a_hold`, `an_undecodable_file_that_may_update_a_held_value_is_refused` and, with a declared period, `a_missing_file_of_changes_at_varying_times_ends_a_hold` show it.

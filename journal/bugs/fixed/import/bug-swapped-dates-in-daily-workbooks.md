@@ -1,7 +1,4 @@
-# Swapped dates were accepted in a workbook per day (partly open)
-
-**Known issue (wrong rows or no advice).** In a log of a single date, import cannot detect a day and month that a spreadsheet
-swapped.
+# Swapped dates were accepted in a workbook per day
 
 Case: `swapped-dates-in-daily-workbooks`. **Found by** the tester of fbedf45. Release 0.2.0 has it too.
 
@@ -26,4 +23,6 @@ three quarters of the whole log's period, and those files must span as many days
 `test_a_swapped_sheet_of_daily_values_beside_another_export_is_not_misdated`; `test_a_year_of_monthly_values_beside_an_export_of_january_is_read` is the control.
 The cost is that a sheet of twelve monthly prices is refused beside a log of only the first 12 to 15 days of January.
 
-**Still open.** A log of one swapped daily workbook has the same cells as a correct one of another day, so no rule can tell them apart. That case of the first test is an expected failure.
+**What remained.** A log of one swapped daily workbook has the same cells as a correct one of another day, so no rule can tell them apart. That case of the first test is an expected failure.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A workbook of one date that could be swapped needs `date_order`. `test_one_or_two_swapped_daily_workbooks_are_not_misdated` passes with one day.

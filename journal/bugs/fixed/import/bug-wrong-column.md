@@ -1,7 +1,4 @@
-# A value came from another tag's column, or from a cut row (partly open)
-
-**Known issue (wrong rows or no advice).** Import reads a file's last line that was cut within its last field, or a cut last row
-of a file with at most 31 rows, as complete.
+# A value came from another tag's column, or from a cut row
 
 **Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
 
@@ -13,7 +10,7 @@ of a file with at most 31 rows, as complete.
 | `truncated-row-accepted` | A short row passed if it reached the last used column | It is damaged, unless the last column is often empty | `short_row_...` |
 | `non-latin-header-not-recognized` | Any cell without ASCII letters, or with `1:00`, passed for a timestamp | Only ASCII starts a date, and an offset is no time | `header_and_units_...` |
 
-**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's, so no rule can drop only the former. The expected failure is
+**Limits.** A last line that is cut within its last field and has no line end looks like a clean file's, so no rule can drop only the former. The expected failure was
 `a_last_line_that_is_truncated_in_its_last_field_is_not_read`.
 A live stream uses a doubtful name until it has seen the exact one.
 
@@ -26,3 +23,5 @@ exports append it to every tag.
 
 A tester noticed that an optional `room (Set 1)` or `room [SP1]` then became absent without a message. `Set` before a number no longer names a setpoint. `SP1` still does,
 and a warning names the column. Test: `optional_column_is_read_as_a_numbered_set_and_reported_as_a_setpoint`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A last field without a line end is cut if it is shorter than all of at least 32 before it, or if `terminates_lines` is set, which a shorter file needs. `a_last_line_that_is_truncated_in_its_last_field_is_not_read` passes.

@@ -1,9 +1,6 @@
-# A setpoint that is sent on change delays the answers (open)
+# A setpoint that is sent on change delays the answers
 
-**Known issue (wrong rows or no advice).** A setpoint with a ramp that is sent on change delays each answer without a change until
-a later time arrives.
-
-Case: `on-change-setpoint-delays-every-answer`. **Found by** a tester of the fix for [on-change-setpoint-breaks-ramp](../fixed/supervisor/bug-on-change-setpoint-breaks-ramp.md), whose cost it is.
+Case: `on-change-setpoint-delays-every-answer`. **Found by** a tester of the fix for [on-change-setpoint-breaks-ramp](../supervisor/bug-on-change-setpoint-breaks-ramp.md), whose cost it is.
 
 **Symptom.** A long feed sends a held setpoint with a ramp only on change, under the sensors' timestamp. Each row without a change is answered when a later time arrives.
 
@@ -17,3 +14,5 @@ A timeout on the system clock was not built, since any line that is delayed beyo
 Sending the setpoint in every step, or under the time of its change, avoids the delay.
 
 **Test.** `a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once`, an expected failure.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A feed that sends its changes first declares `is_sent_first`. `a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once` passes with it.

@@ -1,8 +1,4 @@
-# A missing file of held values goes unnoticed in an export that follows local time (partly open)
-
-**Known issue (wrong rows or no advice).** Import can miss a missing file of held values if the files' first rows are late by
-varying times, unless they start at midnight in `time_zone`. So it can beside a change of daylight saving time, if the files cover
-under a day or `time_zone` is not set. The previous setpoint is then paired with that period's transitions.
+# A missing file of held values goes unnoticed in an export that follows local time
 
 **Found by** a tester of the fixes to reports and import. A regression of 34939f3; 0.2.0 notices no missing file.
 
@@ -21,5 +17,7 @@ local time, within the tolerance, follow the local calendar, and a month may sta
 
 **Cost.** A complete export of changes at a fixed local time [loses each period without a change](bug-complete-monthly-export-loses-rows.md).
 
-**Open.** Files of under a day, and those of a log without `time_zone`, are still compared in UTC, and only first rows at midnight may be late beyond the tolerance. The others are files of changes at varying times to this rule, for which
-the expected failure is `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
+**What remained.** Files of under a day, and those of a log without `time_zone`, are still compared in UTC, and only first rows at midnight may be late beyond the tolerance. The others are files of changes at varying times to this rule, for which
+the expected failure was `a_missing_file_of_changes_at_varying_times_ends_a_hold`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). `export_period` and `export_start` name each file's period by the calendar. They are proposed where the files show them, and can be declared otherwise, as in `a_missing_file_of_changes_at_varying_times_ends_a_hold`.

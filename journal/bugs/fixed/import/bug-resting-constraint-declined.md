@@ -1,7 +1,4 @@
-# A working constraint that stays at 0 is declined as frozen (partly open)
-
-**Known issue (harm to a plant).** A signed pressure that fails to 0 at the times at which it was 0 a week earlier passes for a
-weekly rest, for up to about four days.
+# A working constraint that stays at 0 is declined as frozen
 
 Found by the tester of the sensor fixes. Release 0.2.0 did not have it.
 
@@ -20,12 +17,12 @@ toward neither the frozen nor the stuck limit.
 of 4,032 steps, since each long run passed for a past fault. The row reader also declined a signed input that rests at 0. Now any value with ten long runs rests, and so does an
 extreme of 0 with one. Import and the row reader exempt 0 for every signed sensor but temperatures, [pressures](bug-signed-sensor-dead-at-zero-kept.md) and disturbances.
 
-**Its cost.** [A freeze at exactly such a value passes](../../measurements/frozen-sensor-table.md). So does a signed power or flow that fails to 0 and is no constraint, as an unsigned one does.
+**Its cost.** [A freeze at exactly such a value passes](../../../measurements/frozen-sensor-table.md). So does a signed power or flow that fails to 0 and is no constraint, as an unsigned one does.
 
 **Tests.** `a_constraint_may_stay_at_a_recurring_value_between_its_extremes` and `a_signed_input_may_rest_at_zero`.
 
-**Open.** Equipment that is off is declined if the log never shows that, or only as a jump that import takes for an outage. So is a level that rests at a new value
-each time, for most of the day. The expected failure is `equipment_that_was_never_off_in_the_log_may_be_off`.
+**What remained.** Equipment that is off is declined if the log never shows that, or only as a jump that import takes for an outage. So is a level that rests at a new value
+each time, for most of the day. The expected failure was `equipment_that_was_never_off_in_the_log_may_be_off`.
 
 **Third fix (resting-pressure-declined-live).** Found by a tester of the second fix. A differential pressure with `min = -1` and `unit = "bar"` is exactly 0 on weekends while the
 plant runs. Import keeps all 7,999 transitions, but `advise --live` declined 505 of 2,016 steps in each of 13 weeks. Nightly rests of 8 hours lose 25 steps a day for ten days.
@@ -42,4 +39,6 @@ and is accepted until two hours after those times.
 
 The live reader does not know the site's log, so the first weekend is still declined, as are a holiday, the weekend after one in midweek, and a rest that starts over eight hours earlier than the last. Nightly rests are unchanged.
 
-The expected failures are `a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed` and `a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen`.
+The expected failures were `a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed` and `a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A reading rests only at its contract's `rests_at`, or under `rests_when`, and the weekly rule is gone. A rest that the log never shows must be declared. `a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed`, `a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen` and `equipment_that_was_never_off_in_the_log_may_be_off_if_its_contract_says_so` show it.

@@ -1,6 +1,4 @@
-# A trial continued while its cost's tag had failed to 0 (partly open)
-
-**Known issue (harm to a plant).** The supervisor misses a failed reward input that is under 30% of the cost.
+# A trial continued while its cost's tag had failed to 0
 
 Case: `trial-continues-on-zero-reward`. **Found by** a tester of the unreleased 0.3.0.
 
@@ -17,6 +15,8 @@ be off for a fifth of the log, and the trial would pause for as long. The refere
 
 **Cost.** A real cost of 0 at a running plant pauses a trial until such zeros have been frequent. A failed input that is under 30% of the cost passes for a lower price.
 
-**Still open.** With a failed input of 20% of the cost, 1,489 steps got setpoints in the week after the first day, and none with one of 60%. The
+**What remained.** With a failed input of 20% of the cost, 1,489 steps got setpoints in the week after the first day, and none with one of 60%. The
 expected failure is `a_trial_pauses_while_a_small_input_of_its_reward_has_failed_to_zero`.
 A lower threshold was considered and not built: a policy's real saving reaches 25% of the template's cost, so a peak boiler that stops for the summer would pause its trial.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). The reader makes a reward unknown while a cost's input reads 0 without resting, whatever its share. `a_zero_in_the_reward_is_unknown_unless_the_cost_may_rest` and `a_trial_pauses_while_its_reward_has_failed_to_zero` show it.

@@ -1,7 +1,4 @@
-# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
-
-**Known issue (wrong rows or no advice).** Import reads the minimum under a name that spans statistics whose labels it does not
-know.
+# A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum)
 
 Found by a tester of the plant's side.
 
@@ -29,6 +26,8 @@ between a number and another word, are now skipped. The same test has both kinds
 
 **Abbreviations.** `Lo` and `Hi` count as whole words, and the same test has them.
 
-**Still open.** The minimum is read under labels outside the list, such as `Bottom,Center,Top`. Such a file has the same shape as one with a value before its setpoint
-and its limit, which must be read. The expected failure is
+**What remained.** The minimum is read under labels outside the list, such as `Bottom,Center,Top`. Such a file has the same shape as one with a value before its setpoint
+and its limit, which must be read. The expected failure was
 `name_over_statistics_with_unknown_labels_gives_no_minimum`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A name over several labelled columns needs `label`, unless the first is evidently the reading. `name_over_statistics_with_unknown_labels_gives_no_minimum` passes.

@@ -1,7 +1,4 @@
-# A sensor that froze at 0 or at an extreme was accepted (partly open)
-
-**Known issue (wrong rows or no advice).** An equipment sensor that freezes at the end of its range, at a value where its log
-often stays, or a power, a flow or a sensor without a `unit` that fails to 0, is not noticed.
+# A sensor that froze at 0 or at an extreme was accepted
 
 Cases: J3. **Found by** a reader of the journal.
 
@@ -17,5 +14,7 @@ since its limit looks the same; live, the supervisor still checks each constrain
 
 **Cost.** Rows are dropped where a thermometer rests at the end of its scale for six hours.
 
-**Still open.** A flow that jumps to the task's maximum and stays there is used by import and advice. The expected failure is
+**What remained.** A flow that jumps to the task's maximum and stays there is used by import and advice. The expected failure was
 `an_equipment_sensor_is_frozen_also_at_an_extreme`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). An extreme is exempt only if the contract has it in `rests_at`, which `control` needs confirmed. `an_equipment_sensor_is_frozen_also_at_an_extreme` passes.

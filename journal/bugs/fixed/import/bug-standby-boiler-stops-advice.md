@@ -1,7 +1,4 @@
-# A standby boiler's meter stops all advice (open)
-
-**Known issue (wrong rows or no advice).** A standby boiler's meter is declined as frozen while another boiler takes the load: two
-boilers that alternate weekly got advice in half of the steps.
+# A standby boiler's meter stops all advice
 
 Found by a tester of the supervisor's fixes.
 
@@ -36,5 +33,7 @@ The same tester's other two cases concern other rules: [`repeated-zero-failure-a
 **Why it was undone.** The rule hid stuck meters and large losses, and put wrong rewards into training. This bug only withholds advice, so it is the lesser one. Another attempt must check the
 summed cost throughout a standby, not only at its start, and make the supervisor measure its bias again at each changeover.
 
-**Test.** The expected failure is `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` in `crates/task/tests/import/frozen.rs`.
+**Test.** The expected failure was `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` in `crates/task/tests/import/frozen.rs`.
 `crates/task/tests/import/several_meters.rs` checks that a stuck meter is found beside working ones, also if it sticks on standby.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). The log proposes `rests_when`: that the other counter consumes instead. It is evaluated in every step of a standby. `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` and `boilers_that_alternate_lose_no_step_at_any_update_interval` pass.

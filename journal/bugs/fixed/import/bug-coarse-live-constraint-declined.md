@@ -1,8 +1,4 @@
-# A working constraint that is much coarser live than in the log is declined as frozen (open)
-
-**Known issue (wrong rows or no advice).** A working constraint's sensor can be declined as frozen while it is constant: if it is
-much coarser live than in the log, rests at a new value each day, or its equipment is off and the log shows that never, or only as
-a few sudden stops. Calm weeks, or a live feed that is slower than the log, can get a few steps declined.
+# A working constraint that is much coarser live than in the log is declined as frozen
 
 Found by the tester of the sensor fixes. Release 0.2.0 did not have it.
 
@@ -12,6 +8,8 @@ Found by the tester of the sensor fixes. Release 0.2.0 did not have it.
 
 **Failed attempt.** fc78363 had no limit for a feed that repeats half of its readings. [A slowly updated sensor that froze](bug-slow-sensor-freeze-undetected.md) then gave unsafe
 setpoints, which is worse than lost advice. A limit from the log rounded to the live resolution
-removed most wrong declines, but [a freeze then took 42 hours to detect instead of 4](../../measurements/frozen-sensor-table.md).
+removed most wrong declines, but [a freeze then took 42 hours to detect instead of 4](../../../measurements/frozen-sensor-table.md).
 
 **Test.** `a_constraint_that_is_much_coarser_live_than_in_the_log_has_no_fault`, an expected failure.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). The reason names `max_constant_seconds`, and a declared one replaces the supervisor's limit for a coarse feed. `a_constraint_that_is_much_coarser_live_than_in_the_log_follows_its_declared_limit` shows it. Without that key, such a feed is declined more often than before.

@@ -1,7 +1,4 @@
-# A complete export of monthly changes loses each month without a change (open)
-
-**Known issue (wrong rows or no advice).** If a value changes at the same time in most days, weeks or months and has no file for
-the others, those periods are dropped with a warning. Release 0.2.0 kept them.
+# A complete export of monthly changes loses each month without a change
 
 Case: `complete-monthly-export-loses-rows`. **Found by** a tester of the fixes to sensors and import. A regression of 284ea24; 0.2.0 keeps these rows, and notices no missing file.
 
@@ -17,3 +14,5 @@ would miss the lost file of any value that changes in each period. A fix needs m
 **Mitigation.** A warning of the kind `missing_file` names the columns and the periods. With the export's rows in one file, all transitions are kept.
 
 **Tests.** `the_period_of_a_missing_file_is_reported`, and the expected failure `a_complete_export_of_monthly_changes_keeps_a_month_without_a_change`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). `export_period = "none"`, which the warning names, keeps the rows. `a_complete_export_of_monthly_changes_keeps_a_month_without_a_change` passes with it.

@@ -1,7 +1,4 @@
-# Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
-
-**Known issue (wrong rows or no advice).** A live feed that resends revised readings starts the task's lags anew, so short queries
-of that kind stop all advice if the task has a long window, such as `mean(load, 72)`.
+# Overlapping queries of a one-minute feed disabled the loss supervisor
 
 **Found by** a tester of the site's tools. The stalled trial was a regression against 0.2.0.
 
@@ -26,7 +23,7 @@ but moves neither the clock nor the step, and is not observed. It is no evidence
 One revised row in each step stalled a trial with "the reward is unknown".
 
 **Fix.** The first such row cannot be told from a corrected clock, so the supervisor follows it as before, and `RewindTracker` keeps the series' earlier state. That state returns with the next new row
-if the feed has repeated its newest row, has skipped most of the times between, or has gone back into the same period as the last time. The fallbacks of both states stay, and [the larger spending](../fixed/supervisor/bug-future-row-resets-supervisor.md).
+if the feed has repeated its newest row, has skipped most of the times between, or has gone back into the same period as the last time. The fallbacks of both states stay, and [the larger spending](../supervisor/bug-future-row-resets-supervisor.md).
 
 **Rejected on paper.** The speed of the rows against the system clock would forget the spending after a real correction in any feed that is faster than real time. Restoring the state
 as soon as a known row arrives would blind the supervisor if each query ends with a row that is dated in the future.
@@ -45,4 +42,6 @@ A violation that only a revised or late row shows starts a fallback, but may not
 
 **Cause.** `RowReader` starts its lags anew at other readings for an earlier time, and only the supervisor is restored. No fix was attempted.
 
-**Expected failure.** `a_short_query_with_revised_readings_keeps_a_long_window`.
+**Former expected failure.** `a_short_query_with_revised_readings_keeps_a_long_window`.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). A revised reading replaces its sample, and keeps the lags. `a_short_query_with_revised_readings_keeps_a_long_window` passes.

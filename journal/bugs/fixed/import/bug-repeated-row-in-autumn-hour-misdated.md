@@ -1,7 +1,4 @@
-# Resent rows in the first autumn hour were dated an hour late (partly open)
-
-**Known issue (wrong rows or no advice).** A live feed in local time that resends rows during the repeated autumn hours has some
-dated an hour late, if it resends an hour or more, has one line per tag, or has equal readings at two times.
+# Resent rows in the first autumn hour were dated an hour late
 
 Case: `repeated-row-in-autumn-hour-misdated`. **Found by** a tester of the site's programs. Release 0.2.0 has it too.
 
@@ -24,7 +21,9 @@ with or without `hold_seconds`; an overlap in each step, one resend or one gap, 
 
 **Tests.** `resent_rows_keep_their_times_in_both_occurrences`. `constant_readings_reach_the_second_occurrence` guards the rule.
 
-**Open.** A resent first 02:00 that follows 02:55, as with an overlap of an hour or more, arrives exactly when the second 02:00 is due. Only equal readings tell them
-apart, and those can be chance. The expected failure is `a_resent_hour_keeps_its_times`. Feeds with one line per tag, or with recurring readings, are unchanged too.
+**What remained.** A resent first 02:00 that follows 02:55, as with an overlap of an hour or more, arrives exactly when the second 02:00 is due. Only equal readings tell them
+apart, and those can be chance. The expected failure was `a_resent_hour_keeps_its_times`. Feeds with one line per tag, or with recurring readings, are unchanged too.
 
 **Cost.** One hour of readings in memory for each series.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). A line whose local time occurs twice is declined unless it continues its series. `no_resent_row_is_misdated_in_the_autumn_hours` shows it.

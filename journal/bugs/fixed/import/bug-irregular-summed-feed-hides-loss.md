@@ -1,6 +1,4 @@
-# An irregular feed with summed rewards hid a loss (partly open)
-
-**Known issue (harm to a plant).** The supervisor misses a missing summand in an irregular feed.
+# An irregular feed with summed rewards hid a loss
 
 Case: `irregular-summed-feed-hides-loss`. **Found by** a tester of the fix of [partial-reward-sum-hides-loss](bug-partial-reward-sum-hides-loss.md).
 
@@ -16,5 +14,7 @@ first amount.
 
 **Cost.** A lost row of an irregular feed cannot be detected. The first step after a restart is unmetered, unless the feed repeats its rows.
 
-**Still open.** Without regular intervals, a lost row lowers the step's cost. The expected failure is
+**What remained.** Without regular intervals, a lost row lowers the step's cost. The expected failure was
 `a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A live sum of unevenly spaced amounts is unknown, unless they are at most the declared `interval_seconds` apart. `a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed` passes.

@@ -1,7 +1,4 @@
-# A fine log with extra rows leaves the multiples of the step after a missing row (open)
-
-**Known issue (wrong rows or no advice).** Any missing row can move the later rows off the multiples of the step if the export
-also has rows between the regular ones, or jitter of over a quarter of its row interval.
+# A fine log with extra rows leaves the multiples of the step after a missing row
 
 **Found by** a tester of the fixes to reports and import. 0.2.0 has it too.
 
@@ -20,3 +17,5 @@ also fail `has_low_jitter`. In the 5 s log, the neighbor of a missing row can be
 Two earlier searches dropped rows of complete exports (`bug-short-gap-shifts-import-grid.md`).
 
 **Test.** The expected failure `a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row`.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). Steps start on a fixed grid, so there is no phase to search. `a_fine_log_with_extra_rows_keeps_its_phase_after_a_missing_row` passes.

@@ -1,7 +1,4 @@
-# A signed sensor that is dead at 0 is kept (partly open)
-
-**Known issue (wrong rows or no advice).** A pressure with a negative `min` that reads exactly 0 for six hours while the plant
-runs is declined live as frozen, unless it did so a week earlier.
+# A signed sensor that is dead at 0 is kept
 
 Case: `signed-sensor-dead-at-zero-kept`. **Found by** a tester of the site's fixes. Release 0.2.0 has it too. It came back with the [fix for resting powers](bug-resting-constraint-declined.md).
 
@@ -15,5 +12,7 @@ Case: `signed-sensor-dead-at-zero-kept`. **Found by** a tester of the site's fix
 
 **Cost.** A signed pressure that really is exactly 0 for 72 steps counts as frozen, unless that is regular, [weekly](bug-resting-constraint-declined.md) or follows a switch-off. `min = 0` exempts it.
 
-**Open.** A sensor with neither a `unit` nor the role of a disturbance may still be dead at 0. Its declaration and its readings equal those of a signed power that
-is off, which the earlier rule declined. The expected failure is `a_signed_temperature_without_a_unit_is_frozen_at_zero`.
+**What remained.** A sensor with neither a `unit` nor the role of a disturbance may still be dead at 0. Its declaration and its readings equal those of a signed power that
+is off, which the earlier rule declined. The expected failure was `a_signed_temperature_without_a_unit_is_frozen_at_zero`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A signed sensor without a unit rests at 0 only if such runs have recurred and ended. `a_signed_temperature_without_a_unit_is_frozen_at_zero` passes.

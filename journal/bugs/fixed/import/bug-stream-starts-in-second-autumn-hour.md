@@ -1,9 +1,6 @@
-# A stream that started in the second autumn hour was dated an hour early (partly open)
+# A stream that started in the second autumn hour was dated an hour early
 
-**Known issue (wrong rows or no advice).** A delayed live feed that starts in the second of the repeated autumn hours has its
-first row, and any history before it, dated an hour early.
-
-**Found by** the developer of the [resolver](../fixed/supervisor/bug-live-hourly-repeated-hour.md).
+**Found by** the developer of the [resolver](../supervisor/bug-live-hourly-repeated-hour.md).
 
 **Symptom.** After a restart during the second 02:00, local times were taken for the first occurrence until 03:00.
 
@@ -21,4 +18,6 @@ looks the same. A feed with a delay of one to two hours that starts in the first
 
 A first line that is 15 minutes late equals the first line of 75 minutes of history, and arrives at the same time. It is answered before the next is read, so only a UTC offset can settle it.
 
-**Expected failure.** `a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it`.
+**Former expected failure.** `a_delayed_feed_that_starts_in_the_second_hour_is_dated_in_it`.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). Such a feed is declined until the repeated hours end. `a_feed_that_starts_or_resumes_in_the_autumn_hours_is_declined_until_they_end` shows it.

@@ -1,6 +1,4 @@
-# A partial sum of rewards hid a loss (partly open)
-
-**Known issue (harm to a plant).** A partial sum of rewards in an irregular feed counts as the step's whole reward.
+# A partial sum of rewards hid a loss
 
 Cases: `partial-reward-sum-hides-loss`. **Found by** a tester of the unreleased 0.3.0.
 
@@ -12,10 +10,12 @@ Cases: `partial-reward-sum-hides-loss`. **Found by** a tester of the unreleased 
 
 **Test.** `a_live_sum_with_a_missing_summand_is_unknown`.
 
-**Cost.** Such steps are unmetered, also if the missing reward was an [omitted zero](../fixed/supervisor/bug-zero-omitting-feed-hides-loss.md).
+**Cost.** Such steps are unmetered, also if the missing reward was an [omitted zero](../supervisor/bug-zero-omitting-feed-hides-loss.md).
 
 **With held values,** the gap was detected too, but `prorate_sum` gave the same result for it as for rewards that cannot be split, and the caller then summed the rewards that it had. Now the sum is
 unknown if a regular feed has missed a reward, as in import. Tests: `a_live_sum_with_a_missing_summand_is_unknown_in_a_held_feed` and `a_held_feed_loses_only_the_sums_that_lack_a_summand`.
 
-**Still open.** Without regular intervals, a lost row lowers the step's cost. The expected failure is
+**What remained.** Without regular intervals, a lost row lowers the step's cost. The expected failure was
 `a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A live sum of unevenly spaced amounts is unknown, unless they are at most the declared `interval_seconds` apart. `a_live_sum_with_a_missing_summand_is_unknown_in_an_irregular_feed` passes.

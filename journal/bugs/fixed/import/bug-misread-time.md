@@ -1,6 +1,4 @@
-# Dates and offsets were misread (partly open)
-
-**Known issue (wrong rows or no advice).** In a log of a single date, import cannot detect a leading two-digit year (`24/03/14`).
+# Dates and offsets were misread
 
 **Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
 
@@ -17,11 +15,13 @@ Reading such a header as local time would misread loggers that do keep one offse
 `YearEvidence` refuses a log whose period is a year shorter, and under half as long, with day and year swapped. It reads no clock. Test:
 `leading_two_digit_year_is_refused_if_other_days_show_it`, which also has the file that undid the attempt below.
 
-**Still open.** A log of one date is the same text in both orders, so no rule can tell them apart: 100 rows of `24/03/14` are dated 24 March 2014. The expected failure is `leading_two_digit_year_is_not_misread_in_a_log_of_one_day`.
+**What remained.** A log of one date is the same text in both orders, so no rule can tell them apart: 100 rows of `24/03/14` are dated 24 March 2014. The expected failure was `leading_two_digit_year_is_not_misread_in_a_log_of_one_day`.
 
 **Failed attempt** (08aa11b, reverted). It refused a log if reading the year first made its dates more recent but not future. A tester found that one daily file with `25.03.24`
 then refused a whole month (`one-short-year-file-refuses-log`), and that an unchanged log with `27.06.26` would be refused from June 2027 on. Without the clock, one such day
 cannot be told from an ordinary one, and refusing both would refuse today's export for `advise`. Test: `one_day_with_a_two_digit_year_is_day_first`.
 
-That also holds for 24 March 2022 as `22/03/24`, whose day-first reading is the more recent one. Its expected failure is
+That also holds for 24 March 2022 as `22/03/24`, whose day-first reading is the more recent one. Its expected failure was
 `leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year`.
+
+**Closed** by [the contracts](../../../decisions/import/signal-contracts.md). A log of one date with slashes and a two-digit year needs `date_order` or `timestamp_format`. `leading_two_digit_year_is_not_misread_in_a_log_of_one_day` and `leading_two_digit_year_is_not_misread_if_the_day_is_a_later_year` pass.

@@ -1,9 +1,4 @@
-# One missing row moved all later rows of a fine export off the multiples of the step (partly open)
-
-**Known issue (wrong rows or no advice).** In an export with several rows per step, jitter beyond `timestamp_tolerance_seconds`
-can move the later rows off the multiples of the step, as can a missing row in the last steps before a long gap. A log that is off
-the multiples can change its phase at a gap of 12 steps. A setpoint is then paired with a transition that partly belongs to the
-next one.
+# One missing row moved all later rows of a fine export off the multiples of the step
 
 Case: `short-gap-shifts-import-grid`. **Found by** a tester of the site's tools. Release 0.2.0 has it too.
 
@@ -55,6 +50,8 @@ at the first row after a multiple would shift a gapless log whose controller sta
 
 A log that lacks the row at every quarter hour keeps 200 of 600 steps. It had 598, all off the multiples. Two interleaved exports in one file count as one fine export.
 
-**Still open.** A log that is off the multiples takes the phase of its first row after a gap of 12 steps, which is wrong if the controller kept running and each row repeats the setpoint.
-A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failures are
+**What remained.** A log that is off the multiples takes the phase of its first row after a gap of 12 steps, which is wrong if the controller kept running and each row repeats the setpoint.
+A step or two before the end of the log or a long gap can keep another phase, since no whole step follows. Jitter beyond `timestamp_tolerance_seconds` still moves the phase; a larger tolerance prevents that. The expected failures were
 `a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap` and `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase`.
+
+**Closed** by [the resampler](../../../decisions/import/resampler.md). Steps start on a fixed grid, whose offset is one value for the log. `a_fine_log_that_is_off_the_multiples_keeps_its_phase_after_a_long_gap` and `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_phase` pass.
