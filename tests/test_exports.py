@@ -218,7 +218,9 @@ def test_dates_whose_day_and_month_a_spreadsheet_swapped_are_refused(check_log, 
 @pytest.mark.parametrize(("start", "day_count"), [((2024, 2, 1), 29), ((2023, 12, 20), 13), ((2024, 2, 3), 1)])
 def test_correct_date_cells_beside_text_dates_are_read(check_log, start, day_count):
     workbook = create_dated_workbook(start, day_count, lambda time: time if time.day <= 12 else f"{time:%d/%m/%Y %R}")
-    assert check_log(workbook)["transition_count"] == 24 * day_count - 1
+    # One date alone has the cells of another that was swapped.
+    config = "format.date_order = 'day_first'" if day_count == 1 else ""
+    assert check_log(workbook, config)["transition_count"] == 24 * day_count - 1
 
 
 def create_daily_workbooks(days, is_swapped):

@@ -334,7 +334,9 @@ def test_opaque_tags_are_answered_once_for_all_sites_with_that_export(run_comman
     output = run_command("init", "sites/b1.csv", "--task", "task.toml")
     keys = [line[2:].split(":")[0] for line in output.splitlines() if line.startswith("- ")]
     assert len(keys) <= 16
-    answer_questions(sites / "b1.toml", [(tags | PLANT_ANSWERS | {"time_zone": ZONE})[key] for key in keys])
+    answer_questions(sites / "b1.toml", [(tags | PLANT_ANSWERS | {"time_zone": ZONE}).get(key, "") for key in keys])
+    lines = (sites / "b1.toml").read_text().splitlines()
+    (sites / "b1.toml").write_text("\n".join(line for line in lines if 'tag = ""' not in line))
     run_command("check-log", "task.toml", "--config", "sites/b1.toml", "--write-constants", "--write-signals")
     assert tomllib.loads((sites / "b1.toml").read_text())["signals"]["columns"]["fuel_meter"]["kind"] == "counter"
 

@@ -31,7 +31,8 @@ def test_values_with_their_own_timestamps_fit_or_are_refused(binary, tmp_path):
     # A full row for each line would take 400 MB.
     write_site(tmp_path, TAGS, list_lines(TAGS, 10_000, 300, -2), 300, 900)
     result = check_log(binary, tmp_path, 350)
-    assert result.stdout.startswith("9999 transitions"), result.stderr
+    # The steps start at the setpoint's changes, and the first of those precedes the sensors.
+    assert result.stdout.startswith("9998 transitions"), result.stderr
     for limit_megabytes in range(150, 250, 25):
         result = check_log(binary, tmp_path, limit_megabytes)
         assert result.returncode == 0 or "the memory is full" in result.stderr, (limit_megabytes, result.stderr)

@@ -55,7 +55,7 @@ def test_check_log_counts_the_same_transitions_in_files_from_pyarrow(binary, dir
         assert json.loads(report)["transition_count"] == expected
 
 
-def test_int96_timestamps_are_utc_from_hive_and_local_from_pyarrow(binary, directory, tmp_path):
+def test_int96_timestamps_are_utc_from_hive_and_as_declared_from_pyarrow(binary, directory, tmp_path):
     table = pyarrow.parquet.read_table(list_logs(directory)[0])
     table = table.set_column(0, "timestamp", table["timestamp"].cast(pyarrow.timestamp("us")))
     path, config = tmp_path / "log.parquet", tmp_path / "site.toml"
@@ -66,7 +66,11 @@ def test_int96_timestamps_are_utc_from_hive_and_local_from_pyarrow(binary, direc
         result = run_command(binary, "check-log", directory / "fleet/task.toml", path, "--config", config, "--json")
         return datetime.datetime.fromisoformat(json.loads(result.stdout)["first_timestamp"])
 
+    arguments = ["check-log", directory / "fleet/task.toml", path, "--config", config]
+    assert "format.int96_is_utc" in run_command(binary, *arguments, check=False).stderr
+    config.write_text('format.time_zone = "Asia/Tokyo"\nformat.int96_is_utc = false')
     local_start = read_start()
+    config.write_text('format.time_zone = "Asia/Tokyo"')
     path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"parquet-mr "))
     assert read_start() - local_start == datetime.timedelta(hours=9)
 

@@ -72,8 +72,8 @@ impl SwapEvidence {
         if let Some([date, swapped]) = self.find_asymmetric_date().filter(|_| is_single) {
             report.add_error(ImportErrorKind::AmbiguousTime, None, || {
                 format!(
-                    "{name}: its only date is {date}, or {swapped} if a spreadsheet with another date order has saved \
-                     it; if {date} is right, set format.date_order to confirm that"
+                    "{name}: its only date is {date}, or {swapped} if a spreadsheet has swapped its day and month; \
+                     if {date} is right, set format.date_order to confirm that"
                 )
             });
         }
