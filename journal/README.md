@@ -113,75 +113,48 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
-- [coarse-live-constraint-declined](bugs/open/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen (open)
-- [complete-monthly-export-loses-rows](bugs/open/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change (open)
 - [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
-- [extra-rows-disable-phase-search](bugs/open/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
-- [gaps-end-held-values](bugs/open/bug-gaps-end-held-values.md): Gaps ended the wrong held values (partly open)
 - [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
-- [held-value-survives-damage](bugs/open/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export (partly open)
-- [hourly-meter-misleads-learner](bugs/open/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
-- [irregular-summed-feed-hides-loss](bugs/open/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss (partly open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
-- [merged-header-reads-minimum](bugs/open/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum, partly open)
-- [misread-time](bugs/open/bug-misread-time.md): Dates and offsets were misread (partly open)
-- [missing-file-at-daylight-saving](bugs/open/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time (partly open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
 - [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
 - [noise-pauses-advice](bugs/open/bug-noise-pauses-advice.md): Noise pauses advice that saves little, or delays a pause (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
-- [on-change-setpoint-delays-every-answer](bugs/open/bug-on-change-setpoint-delays-every-answer.md): A setpoint that is sent on change delays the answers (open)
 - [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
-- [overlapping-feed-hides-loss](bugs/open/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor (partly open)
 - [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
-- [partial-reward-sum-hides-loss](bugs/open/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
-- [relative-seconds-read-as-days](bugs/open/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days (partly open)
 - [released-agent-misses-second-rotation](bugs/open/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
-- [repeated-row-in-autumn-hour-misdated](bugs/open/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
-- [resting-constraint-declined](bugs/open/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen (partly open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A restore loses the upload records after its backup (open)
 - [restore-of-other-clusters-backup](bugs/open/bug-restore-of-other-clusters-backup.md): `restore` accepted another cluster's backup (partly open)
 - [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [sensor-frozen-at-an-extreme](bugs/open/bug-sensor-frozen-at-an-extreme.md): A sensor that froze at 0 or at an extreme was accepted (partly open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
-- [short-gap-shifts-import-grid](bugs/open/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step (partly open)
-- [signed-sensor-dead-at-zero-kept](bugs/open/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept (partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
-- [slow-sensor-freeze-undetected](bugs/open/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected (partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
-- [standby-boiler-stops-advice](bugs/open/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice (open)
-- [standby-extends-frozen-timeout](bugs/open/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter (open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
-- [stream-starts-in-second-autumn-hour](bugs/open/bug-stream-starts-in-second-autumn-hour.md): A stream that started in the second autumn hour was dated an hour early (partly open)
-- [swapped-dates-in-daily-workbooks](bugs/open/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day (partly open)
-- [trial-continues-on-zero-reward](bugs/open/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0 (partly open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
-- [two-minute-feed-hides-metered-loss](bugs/open/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured (partly open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
-- [wrong-column](bugs/open/bug-wrong-column.md): A value came from another tag's column, or from a cut row (partly open)
 
 ## Fixed bugs: cluster
 
@@ -448,49 +421,76 @@ One file for each design decision, measurement and bug, with the options that we
 - [analysis-of-other-columns](bugs/fixed/import/bug-analysis-of-other-columns.md): A site judged a release on another task's columns
 - [check-log-aborts-after-import](bugs/fixed/import/bug-check-log-aborts-after-import.md): `check-log` aborted after the import under a limit on the address space
 - [clock-setback-drops-recorded-steps](bugs/fixed/import/bug-clock-setback-drops-recorded-steps.md): After a clock correction, `control` acted but recorded nothing
+- [coarse-live-constraint-declined](bugs/fixed/import/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen
 - [columns-change-keeps-old-task](bugs/fixed/import/bug-columns-change-keeps-old-task.md): Plants keep the old `[columns]` until a new release
+- [complete-monthly-export-loses-rows](bugs/fixed/import/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change
 - [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
+- [extra-rows-disable-phase-search](bugs/fixed/import/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row
 - [fault-hidden-by-gap](bugs/fixed/import/bug-fault-hidden-by-gap.md): Gaps and daily restarts hid a sensor's fault
 - [forbidden-release-stays](bugs/fixed/import/bug-forbidden-release-stays.md): A policy outside the task's new limits kept the release
+- [gaps-end-held-values](bugs/fixed/import/bug-gaps-end-held-values.md): Gaps ended the wrong held values
 - [header-utc-not-at-end](bugs/fixed/import/bug-header-utc-not-at-end.md): UTC in the time column's name was ignored unless it ended the name
 - [held-rows-misaligned](bugs/fixed/import/bug-held-rows-misaligned.md): Held values moved, dropped or outlived rows
+- [held-value-survives-damage](bugs/fixed/import/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export
+- [hourly-meter-misleads-learner](bugs/fixed/import/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed
 - [import-fix-regressions](bugs/fixed/import/bug-import-fix-regressions.md): The first fixes of import broke ordinary files
 - [incomplete-reward-sum](bugs/fixed/import/bug-incomplete-reward-sum.md): A step's reward covered only a part of the step
 - [init-header-offset](bugs/fixed/import/bug-init-header-offset.md): `init` refused a time column whose name has an offset
 - [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
+- [irregular-summed-feed-hides-loss](bugs/fixed/import/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
 - [local-aborts-on-one-site-config](bugs/fixed/import/bug-local-aborts-on-one-site-config.md): One site's missing constant stopped a local night
 - [local-ignores-logs-setting](bugs/fixed/import/bug-local-ignores-logs-setting.md): `local` ignored a site's `logs`
 - [local-night-after-new-column](bugs/fixed/import/bug-local-night-after-new-column.md): `local` refused a task with a new column
+- [merged-header-reads-minimum](bugs/fixed/import/bug-merged-header-reads-minimum.md): A name that was merged over Min, Avg and Max gave the minimum (merged-header-reads-minimum)
 - [misread-number](bugs/fixed/import/bug-misread-number.md): A number was read in the wrong unit or as the wrong number
+- [misread-time](bugs/fixed/import/bug-misread-time.md): Dates and offsets were misread
+- [missing-file-at-daylight-saving](bugs/fixed/import/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time
 - [new-column-mapping](bugs/fixed/import/bug-new-column-mapping.md): A mapping for a new task's column breaks the installed policy
 - [new-files-end-check-watch](bugs/fixed/import/bug-new-files-end-check-watch.md): A check's output files ended the watch of its inputs
 - [new-task-entries-stop-control](bugs/fixed/import/bug-new-task-entries-stop-control.md): Preparing a new task stopped a running `control` until its restart
 - [nonlinear-constraint](bugs/fixed/import/bug-nonlinear-constraint.md): A policy file ignored a nonlinear constraint
 - [on-change-log-memory](bugs/fixed/import/bug-on-change-log-memory.md): A long log of values stored on change aborted the import
+- [on-change-setpoint-delays-every-answer](bugs/fixed/import/bug-on-change-setpoint-delays-every-answer.md): A setpoint that is sent on change delays the answers
 - [optional-tag-drops-history](bugs/fixed/import/bug-optional-tag-drops-history.md): Recording an optional tag dropped the history
+- [overlapping-feed-hides-loss](bugs/fixed/import/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor
+- [partial-reward-sum-hides-loss](bugs/fixed/import/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss
 - [preamble-metadata-read-as-unit-row](bugs/fixed/import/bug-preamble-metadata-read-as-unit-row.md): Metadata above the header became the second column's unit
 - [recorded-rows-lose-timestamp-tag](bugs/fixed/import/bug-recorded-rows-lose-timestamp-tag.md): Recorded rows were unreadable after the timestamp's tag had changed (recorded-rows-lose-timestamp-tag)
 - [recorded-rows-stop-import](bugs/fixed/import/bug-recorded-rows-stop-import.md): Recorded rows made an off-grid log unusable
 - [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
+- [relative-seconds-read-as-days](bugs/fixed/import/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days
 - [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
+- [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late
 - [restart-widens-shared-columns](bugs/fixed/import/bug-restart-widens-shared-columns.md): The agent's own restart on a partly written site.toml widened `shared_columns`
+- [resting-constraint-declined](bugs/fixed/import/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen
 - [rollback-across-tasks-vetoes-every-plant](bugs/fixed/import/bug-rollback-across-tasks-vetoes-every-plant.md): A rollback to a release with another reward made every plant refuse it
 - [rollback-keeps-later-reward-column](bugs/fixed/import/bug-rollback-keeps-later-reward-column.md): A rollback keeps the reward column of the undone task
 - [safe-side-reading-reported-as-violation](bugs/fixed/import/bug-safe-side-reading-reported-as-violation.md): A reading on a constraint's safe side counted as a violation
 - [savings-omits-out-of-range-violations](bugs/fixed/import/bug-savings-omits-out-of-range-violations.md): Reports omitted violations beyond a sensor's range
+- [sensor-frozen-at-an-extreme](bugs/fixed/import/bug-sensor-frozen-at-an-extreme.md): A sensor that froze at 0 or at an extreme was accepted
 - [shared-column-matches-other-tag](bugs/fixed/import/bug-shared-column-matches-other-tag.md): `shared_columns` also shared another column with a similar name (shared-column-matches-other-tag)
 - [shared-setpoint-tag](bugs/fixed/import/bug-shared-setpoint-tag.md): A setpoint that was also a sensor was recorded one step late (shared-setpoint-tag-records-previous-action)
 - [shared-tag](bugs/fixed/import/bug-shared-tag.md): A sensor that also gives the reward was recorded one step early (shared-tag-records-next-reading)
+- [short-gap-shifts-import-grid](bugs/fixed/import/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step
+- [signed-sensor-dead-at-zero-kept](bugs/fixed/import/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept
 - [site-backup-cannot-be-restored](bugs/fixed/import/bug-site-backup-cannot-be-restored.md): `restore` refused a site's archive that `backup` had written
 - [slow-import-delays-its-retry](bugs/fixed/import/bug-slow-import-delays-its-retry.md): One slow import delayed the next beyond a test's timeout
+- [slow-sensor-freeze-undetected](bugs/fixed/import/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected
 - [sparse-optional-input](bugs/fixed/import/bug-sparse-optional-input.md): A sparse optional input was read as 0
 - [spreadsheet-swapped-dates](bugs/fixed/import/bug-spreadsheet-swapped-dates.md): Dates whose day and month a spreadsheet had swapped were imported
+- [standby-boiler-stops-advice](bugs/fixed/import/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice
+- [standby-extends-frozen-timeout](bugs/fixed/import/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter
+- [stream-starts-in-second-autumn-hour](bugs/fixed/import/bug-stream-starts-in-second-autumn-hour.md): A stream that started in the second autumn hour was dated an hour early
+- [swapped-dates-in-daily-workbooks](bugs/fixed/import/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day
 - [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)
+- [trial-continues-on-zero-reward](bugs/fixed/import/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0
+- [two-minute-feed-hides-metered-loss](bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured
 - [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
+- [wrong-column](bugs/fixed/import/bug-wrong-column.md): A value came from another tag's column, or from a cut row
 - [zone-label-read-as-fixed-offset](bugs/fixed/import/bug-zone-label-read-as-fixed-offset.md): A zone's label in the time column's name was read as a fixed offset
 
 ## Fixed bugs: supervisor

@@ -184,11 +184,11 @@ impl<C: Connection> ControlConfig<C> {
         tables.try_for_each(|outputs| replace_aliases(&mut outputs.setpoints, &name_pairs))
     }
 
-    /// An optional column is read only if the config names its tag.
+    /// An optional column is read only if the config gives its tag, which makes it required.
     fn apply_read_template(&mut self, reader: &RowReader) -> anyhow::Result<()> {
         let Some(template) = &self.read_template else { return Ok(()) };
         ensure!(template.contains("{tag}"), "control.read_template must contain {{tag}}, as in \"ns=2;s={{tag}}\"");
-        for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_optional || tag.tag != tag.column) {
+        for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_optional) {
             let point = toml::Value::from(template.replace("{tag}", &tag.tag)).try_into();
             self.read.entry(tag.tag).or_insert(point.context("invalid control.read_template")?);
         }
@@ -327,12 +327,12 @@ mod tests {
 
     #[test]
     fn a_template_gives_the_node_of_each_tag_that_has_none() {
-        let keys = "format.columns = { outdoor = 'TT01', supply = 'TC02.SP', pump = 'PC03.SP' }\n[control]\nread_template = 'ns=2;s=Plant.{tag}'";
-        let text = SITE.replace("[control]", keys).replace("outdoor = 'i=1', ", "").replace("pump = 'i=2', ", "");
+        let keys = "format.columns = { outdoor = 'TT01', supply = 'TC02.SP', pressure = 'PT03' }\n[control]\nread_template = 'ns=2;s=Plant.{tag}'";
+        let text = SITE.replace("[control]", keys).replace("outdoor = 'i=1', ", "");
         let (task, site) = (&Task::parse_toml(TASK).unwrap(), &toml::from_str(&text).unwrap());
         let inputs = ControlInputs { task, site, config_path: Path::new(""), policy_path: Path::new("") };
         let read = ControlConfig::<OpcUaConnection>::from_inputs(&inputs).unwrap().read;
-        assert_eq!(read.keys().collect::<Vec<_>>(), ["PC03.SP", "TC02.SP", "TT01", "reward"]);
+        assert_eq!(read.keys().collect::<Vec<_>>(), ["PT03", "TC02.SP", "TT01", "pump", "reward"]);
         for (tag, node) in [("TT01", "ns=2;s=Plant.TT01"), ("TC02.SP", "nsu=urn:plant;s=Supply")] {
             assert!(read[tag].may_equal(&toml::Value::from(node).try_into().unwrap()), "{tag}");
         }

@@ -364,6 +364,7 @@ mod tests {
 
     #[test]
     fn restart_in_the_step_after_a_late_mount_keeps_a_frozen_sensor() {
+        let task_text = format!("{TASK_TEXT}\nsignals.columns.flow.max_constant_seconds = 21600");
         let [disk, mount_point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let compute_flow = |step: i64| if step < 80 { 0.8 + 0.01 * (step % 23) as f64 } else { 0.905 };
         let run_steps = |controller: &mut Controller, steps: std::ops::Range<i64>| {
@@ -371,11 +372,11 @@ mod tests {
                 send_poll(controller, [300 * step, 0], compute_flow(step), 1.0);
             }
         };
-        let mut controller = create_controller(TASK_TEXT, disk.path());
+        let mut controller = create_controller(&task_text, disk.path());
         run_steps(&mut controller, 0..160);
         controller.save_state().unwrap();
 
-        let mut controller = create_controller(TASK_TEXT, mount_point.path());
+        let mut controller = create_controller(&task_text, mount_point.path());
         run_steps(&mut controller, 160..162);
         for name in ["policy.supervisor.json", "policy.monitors.json"] {
             std::fs::rename(disk.path().join(name), mount_point.path().join(name)).unwrap();
@@ -384,10 +385,10 @@ mod tests {
         controller.save_state().unwrap();
         drop(controller);
 
-        let mut controller = create_controller(TASK_TEXT, mount_point.path());
+        let mut controller = create_controller(&task_text, mount_point.path());
         let timestamp = controller.record.get_pending_row().unwrap().timestamp + controller.step;
         let row = controller.reader.push_values(timestamp, "", &[("flow", 0.905), ("burner", 1.0), ("setpoint", 90.0)]);
-        assert_eq!(row.problem.as_deref(), Some("flow is frozen at 0.905"));
+        assert!(row.problem.as_ref().unwrap().starts_with("flow is frozen at 0.905;"), "{row:?}");
     }
 
     fn send_polls(directory: &Path, polls: &[(i64, f64)]) -> Controller {
