@@ -3,7 +3,6 @@
 import datetime
 import json
 import shutil
-import ssl
 import tarfile
 import time
 import tomllib
@@ -16,7 +15,6 @@ from create_upgrade_fixture import RELEASED_SETTINGS, wait_for_release
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from deployment import SITES
-from test_keys import rotate_authority
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import find_free_address, wait_until
@@ -198,13 +196,20 @@ def test_backup_of_another_cluster_is_not_restored_without_its_authority(release
         pytest.fail("another cluster's backup was restored")
 
 
-@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="only the root signs an authority")
-def test_client_that_trusts_only_the_previous_authority_connects_after_a_rotation(cluster):
-    """An agent of release 0.3.0 is such a client."""
-    cluster.prepare_site("north")
-    cluster.enrol_site("north").check_returncode()
-    rotate_authority(cluster)
-    assert cluster.call_node("a", "/v1/ping", "north/credentials")[0] == 204
+@pytest.mark.parametrize("released_fleet", ["0.3.0"], indirect=True)
+def test_released_agent_can_follow_each_rotation_and_recovery(released_fleet):
+    """Such an agent walks the history, and moves to each certificate that the last one it trusts has signed."""
+    directory = released_fleet.root / "cluster/authority"
+    anchors = x509.load_pem_x509_certificates((directory / "ca.pem").read_bytes())
+    for arguments in (["cluster", "rotate-authority"], ["cluster", "rotate-authority"], ["recover", "backup"]):
+        released_fleet.run_command(*arguments)
+        anchors += x509.load_pem_x509_certificates((directory / "ca.pem").read_bytes())
+    for trusted in anchors:
+        for certificate in x509.load_pem_x509_certificates((directory / "ca-history.pem").read_bytes()):
+            if certificate.issuer == trusted.subject:
+                certificate.verify_directly_issued_by(trusted)
+                trusted = certificate
+        assert trusted.public_key() == anchors[-1].public_key()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sites return only decisions.bin")

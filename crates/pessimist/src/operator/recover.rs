@@ -194,7 +194,7 @@ fn create_authority(
         last_epoch + 1
     );
     let (root, authority) = match root {
-        Some(mut root) => root.issue_authority(generation).map(|authority| (root, authority))?,
+        Some(mut root) => root.issue_successor(previous, generation).map(|authority| (root, authority))?,
         None => Root::generate_after(previous, generation)?,
     };
     source.check_cluster_id(&root.compute_cluster_id())?;

@@ -74,7 +74,7 @@ impl Authority {
         }
         let mut root = Root::load_directory(root_directory)?;
         root.record_authority(self)?;
-        root.rotate_authority().map(|authority| (root, authority))
+        root.issue_successor(Some(self), root.get_generation().get_next_rotation()).map(|authority| (root, authority))
     }
 
     /// Writes the certificates and `ca-key.pem`, which a replica needs in order to enrol and renew.

@@ -10,6 +10,8 @@ use super::trust::{ROOT_UNIT, TrustBundle, format_generation};
 use super::{Authority, BackupKey, Generation, PkiError, create_directory, generate_key, read_text};
 
 const KEY_FILE: &str = "root-key.pem";
+/// Bounds a node's handshake, which has each certificate that a predecessor has signed.
+const MAX_CROSS_SIGNED_HISTORY: usize = 32;
 
 pub struct Root {
     /// Its current authority is the last one that this root has signed.
@@ -41,7 +43,7 @@ impl Root {
             None => parameters.self_signed(&key)?.pem(),
         };
         let issuer = Issuer::new(parameters, key);
-        let authority = sign_authority(&issuer, &history, generation)?;
+        let authority = sign_authority(&issuer, &history, generation, None)?;
         Ok((Self { trust: authority.trust.clone(), issuer, backup_key }, authority))
     }
 
@@ -70,8 +72,20 @@ impl Root {
     }
 
     pub fn issue_authority(&mut self, generation: Generation) -> Result<Authority, PkiError> {
+        self.issue_successor(None, generation)
+    }
+
+    /// Agents of release 0.3.0 and earlier follow only the signature of `predecessor`, which later ones ignore.
+    pub fn issue_successor(
+        &mut self,
+        predecessor: Option<&Authority>,
+        generation: Generation,
+    ) -> Result<Authority, PkiError> {
         assert!(generation > self.get_generation(), "{generation} does not follow {}", self.get_generation());
-        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation)?;
+        let history = &self.trust.history;
+        let needs_signature = self.trust.find_root() != history.first() && history.len() < MAX_CROSS_SIGNED_HISTORY;
+        let predecessor = predecessor.filter(|_| needs_signature).map(|authority| &authority.issuer);
+        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation, predecessor)?;
         self.trust = authority.trust.clone();
         Ok(authority)
     }
@@ -110,11 +124,20 @@ fn create_issuer_parameters(unit: &str) -> Result<CertificateParams, PkiError> {
 }
 
 /// The authority also gets a self-signed certificate, since HTTPS clients such as curl accept only that as an anchor.
-fn sign_authority(root: &Issuer<KeyPair>, history_pem: &str, generation: Generation) -> Result<Authority, PkiError> {
+fn sign_authority(
+    root: &Issuer<KeyPair>,
+    history_pem: &str,
+    generation: Generation,
+    predecessor: Option<&Issuer<KeyPair>>,
+) -> Result<Authority, PkiError> {
     let (key, mut parameters) = (generate_key()?, create_issuer_parameters(&format_generation(generation))?);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let anchor_pem = parameters.self_signed(&key)?.pem();
     parameters.use_authority_key_identifier_extension = true;
-    let trust = TrustBundle::from_pem(&[&anchor_pem, history_pem, &parameters.signed_by(&key, root)?.pem()].concat())?;
+    let cross_signed = predecessor.map(|issuer| parameters.signed_by(&key, issuer)).transpose()?;
+    let cross_signed_pem = cross_signed.map(|certificate| certificate.pem()).unwrap_or_default();
+    let trust = TrustBundle::from_pem(
+        &[&anchor_pem, history_pem, &cross_signed_pem, &parameters.signed_by(&key, root)?.pem()].concat(),
+    )?;
     Ok(Authority { trust, issuer: Issuer::new(parameters, key) })
 }

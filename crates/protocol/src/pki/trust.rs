@@ -70,6 +70,7 @@ pub(crate) struct TrustBundle {
     pem: String,
     /// The root, and each authority as signed by it. If the cluster is older than its root, the earlier authorities come
     /// first, and each has signed the next certificate. That part is empty while it would hold only `current`.
+    /// In such a cluster, an authority can also appear as signed by its predecessor.
     pub(super) history: Vec<CertificateDer<'static>>,
     pub(super) current: CertificateDer<'static>,
     pub(super) generation: Generation,
@@ -184,7 +185,8 @@ impl TrustBundle {
         // Every holder knows the first certificate, and the first authority of a root that is first.
         let first_index = if root_index == 0 { 2 } else { 1 };
         let is_needed = |&(index, der): &(usize, &CertificateDer)| {
-            index >= first_index && if index <= root_index { is_node } else { is_signed_by(leaf, der) }
+            let is_of_root = index > root_index && is_signed_by(der, &self.history[root_index]);
+            index >= first_index && if is_of_root { is_signed_by(leaf, der) } else { is_node }
         };
         self.history.iter().enumerate().rev().filter(is_needed).map(|(_, der)| der.clone()).collect()
     }
@@ -205,7 +207,8 @@ impl TrustBundle {
         if predecessor.is_some_and(|der| is_signed_by(leaf, der)) {
             return Some(Generation::default());
         }
-        verify_generation(issuers.iter().chain(&self.history).find(|der| is_signed_by(leaf, der))?, root?)
+        let mut own_issuers = issuers.iter().chain(&self.history).filter(|der| is_signed_by(leaf, der));
+        own_issuers.find_map(|der| verify_generation(der, root?))
     }
 
     pub(super) fn get_pem(&self) -> &str {
