@@ -27,6 +27,11 @@ def read_installed_policy(agent: Process) -> bytes | None:
     return None
 
 
+def read_leased_versions(agent: Process) -> list[str]:
+    versions: list[str] = json.loads(agent.lease_path.read_text())["state"]["permitted_versions"]
+    return versions
+
+
 async def expect_release_installed(injector: Injector) -> None:
     """Requires each agent's policy to come from the released version, or to be absent after a withdrawal."""
     release = (await injector.workload.get_status()).get("release")
@@ -58,19 +63,21 @@ async def record_advice(injector: Injector, agent: Process, generator: random.Ra
             force = generator.uniform(*FORCE_LIMITS)
             position = generator.choice([None, 9.0, *[generator.uniform(-0.5, 0.5)] * 8])
             row = {"timestamp": str(start + datetime.timedelta(seconds=step)), "position": position, "force": force}
-            policy = read_installed_policy(agent)
+            policy, versions = read_installed_policy(agent), read_leased_versions(agent)
             process.stdin.write(json.dumps(row).encode() + b"\n")
             answer = json.loads(await process.stdout.readline())
-            # Otherwise either file can have answered.
-            if policy == read_installed_policy(agent):
+            # Otherwise either file or either lease can have answered.
+            if (policy, versions) == (read_installed_policy(agent), read_leased_versions(agent)):
                 output = evaluate_policy(policy, position or 0.0) if policy else None
+                is_unleased = output is not None and output["version_hash"] not in versions
                 injector.workload.recorder.record_event(
                     "advice",
                     site=agent.name,
                     row=row,
                     answer=answer,
                     installed_hash=output and output["version_hash"],
-                    policy=None if position is None else output,
+                    is_unleased=is_unleased,
+                    policy=None if position is None or is_unleased else output,
                 )
             await asyncio.sleep(0.1)
     finally:
