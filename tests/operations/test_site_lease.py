@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 
 from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK
-from test_agent_recovery import install_next_version, show_policy
+from test_agent_recovery import install_next_version, pause_agent, show_policy
 
 from tools.harness.cluster import wait_until
 
@@ -73,6 +73,20 @@ def test_cluster_keeps_a_withdrawal_that_no_disk_of_the_site_could_store(cluster
     wait_until(lambda: not show_policy(cluster)["has_policy"], "the removal")
     assert cluster.run_command("policy", "resume", machine="north")["has_policy"]
     assert replay_advice(cluster) is None
+
+
+def test_agent_that_cannot_start_on_a_read_only_disk_ends_the_lease_but_a_second_agent_does_not(cluster):
+    directory = cluster.root / "north"
+    command = [*DROP_CAPABILITIES, cluster.binary, "site", "--config", "site.toml"]
+    cluster.add_site("north")
+    install_next_version(cluster)
+    with pause_agent(cluster):
+        assert "another agent" in subprocess.run(command, cwd=directory, capture_output=True, text=True).stderr
+        assert replay_advice(cluster) is None
+    cluster.stop_process("north")
+    (directory / "data/history.jsonl").chmod(0o400)
+    assert subprocess.run(command, cwd=directory).returncode == 1
+    assert "has no lease" in replay_advice(cluster)
 
 
 def test_withdrawal_during_an_outage_is_reported_as_unconfirmed_until_the_agent_has_sent_it(cluster):

@@ -116,7 +116,12 @@ impl LeaseDirectory {
     /// After a failure the earlier lease ends, since it may permit what `contents` forbids.
     fn write_file(&self, name: &str, contents: &impl Serialize) -> Result<()> {
         let result = self.create_directory().and_then(|()| write_record(&self.path.join(name), contents, PUBLIC_MODE));
-        result.inspect_err(|_| drop(fs::remove_file(self.path.join(LEASE_FILE))))
+        result.inspect_err(|_| self.remove_lease())
+    }
+
+    /// It fails only without a lease, or for a user who is not the site's.
+    pub(crate) fn remove_lease(&self) {
+        fs::remove_file(self.path.join(LEASE_FILE)).ok();
     }
 
     pub(crate) fn read_lease(&self) -> Option<StoredLease> {
@@ -180,7 +185,7 @@ pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigi
     } else if policy.is_some_and(|policy| state.is_version_refused(policy.version_hash)) {
         "the policy was withdrawn or rolled back, or the site's lease does not name it"
     } else if store.needs_lease() && age.is_none() {
-        "the site has no lease: its agent has not reached the cluster since this machine started"
+        "the site has no lease: its agent cannot run, or has not reached the cluster since this machine started"
     } else if store.needs_lease() && age > Some(LEASE_DURATION) {
         "the site's lease has expired: its agent has not reached the cluster for 72 hours"
     } else {

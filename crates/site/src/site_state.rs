@@ -174,6 +174,10 @@ impl StateStore {
         self.lease_directory.iter().try_for_each(LeaseDirectory::remove_files)
     }
 
+    pub(crate) fn end_lease(&self) {
+        self.lease_directory.iter().for_each(LeaseDirectory::remove_lease);
+    }
+
     /// Makes `hold` apply until the next boot.
     pub(crate) fn publish_hold(&self, hold: LocalHold) -> Result<()> {
         self.lease_directory.iter().try_for_each(|directory| directory.write_hold(hold))

@@ -68,7 +68,13 @@ async fn run_agent_process(config_path: &Path) -> anyhow::Result<()> {
     let mut config = SiteConfig::load_file(config_path)?;
     // A full disk must not keep the agent from applying a withdrawal.
     upgrade_shared_columns(config_path, &mut config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    let store = PolicyStore::new(&config);
     match run_agent(config).await {
+        // No agent can start on this disk, so no withdrawal would end the lease.
+        Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => {
+            store.end_lease();
+            Err(error)
+        }
         Err(cause) if cause.is::<RestartRequired>() => {
             tracing::warn!("{cause}, so the agent restarts");
             wait_for_valid_config(config_path).await;

@@ -127,6 +127,11 @@ impl PolicyStore {
         self.states.needs_lease()
     }
 
+    /// No policy acts until an agent reaches the cluster again.
+    pub fn end_lease(&self) {
+        self.states.end_lease();
+    }
+
     /// False if `data_directory` is unmounted or was lost.
     pub fn has_state(&self) -> bool {
         !self.states.read_state().is_missing
