@@ -108,8 +108,8 @@ class Cluster:
             self.kill_process(machine)
         for path in self.root.glob("*/coordinator.toml"):
             self.lose_power(path.parent.name)
-        for path in self.root.glob("*/site.toml"):
-            self.reboot_site(path.parent.name)
+        for path in [*self.root.glob("*/site.toml"), *self.root.glob("sites/*/site.toml")]:
+            self.reboot_site(str(path.parent.relative_to(self.root)))
 
     def get_lease_directory(self, name: str) -> Path:
         digest = blake3(bytes((self.root / name).resolve() / "data")).hexdigest()

@@ -138,7 +138,7 @@ pub(crate) async fn run_heartbeat(
         retry_delay = Duration::ZERO;
         let result =
             (view.lease.clone().context("the cluster grants no lease, so no policy acts; upgrade the cluster"))
-                .and_then(|lease| store.states.record_lease(lease, requested_at, view.is_restoring));
+                .and_then(|lease| store.states.record_lease(lease, requested_at, &view));
         report.borrow_mut().lease_problem = result.as_ref().err().map(ToString::to_string);
         result.unwrap_or_else(|error| warnings.log_warning(error));
         if request.revision.is_none() {

@@ -24,6 +24,9 @@ use crate::{POLICY_FILE, SiteConfig};
 
 /// Covers an outage over a weekend. It also bounds the time for which an offline site misses a withdrawal.
 const LEASE_DURATION: Duration = Duration::from_hours(72);
+/// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
+/// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const LEASE_FILE: &str = "lease.json";
 /// The plant's last command. It has its own file, so that the agent and the command need no common lock.
 const HOLD_FILE: &str = "hold.json";
@@ -66,7 +69,17 @@ impl BootTime {
 pub(crate) struct StoredLease {
     /// Absent if the cluster's answer only restricts.
     pub(crate) obtained_at: Option<BootTime>,
+    /// The number of the current release if it is a rollback, and when the site first heard of it.
+    pub(crate) rollback: Option<(u64, BootTime)>,
     pub(crate) state: SiteState,
+}
+
+impl StoredLease {
+    /// Whether the policy of a rollback may still replace the installed file.
+    pub(crate) fn awaits_replacement(&self) -> bool {
+        let age = self.rollback.as_ref().and_then(|(_, received_at)| received_at.measure_age());
+        age.is_some_and(|age| age < REPLACEMENT_TIMEOUT)
+    }
 }
 
 /// A site's directory in tmpfs.

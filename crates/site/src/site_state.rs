@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use pessimist_files::{PUBLIC_MODE, inherit_owner};
-use pessimist_ledger::{Hash, Judgement, Lease, SiteHold};
+use pessimist_ledger::{Hash, Judgement, Lease, Release, SiteHold};
+use pessimist_protocol::wire::SiteView;
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
@@ -193,11 +194,11 @@ impl StateStore {
         self.read_state().hold.merge_hold(LocalHold { hold: confirmed, is_confirmed: true })
     }
 
-    /// Stores the answer to a poll that was sent at `requested_at`. A cluster that `is_restoring` may lack a
+    /// Stores the answer to a poll that was sent at `requested_at`. A cluster that is being restored may lack a
     /// withdrawal, so it can only narrow the lease.
-    pub(crate) fn record_lease(&self, lease: Lease, requested_at: BootTime, is_restoring: bool) -> Result<()> {
+    pub(crate) fn record_lease(&self, lease: Lease, requested_at: BootTime, view: &SiteView) -> Result<()> {
         let (known, Lease { mut versions, hold, judgements }) = (self.read_state(), lease);
-        versions.retain(|hash| !(is_restoring && known.is_version_refused(*hash)));
+        versions.retain(|hash| !(view.is_restoring && known.is_version_refused(*hash)));
         let reported = SiteState {
             hold: LocalHold { hold, is_confirmed: true },
             permitted_versions: Some(versions),
@@ -206,15 +207,22 @@ impl StateStore {
         };
         // The lease keeps the ledger's own hold, so that a later command can still replace an unconfirmed one.
         let state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
-        let obtained_at =
-            if is_restoring { self.read_lease().and_then(|lease| lease.obtained_at) } else { Some(requested_at) };
-        self.write_lease(StoredLease { obtained_at, state })
+        let (earlier_time, earlier_rollback) =
+            self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
+        let obtained_at = if view.is_restoring { earlier_time } else { Some(requested_at) };
+        let rollback =
+            view.release.filter(|release| release.restored_release.is_some()).map(|Release { release, .. }| {
+                earlier_rollback
+                    .filter(|(number, _)| *number == release)
+                    .unwrap_or_else(|| (release, BootTime::read_now()))
+            });
+        self.write_lease(StoredLease { obtained_at, rollback, state })
     }
 
     pub(crate) fn record_revocation(&self) -> Result<()> {
         let (hold, permitted_versions) = (LocalHold::default(), Some(Vec::new()));
         let state = SiteState { hold, permitted_versions, is_revoked: true, ..self.read_state() };
-        self.write_lease(StoredLease { obtained_at: None, state })
+        self.write_lease(StoredLease { obtained_at: None, rollback: None, state })
     }
 
     fn write_lease(&self, lease: StoredLease) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Ends the policies that the alliance took back, and passes each release to the task that derives the site's policy.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -19,9 +19,6 @@ use crate::state::{Record, get_current_release};
 use crate::storage::Storage;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
-/// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Makes the policy files follow the lease and the plant's hold. Unlike the main loop, it needs neither the log, nor a
 /// download, nor free space.
@@ -30,27 +27,23 @@ pub(super) async fn enforce_site_state(
     releases: watch::Sender<Option<ReleaseContents>>,
     store: PolicyStore,
 ) -> anyhow::Result<()> {
-    let (mut warnings, mut current, mut received_at) = (WarningLimiter::default(), None, Instant::now());
+    let mut warnings = WarningLimiter::default();
     loop {
         let (release, is_new_site) = match &*views.borrow_and_update() {
             Some(view) => (get_current_release(view), is_site_new(view)),
             None => (None, false),
         };
-        if release != current {
-            (current, received_at) = (release, Instant::now());
-        }
         if let Some(release) =
             release.filter(|release| release.is_withdrawal && is_newer_than_published(&releases, release))
         {
             releases.send_replace(Some(ReleaseContents { release, model: None, task_text: None }));
         }
-        let awaits_replacement = release.is_some_and(is_rollback) && received_at.elapsed() < REPLACEMENT_TIMEOUT;
         let store = store.clone();
         let result = run_blocking(move || {
             if is_new_site && !store.has_state() {
                 store.create_state_file()?;
             }
-            store.enforce_state(awaits_replacement)
+            store.enforce_state(true)
         });
         result.await.unwrap_or_else(|error| warnings.log_warning(error));
         tokio::select! {

@@ -21,7 +21,7 @@ use serde::Serialize;
 use crate::SiteConfig;
 use crate::clearance::Clearance;
 use crate::history::HISTORY_FILE;
-use crate::lease::{PolicyOrigin, find_lease_problem};
+use crate::lease::{PolicyOrigin, StoredLease, find_lease_problem};
 use crate::policy_directory::{POLICY_FILE, PolicyDirectory, PolicyFiles, compute_task_hash};
 use crate::records::PolicyRecord;
 use crate::site_state::{STATE_FILE, SiteState, StateStore};
@@ -275,14 +275,22 @@ impl PolicyStore {
 
     /// Makes the files follow the site's state, also after earlier ones have returned with a disk or a copy.
     ///
-    /// `awaits_replacement` keeps an undone policy's file, so that a rollback can replace it atomically.
-    pub(crate) fn enforce_state(&self, awaits_replacement: bool) -> Result<()> {
+    /// `may_await` keeps a rolled-back policy's file for a while, so that the agent can replace it atomically.
+    pub(crate) fn enforce_state(&self, may_await: bool) -> Result<()> {
+        // Both results must come from one lease, which the heartbeat can replace at any time.
+        let read_state = || {
+            let lease = self.states.read_lease();
+            let awaits_replacement = may_await && lease.as_ref().is_some_and(StoredLease::awaits_replacement);
+            (self.states.read_state_with(lease), awaits_replacement)
+        };
+        let (state, awaits_replacement) = read_state();
         // The first test takes no lock, so that a paused agent does not block the engineer's commands.
-        if self.list_corrections(&self.states.read_state(), awaits_replacement).is_empty() {
+        if self.list_corrections(&state, awaits_replacement).is_empty() {
             return Ok(());
         }
         let _lock = self.lock_directory()?;
-        self.apply_corrections(&self.states.read_state(), awaits_replacement)
+        let (state, awaits_replacement) = read_state();
+        self.apply_corrections(&state, awaits_replacement)
     }
 
     fn list_corrections(&self, state: &SiteState, awaits_replacement: bool) -> Vec<Correction> {

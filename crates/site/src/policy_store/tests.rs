@@ -5,6 +5,7 @@ use PolicyCommand::{Approve, Hold, Resume, Withdraw};
 use VerdictKind::{Adopted, InsufficientEvidence, Uncleared, Vetoed};
 use pessimist_files::copy_directory;
 use pessimist_ledger::{Judgement, Lease};
+use pessimist_protocol::wire::SiteView;
 use tempfile::TempDir;
 
 use super::*;
@@ -65,7 +66,7 @@ impl TestSite {
     }
 
     fn receive_lease(&self, lease: Lease) {
-        self.store.states.record_lease(lease, BootTime::read_now(), false).unwrap();
+        self.store.states.record_lease(lease, BootTime::read_now(), &SiteView::default()).unwrap();
     }
 
     fn store_record(&self, record: PolicyRecord) -> Result<()> {
@@ -157,14 +158,21 @@ fn policy_acts_only_under_a_lease_of_this_boot_that_has_not_expired() {
         let without_config = LeaseCheck::new(&SiteConfig::default(), &path);
         assert!(without_config.find_problem().unwrap().contains("has no lease"), "{path:?}");
     }
-    site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), true).unwrap();
+    site.store
+        .states
+        .record_lease(
+            create_lease(&[1], None),
+            BootTime::read_now(),
+            &SiteView { is_restoring: true, ..SiteView::default() },
+        )
+        .unwrap();
     assert!(site.find_problem().contains("has no lease"), "a cluster that is being restored grants none");
     for (time, expected) in [
         (BootTime::read_now().subtract_hours(71), ""),
         (BootTime::read_now().subtract_hours(73), "the site's lease has expired"),
         (BootTime::read_now().with_other_boot(), "the site has no lease"),
     ] {
-        site.store.states.record_lease(create_lease(&[1], None), time, false).unwrap();
+        site.store.states.record_lease(create_lease(&[1], None), time, &SiteView::default()).unwrap();
         assert_eq!(site.find_problem().split(':').next(), Some(expected));
     }
     assert_eq!(site.read_installed_release(), Some(1));
@@ -344,13 +352,16 @@ fn undone_release_is_neither_kept_nor_approved_nor_stored_again_after_a_reboot()
 
 #[test]
 fn rolled_back_policy_stops_acting_at_once_and_its_file_awaits_the_replacement_unless_held() {
-    for (is_held, awaits_replacement, expected) in [(false, true, Some(2)), (false, false, None), (true, true, None)] {
+    for (is_held, is_rollback, expected) in [(false, true, Some(2)), (false, false, None), (true, true, None)] {
         let site = TestSite::new();
         site.store_release(2);
         is_held.then(|| site.run_command(Hold).unwrap());
-        site.receive_lease(create_lease(&[1], None));
+        let release = Release { release: 3, restored_release: is_rollback.then_some(1), ..create_record(1).release };
+        let view = SiteView { release: Some(release), ..SiteView::default() };
+        site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), &view).unwrap();
         assert!(site.find_problem().contains("rolled back"));
-        site.store.enforce_state(awaits_replacement).unwrap();
+        // The agent has restarted, and has no view yet.
+        PolicyStore::new(&site.config).enforce_state(true).unwrap();
         assert_eq!(site.read_installed_release(), expected);
         site.run_command(Approve(Some(2))).unwrap_err();
     }
