@@ -358,6 +358,10 @@ def install_unreleased_version(events):
     find_advice(events)["installed_hash"] = list_ledgers(events)[0]["versions"][1]["hash"]
 
 
+def end_lease_of_last_release(events):
+    find_events(events, "advice")[-1]["is_unleased"] = True
+
+
 def release_untrained_version(events):
     for ledger in list_ledgers(events):
         ledger["releases"][0]["version"] = 0

@@ -18,7 +18,7 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 from local_night import Night, generate_fleet, run_night
-from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log
+from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log, write_task_directory
 
 from tools.harness.cluster import wait_until
 from tools.harness.ledger import check_ledger
@@ -176,6 +176,19 @@ def test_site_without_a_required_constant_does_not_stop_the_other_sites(binary, 
     assert {len(version["uploads"]) for version in night.read_json("ledger.json")["versions"][1:]} == {3}
     for log in logs[:2]:
         assert "fuel_price" in (tmp_path / f"out/logs/sites/{log.stem}.log").read_text()
+
+
+def test_site_without_a_required_limit_does_not_stop_the_other_sites(binary, tmp_path):
+    task = tmp_path / "task"
+    write_task_directory(task)
+    with (task / "task.toml").open("a") as file:
+        file.write('\n[[constraints]]\nname = "capacity"\nexpression = "level"\nmax = 1000\nper_site = true\n')
+    for site in SITES:
+        write_log(task / f"sites/{site}.csv", create_rows(site))
+        (task / f"sites/{site}.toml").write_text("limits.capacity.max = 900\n" * (site != "south"))
+    night = run_night(binary, task, tmp_path / "out", "--settings", json.dumps(SETTINGS), "--rounds", "3")
+    assert night.process.returncode == 0, night.read_log()
+    assert "limits.capacity.max" in (tmp_path / "out/logs/sites/south.log").read_text()
 
 
 def test_run_fails_when_too_few_logs_are_usable(binary, fleet, tmp_path):

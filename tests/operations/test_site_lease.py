@@ -1,12 +1,15 @@
 """A policy acts only under a lease that the site obtained since boot."""
 
 import json
+import os
 import shutil
 import subprocess
 import tomllib
 
+import pytest
 from deployment import DROP_CAPABILITIES, NEW_SENSOR, SITE_CONFIG, TASK
 from test_agent_recovery import install_next_version, pause_agent, show_policy
+from test_recovery import create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
 
@@ -101,6 +104,43 @@ def test_withdrawal_during_an_outage_is_reported_as_unconfirmed_until_the_agent_
         cluster.start_node(name)
     wait_until(lambda: show_policy(cluster)["is_hold_confirmed"], "the confirmation")
     assert show_policy(cluster)["withdrawn_at_ms"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_new_owner_of_the_data_directory_gets_a_lease_directory_of_its_own(cluster):
+    cluster.add_site("north")
+    install_next_version(cluster)
+    cluster.stop_process("north")
+    os.chown(cluster.root / "north/data", 1234, 1234)
+    assert "has no lease" in replay_advice(cluster)
+    cluster.start_agent("north")
+    wait_until(lambda: replay_advice(cluster) is None, "the lease")
+    cluster.stop_process("north")
+    earlier_directory = cluster.get_lease_directory("north")
+    directory = earlier_directory.with_name(earlier_directory.name.removesuffix("0") + "1234")
+    assert directory.stat().st_uid == 1234
+    shutil.rmtree(directory)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the ledger and the site store a hold")
+def test_withdrawal_survives_a_recovery_together_with_an_earlier_copy_of_the_site(cluster):
+    directory = cluster.root / "north/data"
+    cluster.add_site("north")
+    install_next_version(cluster)
+    create_backup(cluster)
+    cluster.stop_process("north")
+    shutil.copytree(directory, cluster.root / "copy")
+    assert cluster.run_command("policy", "withdraw", machine="north")["is_hold_confirmed"]
+    destroy_replicas(cluster, "abc")
+    shutil.rmtree(directory)
+    (cluster.root / "copy").rename(directory)
+    cluster.reboot_site("north")
+    cluster.start_agent("north")
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    wait_until(lambda: "has no lease" not in (replay_advice(cluster) or ""), "the lease")
+    if replay_advice(cluster) is None:
+        pytest.fail("the withdrawn policy acts")
 
 
 def test_enrol_lists_the_tasks_columns_and_check_log_names_any_other(cluster):

@@ -39,5 +39,9 @@ def find_installation_errors(events: list[Json], releases: list[Json]) -> Iterat
         site, start = event["site"], indices.get(event["site"], 0)
         if event["installed_hash"] in hashes[start:]:
             indices[site] = hashes.index(event["installed_hash"], start)
+            later_releases = releases[indices[site] + 1 :]
+            is_undone = any(release["is_withdrawal"] or release["restored_release"] for release in later_releases)
+            if event["is_unleased"] and not is_undone:
+                yield f"the lease of {site} omits {event['installed_hash']}, which nothing has undone"
         else:
             yield f"{site} installed {event['installed_hash']}, which is not its last release or a later one"

@@ -113,7 +113,7 @@ class Cluster:
 
     def get_lease_directory(self, name: str) -> Path:
         digest = blake3(bytes((self.root / name).resolve() / "data")).hexdigest()
-        return Path(f"/dev/shm/pessimist-lease-{digest[:32]}")
+        return Path(f"/dev/shm/pessimist-lease-{digest[:32]}-{os.geteuid()}")
 
     def reboot_site(self, name: str) -> None:
         """Kills the agent if it runs, and deletes what its machine keeps in memory."""

@@ -91,12 +91,15 @@ pub(crate) struct LeaseDirectory {
 
 impl LeaseDirectory {
     /// The path depends only on that of `data_directory`, and not on the disk or the link's target that is found there.
+    /// It also has the owner, since an account that takes over the site cannot write to its predecessor's directory.
     pub(crate) fn new(data_directory: &Path) -> Self {
         let absolute = std::path::absolute(data_directory).unwrap_or_default();
         let resolve_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
         let data_directory = resolve_parent().or_else(|| absolute.canonicalize().ok()).unwrap_or(absolute);
         let name = Hash::digest_bytes(data_directory.as_os_str().as_encoded_bytes());
-        Self { path: format!("/dev/shm/pessimist-lease-{name:.32}").into(), data_directory }
+        let owner =
+            data_directory.ancestors().find_map(|path| path.metadata().ok()).map_or(0, |metadata| metadata.uid());
+        Self { path: format!("/dev/shm/pessimist-lease-{name:.32}-{owner}").into(), data_directory }
     }
 
     /// Every user can create a directory in `/dev/shm`, but only the site's account and root may grant a lease.

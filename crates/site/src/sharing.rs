@@ -22,12 +22,14 @@ pub fn list_shared_columns(config: &SiteConfig) -> Vec<String> {
     config.shared_columns.clone().or_else(|| import_shared_columns(config)).unwrap_or_default()
 }
 
-/// The site.toml may already be written for a later task, or may lack a constant so far.
+/// The site.toml may already be written for a later task, so the task's own names are the fallback.
 fn create_reader(config: &SiteConfig, task: &Task) -> anyhow::Result<RowReader> {
     let required = task.inputs.iter().chain(&task.observations).filter(|variable| variable.per_site);
     let constants = required.map(|variable| (variable.name.clone(), variable.max.into())).collect();
     let default_plant = PlantConfig { constants, ..PlantConfig::default() };
-    Ok(RowReader::new(task, &config.get_plant()).or_else(|_| RowReader::new(task, &default_plant))?)
+    let with_limits = PlantConfig { limits: config.limits.clone(), ..default_plant.clone() };
+    let create_fallback = || [default_plant, with_limits].iter().find_map(|plant| RowReader::new(task, plant).ok());
+    Ok(RowReader::new(task, &config.get_plant()).or_else(|error| create_fallback().ok_or(error))?)
 }
 
 /// Returns the value of `shared_columns` that allows exactly the columns of `task`.

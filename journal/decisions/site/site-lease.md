@@ -29,6 +29,7 @@ histories leave the same files, so no further file could fix it.
 | A lease named after the site's identity | Copies of `local`'s output and test fixtures share an identity on one machine |
 | A lease named after a random ID in the state file | A backup from before a data loss has the earlier ID, whose lease no agent ends |
 | A lease named after the resolved path | A link that points to an empty mount point for a while leaves the earlier lease valid. Only the parent is resolved |
+| One lease directory for all accounts | After `chown`, the service could neither write nor remove the lease of the agent that was started by hand. The name now has the owner |
 | A sequence number that counts every local command | Two offline `hold` commands on an earlier copy would outrank a confirmed withdrawal. All changes between two confirmations now share one number |
 | Only `enrol` creates the state file | A lost disk would need a new token. `policy resume` is the engineer's confirmation instead |
 | A hold whenever the ledger has an upload that the directory lacks | Its reason was a lost withdrawal or flag, which the ledger now has |
@@ -40,5 +41,7 @@ histories leave the same files, so no further file could fix it.
 - A deleted directory is no longer rebuilt from the running agent's memory. It needs `policy resume`.
 - An earlier copy of the directory still has earlier budgets of the supervisor. Nothing detects that now.
 - A withdrawal that the cluster has not confirmed, followed by a reboot onto an earlier copy, leaves no trace. The command warns of it.
+- The lease of an earlier owner is not ended. It applies again if `data_directory` returns to that owner within 72 hours, in the same boot, and without an agent.
+- A [recovery together with an earlier copy of the site](../../bugs/open/bug-recovery-and-site-copy-lose-hold.md) loses a hold.
 - No lease stops a program that reads `policy.onnx` itself.
 - A site that a restore has lost gets the same refusal as a revoked one, so it also ends its policy until it enrols again.

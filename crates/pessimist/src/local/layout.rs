@@ -139,12 +139,11 @@ impl LayoutWriter<'_> {
     fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(ProcessSpec, (SiteId, PolicyStore))> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
-        let shared_columns = match site_log.config.shared_columns.clone() {
-            Some(columns) => columns,
-            None => list_task_columns(&site_log.config, &self.task_directory.task)?,
-        };
+        // The agent reports a config that does not fit the task, and the other sites train without it.
+        let task_columns = list_task_columns(&site_log.config, &self.task_directory.task).ok();
+        let fits_task = task_columns.is_some();
         let config = SiteConfig {
-            shared_columns: Some(shared_columns),
+            shared_columns: site_log.config.shared_columns.clone().or(task_columns),
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
             data_directory: directory.join(DATA_DIRECTORY),
             logs: site_log.list_paths(),
@@ -153,7 +152,7 @@ impl LayoutWriter<'_> {
             ..site_log.config.clone()
         };
         self.issue_credentials(&config.credentials_directory, Role::Site, site.as_str())?;
-        self.prepare_data_directory(site, &config)
+        self.prepare_data_directory(site, &config, fits_task)
             .with_context(|| format!("cannot prepare {}", config.data_directory.display()))?;
         let config_path = directory.join("site.toml");
         let (policy_store, data_directory, credentials_directory) =
@@ -165,7 +164,7 @@ impl LayoutWriter<'_> {
     }
 
     /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial and the supervisor keep their state.
-    fn prepare_data_directory(&self, site: &SiteId, config: &SiteConfig) -> Result<()> {
+    fn prepare_data_directory(&self, site: &SiteId, config: &SiteConfig, fits_task: bool) -> Result<()> {
         let (sites_directory, link) = (self.state_directory.with_file_name("sites"), config.get_released_directory());
         fs::create_dir_all(sites_directory.join(site.as_str()))?;
         if !link.is_symlink() {
@@ -184,7 +183,7 @@ impl LayoutWriter<'_> {
             std::os::unix::fs::symlink(Path::new("../../../../sites").join(site.as_str()), link)?;
         }
         PolicyStore::new(config).initialize_site()?;
-        record_cost_columns(config, &self.task_directory.task)
+        if fits_task { record_cost_columns(config, &self.task_directory.task) } else { Ok(()) }
     }
 }
 
