@@ -51,5 +51,7 @@ Two other such fleets rose from -3 and 32 to 24 and 38 after 30 rounds. Seed 730
 
 Its first policy scores -200, and each round gains less than the one before. Removing the shared range (-83), letting the first policy go further from the median operator (-84),
 capping each site's standard deviation in the weights (-91) and sharper weights (-109) did not help.
+Neither did a first policy that ignores the state weights (-82), also with a stronger preference for the best operators (-80). It then still scores -180, which may simply be the level of the remaining operators.
+Those were not scored, although the best operator among them is the fair comparison.
 
 **Expected failure.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.

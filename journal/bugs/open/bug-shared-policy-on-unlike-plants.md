@@ -1,7 +1,7 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints and each site's context, and is then little better than the best operator on
-`field`. `policy.onnx`, which has no context, is far worse there. Run the site policies. The shared policy can also lose to the best operator on `building`, Hopper and PID logs.
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints and each site's context. On `field` it is then about as good as the best operator with
+12 sites, and often worse with six. One `alliance` plant cost 43% more under it. Run the site policies. The shared policy can also lose to the best operator on `building`, Hopper and PID logs.
 
 [Site contexts](../../decisions/learner/site-contexts.md) have replaced the bias toward the margin that is described below, and its test.
 

@@ -45,6 +45,10 @@ constraint margins compare them with others. One absolute network also had to re
 
 On seed 0, the cost against the own operators was -11.2% on `independent` and -4.2% on `alliance`, with worst plants of +1% and +2%. 16 buildings scored 68, against 25 with an absolute network.
 
+The seeds from 9500 were worse than the tuning seeds, and nothing was changed after them. One `alliance` plant cost 43% more, and two `field` fleets violated their constraints in 2% of the steps.
+In two of three fleets of six sites the site policies saved almost nothing, and one of those kept an absolute network. None of this was traced. A guess for the small fleets is that too few sites measure an effect clearly,
+so that no limit exists. A guess for `alliance` is a plant without the pressure sensor, which gets the others' lower supply but no pressure to carry the higher flow.
+
 ## Decisions against a higher score
 
 **The network never passes a limit.** Passing the supply's gains 12 points on `field`, but the site's file clamps that away, so no plant would get it. On `alliance` the same freedom cost one plant 55%.
@@ -60,6 +64,7 @@ On seed 0, the cost against the own operators was -11.2% on `independent` and -4
 
 ## Not built, in the order of the expected gain
 
+0. **The failures on the seeds from 9500,** above. Those seeds then count as tuning seeds.
 1. **Stale plants without the temperature sensor.** The worst plants of these fleets save 10 to 19% where the ceiling saves 28 to 41%. They are probably those with an estimated limit, which was not checked.
 2. **An action without a limit,** such as the supply on `alliance`, stays near the own curve. A stale plant gets only the others' offset.
 3. **Tasks without constraints** still use the absolute network, and so the size detection, the design metric and the nearest plants' veto. The own curve as their origin would keep stale plants where they are.
