@@ -374,7 +374,7 @@ def roll_back_to_same_version(events):
 
 
 def refuse_rollback(events):
-    find_calls(events, "/rollback")[0].update(status=409)
+    find_calls(events, "/rollback")[0].update(status=409, body={"code": "conflict"})
 
 
 def refuse_trained_version(events):

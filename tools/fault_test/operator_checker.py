@@ -73,7 +73,7 @@ class OperatorChecker:
     def process_call(self, call: Json) -> None:
         method, path, status, request, body = (call[key] for key in ("method", "path", "status", "request", "body"))
         # Any key may return what a node has signed.
-        is_return = path.startswith("/v1/recovery/") or status == 409 and body.get("code") == "decisions_required"
+        is_return = path.startswith("/v1/recovery/") or status == 409 and body["code"] == "decisions_required"
         if call["client"] != "operator" and 0 < status < 500 and not is_return:
             is_refused = status == 403
             self._key_uses[call["client"]].append(
