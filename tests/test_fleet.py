@@ -43,6 +43,9 @@ def test_compare_agrees_with_local(binary, tmp_path, form):
     # The quorum of two sites is both, so timing cannot change which uploads a round of `local` merges.
     directory, compare_directory, local_directory = (tmp_path / name for name in ["fleet", "compare", "local"])
     subprocess.run([binary, "generate", directory, "--form", form, "--sites", "2", "--scale", "0.2"], check=True)
+    # Two plants cannot check each other's meters, and `compare` treats them as verified.
+    for path in (log.with_suffix(".toml") for log in directory.glob("sites/*.parquet")):
+        path.write_text("meter_verified = true\n" + (path.read_text() if path.exists() else ""))
     result = run_json(binary, "compare", directory, "--rounds", "6", "--output", compare_directory)
     night = run_night(binary, directory, local_directory, "--rounds", "6", "--replicas", "1")
     assert night.process.returncode == 0, night.read_log()

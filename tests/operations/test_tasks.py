@@ -189,6 +189,19 @@ print(numpy.sum([is_denied(path) is True for path in {paths}]) + ("AWS_SECRET_AC
     assert deployment.complete_run()["best"]["score"] == len(paths) + 1
 
 
+def test_command_runs_through_the_shim_of_a_version_manager(deployment):
+    manager = deployment.root / "manager"
+    for path, text in [("shims/simulate", f"exec {manager}/versions/simulate"), ("versions/simulate", "echo 3")]:
+        (manager / path).parent.mkdir(parents=True)
+        (manager / path).write_text(f"#!/bin/sh\n{text}\n")
+        (manager / path).chmod(0o755)
+    (deployment.root / "task/check.sh").write_text("simulate")
+    deployment.environments["a"] = {"PATH": f"{manager}/shims:{os.environ['PATH']}"}
+    deployment.start_cluster(names="a")
+    deployment.add_site("north")
+    assert deployment.complete_run()["best"]["score"] == 3
+
+
 def test_run_without_a_version_raises_the_failure_metric_and_a_cancelled_one_does_not(cluster):
     def is_failed():
         return "\npessimist_run_failed 1" in cluster.call_node("a", "/metrics")[1]

@@ -158,6 +158,9 @@ fn list_software_paths(command: &Command) -> Vec<PathBuf> {
         (prefix.parent().is_some() && prefix.join("lib").is_dir()).then(|| prefix.to_owned())
     };
     let mut paths: Vec<_> = programs.iter().filter_map(find_prefix).collect();
+    // A version manager such as pyenv keeps its interpreters beside its `shims`.
+    let shim_directories = split_variable("PATH").into_iter().filter(|directory| directory.ends_with("shims"));
+    paths.extend(shim_directories.filter_map(|directory| directory.parent().map(PathBuf::from)));
     paths.extend(["PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "LD_PRELOAD"].into_iter().flat_map(split_variable));
     paths.retain(|path| path.is_absolute());
     paths

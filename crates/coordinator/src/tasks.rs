@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pessimist_check::TaskBundle;
-use pessimist_consensus::LedgerView;
-use pessimist_ledger::{Command, Hash, Queries, RunSpec, StoreResult, TaskCommand, TaskQueries, TaskRevision};
+use pessimist_ledger::{
+    Command, Hash, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskQueries, TaskRevision,
+};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_task::Task;
@@ -147,7 +148,7 @@ impl Coordinator {
 
 /// Before ledger version 5, a run or a schedule could have another text than the nodes' task directories. Returns that of
 /// the released policy, unless a later schedule has changed that task.
-fn find_text_in_use(ledger: &LedgerView) -> StoreResult<Option<String>> {
+fn find_text_in_use(ledger: &impl ReadStore) -> StoreResult<Option<String>> {
     let version = ledger.get_release()?.map_or(Ok(None), |release| ledger.get_version(release.version))?;
     let run = version.map_or(Ok(None), |version| ledger.get_run(version.manifest.run))?;
     let released_spec = run.as_ref().map_or(Ok(None), |run| ledger.get_run_spec(run.run))?;
@@ -158,4 +159,47 @@ fn find_text_in_use(ledger: &LedgerView) -> StoreResult<Option<String>> {
         })
     });
     Ok(schedule.map(|schedule| schedule.spec).or(released_spec).map(|spec| spec.task_text))
+}
+
+#[cfg(test)]
+#[expect(dead_code, reason = "the ledger's own tests use the rest")]
+#[path = "../../ledger/tests/ledger/harness.rs"]
+mod harness;
+
+#[cfg(test)]
+mod tests {
+    use pessimist_ledger::{RunStatus, Schedule};
+
+    use super::harness::{Harness, create_spec};
+    use super::*;
+
+    fn create_text(name: &str, discount: f32) -> String {
+        format!(
+            "name = '{name}'\nstep_seconds = 1\ndiscount = {discount}
+            observations = [{{ name = 'level', min = 0, max = 1 }}]\nactions = [{{ name = 'flow', min = 0, max = 1 }}]"
+        )
+    }
+
+    #[test]
+    fn upgrade_continues_the_released_task_unless_a_later_schedule_has_changed_it() {
+        let [released, changed, other] =
+            [("heat", 0.9), ("heat", 0.8), ("chiller", 0.9)].map(|(name, discount)| create_text(name, discount));
+        let mut ledger = Harness::with_sites(1);
+        assert_eq!(find_text_in_use(&ledger.store).unwrap(), None);
+        ledger.start_run(&released, 1);
+        ledger.open_round();
+        ledger.complete_round([0], 101.0);
+        ledger.start_run(&other, 1);
+        ledger.finish_run(RunStatus::Cancelled);
+        assert_eq!(find_text_in_use(&ledger.store).unwrap().as_ref(), Some(&released));
+        let now_ms = ledger.now_ms;
+        for (text, effective_from_ms, expected) in
+            [(&changed, now_ms - 1, &released), (&changed, now_ms + 1, &changed), (&other, now_ms + 1, &released)]
+        {
+            let (start_time, time_zone, spec) = ("03:00".into(), "UTC".into(), create_spec(text, 1));
+            let schedule = Some(Schedule { start_time, finish_by_time: None, time_zone, effective_from_ms, spec });
+            ledger.apply_valid(Command::SetSchedule { schedule });
+            assert_eq!(find_text_in_use(&ledger.store).unwrap().as_ref(), Some(expected));
+        }
+    }
 }

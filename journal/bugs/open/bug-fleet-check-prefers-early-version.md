@@ -46,3 +46,7 @@ allowance, [false evaluators hide a drift](../fixed/learner/bug-false-evaluators
 `fleet_run_releases_its_last_version_within_a_point_of_its_highest_that_beats_the_release`.
 
 **Cost.** A run can release a version that scores up to 1 point below its highest. `Run` has one more field, from format 3.
+
+**With [one trimmed score](../../decisions/learner/one-fleet-score.md).** On seeds 401 to 403 of the standard and hard forms, with the learner of 0.3.0, the gate refused 63 of 120 rounds,
+against 59 before, and the released true score was 0 to 0.3% lower. The paired loss without the favorable quarter is still the cause, and every weaker form of it let false
+evaluators lower the release.

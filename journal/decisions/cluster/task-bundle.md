@@ -36,3 +36,11 @@ The copies for calls are in `data_directory/checks`, whose disk the node already
 
 My first version made every new check ID a new start. The upgrade tests then showed a needless one at every upgrade, and a note beside the script would have caused one too.
 If the new check reproduces the previous version's score, the chain now continues, and the best and the released version are scored again.
+
+## Not built
+
+- Several tasks at once. `find_name_conflict`'s refusal is the only place that assumes one release, besides the ledger's unprefixed tables.
+- `tasks propose` does not run the command. A missing interpreter or a path that the sandbox denies shows only when a run starts.
+- An agent checks proposals only between runs, and reads `site.toml` only at its start.
+- `sandbox.allowed_paths` grants writing too. A list of read-only paths would be tighter.
+- The handlers for a replaced check and for `has_false_evaluators` remain in the ledger, because entries of version 4 must replay.

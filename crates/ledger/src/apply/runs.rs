@@ -56,7 +56,10 @@ impl Ledger<'_> {
         if let Some(active_run) = self.state.active_run {
             return Err(CommandError::RunActive(active_run).into());
         }
-        self.resolve_task(&mut spec)?;
+        let conflict = self.resolve_task(&mut spec)?;
+        if let (Some(cause), RunTrigger::Manual { .. }) = (&conflict, &trigger) {
+            return Err(CommandError::InvalidArgument(cause.clone()).into());
+        }
 
         let run = Run {
             run: self.state.last_run + 1,
@@ -78,7 +81,11 @@ impl Ledger<'_> {
         RUNS_BY_TRIGGER.put_record(self.store, &run.trigger, &run.run)?;
         self.state.last_run = run.run;
         self.state.active_run = Some(run.run);
-        Ok(run)
+        // Nobody would see the refusal of a scheduled start.
+        match conflict {
+            Some(cause) => self.finish_run(run.run, RunStatus::Failed, Some(cause), now_ms),
+            None => Ok(run),
+        }
     }
 
     pub(super) fn record_baselines(&mut self, run: u64, version: u64, mut baselines: Baselines) -> Outcome<Run> {

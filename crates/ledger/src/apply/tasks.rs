@@ -73,7 +73,9 @@ impl Ledger<'_> {
     }
 
     pub(super) fn activate_task(&mut self, bundle: Hash) -> Outcome<()> {
-        self.check_task_name(&self.load_task(bundle)?)?;
+        if let Some(cause) = self.find_name_conflict(&self.load_task(bundle)?)? {
+            return Err(CommandError::InvalidArgument(cause).into());
+        }
         self.save_activation(TaskActivation { bundle, last_run: self.state.last_run })
     }
 
@@ -88,20 +90,18 @@ impl Ledger<'_> {
     }
 
     /// The cluster has one release, so that of a task with another name would take the plants' policy from them.
-    fn check_task_name(&self, revision: &TaskRevision) -> Outcome<()> {
-        let Some(release) = self.store.get_release()? else { return Ok(()) };
+    fn find_name_conflict(&self, revision: &TaskRevision) -> Outcome<Option<String>> {
+        let Some(release) = self.store.get_release()? else { return Ok(None) };
         let bundle = self.find_version_bundle(release.version)?.map(|(bundle, _)| bundle);
         let released =
             bundle.map_or_else(|| self.store.get_active_task(), |hash| self.store.get_task_revision(hash))?;
-        let Some(TaskRevision { name, .. }) = released else { return Ok(()) };
-        require!(
-            name == revision.name,
-            InvalidArgument,
-            "the plants use a policy of task {name:?}, which one of task {:?} would replace; keep the name to change \
-             that task, use another cluster for a second task, or first run `pessimist releases withdraw`",
-            revision.name
-        );
-        Ok(())
+        Ok(released.map(|released| released.name).filter(|name| *name != revision.name).map(|name| {
+            format!(
+                "the plants use a policy of task {name:?}, which one of task {:?} would replace; keep the name to change \
+                 that task, use another cluster for a second task, or first run `pessimist releases withdraw`",
+                revision.name
+            )
+        }))
     }
 
     /// Returns the bundle and the number of the run that published `version`.
@@ -111,14 +111,13 @@ impl Ledger<'_> {
         Ok(spec.and_then(|spec| spec.bundle).map(|bundle| (bundle, manifest.run)))
     }
 
-    /// Gives `spec` the task of the bundle that it names, or else the active one.
-    pub(super) fn resolve_task(&self, spec: &mut RunSpec) -> Outcome<()> {
-        if let Some(bundle) = spec.bundle.or(self.store.get_task_activation()?.map(|active| active.bundle)) {
-            let revision = self.load_task(bundle)?;
-            self.check_task_name(&revision)?;
-            spec.set_task(revision);
-        }
-        Ok(())
+    /// Gives `spec` the task of the bundle that it names, or else the active one. Returns why that task must not run.
+    pub(super) fn resolve_task(&self, spec: &mut RunSpec) -> Outcome<Option<String>> {
+        let bundle = spec.bundle.or(self.store.get_task_activation()?.map(|active| active.bundle));
+        let Some(revision) = bundle.map(|bundle| self.load_task(bundle)).transpose()? else { return Ok(None) };
+        let conflict = self.find_name_conflict(&revision)?;
+        spec.set_task(revision);
+        Ok(conflict)
     }
 
     /// Activates the task of a version that is being released, so that the next run continues it. An operator's choice

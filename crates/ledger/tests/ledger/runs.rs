@@ -1,5 +1,7 @@
 //! The gate, the step scale, task changes and the export.
 
+mod tasks;
+
 use pessimist_ledger::*;
 use serde_json::{Value, json};
 
