@@ -8,6 +8,8 @@ use crate::sample::Sample;
 
 /// The quantiles of an observation at which its slope may change.
 const KNOT_LEVELS: [f32; 6] = [0.06, 0.2, 0.4, 0.6, 0.8, 0.94];
+/// Above the logged range, a curve that becomes stricter does so faster by this fraction, since losses are convex.
+const SLOPE_GROWTH: f32 = 0.6;
 /// Bounds a regression's size for a task with many observations.
 const MAX_TERM_COUNT: usize = 72;
 
@@ -65,10 +67,9 @@ impl Curve {
                 term.knot = term.knot.or((sign * first_slope > 0.0).then_some(min));
                 last_slope += *weight;
             }
-            if sign * last_slope < 0.0 {
-                self.terms.push((Term { observation_index: index, knot: Some(max) }, -last_slope));
-                self.intercept += last_slope * max;
-            }
+            let change = last_slope * if sign * last_slope < 0.0 { -1.0 } else { SLOPE_GROWTH };
+            self.terms.push((Term { observation_index: index, knot: Some(max) }, change));
+            self.intercept -= change * max;
         }
     }
 

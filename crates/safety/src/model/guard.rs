@@ -12,6 +12,9 @@ use crate::policy::{Parameters, SitePolicy};
 /// In standard deviations. It keeps a reading at an end of the task's range valid despite rounding.
 const RANGE_TOLERANCE: f32 = 0.01;
 
+/// In standard deviations, how far a sensor that feeds back into a limit may leave its logged range on the safe side.
+const FEEDBACK_EXTENSION: f32 = 2.0;
+
 /// What is needed to fit and apply a critic once a release brings the fleet's effects.
 pub struct Guard {
     task: Task,
@@ -65,12 +68,15 @@ impl Guard {
                 [(Side::Lower, &mut tests.lower, variable.min), (Side::Upper, &mut tests.upper, variable.max)]
             {
                 let sign = side.get_sign();
-                // A faulty sensor must not widen a limit beyond what the log has shown.
-                if is_disturbance || !critic.is_loosened_by(&tests.means, index, sign * scale) {
-                    bounds[index] = sign
-                        * (sign * (end - mean) / scale + RANGE_TOLERANCE)
-                            .min(sign * self.ranges[index].exact[side as usize]);
+                let mut bound =
+                    (sign * (end - mean) / scale + RANGE_TOLERANCE).min(sign * self.ranges[index].exact[side as usize]);
+                // A failed sensor must not widen a limit, but a limit may ask for more than the own controller ever did.
+                if !is_disturbance && critic.is_loosened_by(&tests.means, index, sign * scale) {
+                    let extension =
+                        if critic.list_load_observations().contains(&index) { 0.0 } else { FEEDBACK_EXTENSION };
+                    bound = bound.min(sign * bounds[index] + extension);
                 }
+                bounds[index] = sign * bound;
                 bounds[count + index] = sign * f32::MAX;
             }
         }
