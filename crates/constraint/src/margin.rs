@@ -10,6 +10,7 @@ use crate::sample::Sample;
 
 /// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
 const ENVELOPE_LEVEL: f32 = 0.03;
+const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
 /// The constant of a site with the sensor covers the true loss in this fraction of the rows.
 const COVERAGE_LEVEL: f32 = 0.995;
 /// On a logarithmic scale, a reading counts as at least this fraction of a capacity, since it may be 0.
@@ -163,15 +164,19 @@ impl SoftSensor {
         Some(compute_quantile(constants, level)).filter(|&constant| constant > 0.0)
     }
 
-    fn find_envelope(&self) -> Option<f32> {
+    /// A policy's rows lie near the bound and would lower it, so it is at least that of the log's first year.
+    fn find_envelope(&self, sample: &Sample) -> Option<f32> {
         let (Bound::Min(bound) | Bound::Max(bound) | Bound::Capacity(bound)) = self.bound;
-        self.find_constant(|_| bound - self.bound.get_sign() * self.reserve, ENVELOPE_LEVEL)
+        let (timestamps, value) = (&sample.log.timestamps, bound - self.bound.get_sign() * self.reserve);
+        let end_time = timestamps.iter().min()? + YEAR_MICROSECONDS;
+        let first = self.find_constant(|row| if timestamps[row] < end_time { value } else { f32::NAN }, ENVELOPE_LEVEL);
+        Some(self.find_constant(|_| value, ENVELOPE_LEVEL)?.max(first.unwrap_or(0.0)))
     }
 
     /// Returns the true constant as a multiple of the envelope, which a site without the sensor can compute too.
     /// The true value follows the source with `lag`.
     pub fn measure_envelope_factor(mut self, sample: &Sample, lag: Option<Lag>) -> Option<f32> {
-        let (logged, envelope) = (find_measurement(sample, self.constraint_index)?, self.find_envelope()?);
+        let (logged, envelope) = (find_measurement(sample, self.constraint_index)?, self.find_envelope(sample)?);
         if let Some(lag) = lag {
             self.sources = lag.simulate_response(sample, &self.sources, 0.0);
             self.losses = lag.simulate_response(sample, &self.losses, 0.0);
@@ -180,7 +185,7 @@ impl SoftSensor {
     }
 
     pub fn estimate_margin(&self, sample: &Sample, envelope_factor: f32) -> Option<Margin> {
-        let constant = (envelope_factor * self.find_envelope()?).max(self.stated_constant);
+        let constant = (envelope_factor * self.find_envelope(sample)?).max(self.stated_constant);
         let ([source, loss], sign) = (self.formulas.clone(), self.bound.get_sign());
         let loss = Formula::apply_operation(Operation::Mul, [loss, Formula::from_constant(sign * constant)]);
         let source = Formula::apply_operation(Operation::Sub, [source, Formula::from_constant(sign * self.reserve)]);

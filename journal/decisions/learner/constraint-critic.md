@@ -47,6 +47,27 @@ Soft sensors:
 | Covering 90% of the true losses | Rejected, since that allows 10% violations. 99.5% with a lagged source gives factors of 1 to 1.9 on `field` |
 | The estimate may overrule the own controller | Such plants were not adopted. Capping it gained 1 point on `field` |
 
+## The year
+
+The reporting seeds were written down before the runs: 401 for buildings, 401 to 403 for first nights on `field`, and 201 for the year. The first two met their targets
+([docs](../../../docs/constraints.md#results)). The year did not, with nights every 28 days and 8 rounds:
+
+| Workload | Cost | Ceiling | Share | Target | Worst plant; worst 14 days; violations |
+|---|---|---|---|---|---|
+| field | -3.4 | -15.0 | 23% | 70% | +0.08; +2.2; 0.03 |
+| alliance | -2.8 | -9.5 | 30% | 75% | -0.01; +1.6; 0.07 |
+| independent (seed 1, 112 days, an earlier commit) | -7.3 | -13.8 | 53% | 65% | Violations 0.02 |
+
+That is below the 40 to 45% of ec42743, which was measured with nights every 14 days, and before the benchmark had changing prices and customer events at every plant.
+No run compared both on one benchmark. The causes, as far as they are known:
+
+1. Half of those `field` plants lack a sensor, and most of them fell to about 0% in the second half. One suspected cause is fixed but not measured: at the sites with the
+   sensor, rows at the limit lowered the envelope, which raised the fleet's factor every night. Seed 201 is therefore a tuning seed from now on. The other suspect is that an
+   operator's intervention ends the use of a soft sensor for good.
+2. Advice acted in only 64 to 68% of the steps. In shorter runs, the loss budget and operators' changes took most of what the baseline blocks left.
+3. Below 2 C, the limit that keeps the flow within its logged peak allows 0 to 10 K, where the declared constraints allow 2 to 18 K.
+4. The three `alliance` plants without the sensor get no limit, since their soft sensor reads a setpoint. They reach 0 to 18%, and the others 14 to 74%.
+
 ## Wrong guesses
 
 - That the barrier could be deleted. Trust regions stored by 0.3.0 rely on it, its policy files have no critic, and a lone site has no limit before its trial has
@@ -56,5 +77,6 @@ Soft sensors:
 ## Not built
 
 - A gain that depends on the conditions. Stale plants reach only half of their ceiling in summer.
-- The handover above: on `independent`, a minimum policy in the file alone still adds 1.7 and 4 points of violations at two of 12 plants.
+- The handover above: on `independent`, a minimum policy in the file alone still adds 1.1 and 1.6 points of violations at two of 12 plants.
+  It was 4.8 before the pressure curve was extrapolated convexly.
 - Testing a constraint on the time of day in the file, by its strictest hour.
