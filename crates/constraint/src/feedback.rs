@@ -46,9 +46,11 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
         gain: gain.copysign(margin.bound.get_sign() * effect.max_gain),
         lag,
     };
+    // A quantity with a positive maximum may be a load, which rises ever faster toward it.
+    let may_grow = matches!(margin.bound, Bound::Max(max) | Bound::Capacity(max) if max > 0.0);
     // On an immediate response, feedback would only add the noise of the previous step.
     if lag.is_immediate() {
-        return create_loop(0.0, max_gain, lag);
+        return create_loop(0.0, if may_grow { GROWING_GAIN_FACTOR * max_gain } else { max_gain }, lag);
     }
     let delay = 1.0 + f32::from(lag.delay);
     let (is_slow, is_capacity) =
@@ -56,7 +58,7 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
     let is_consistent =
         max_gain <= MAX_KNOWN_SPREADS[usize::from(lag.delay >= MIN_TRANSPORT_DELAY)] * effect.gain.abs();
     let is_known = margin.has_soft_sensor || is_capacity || (is_consistent && !is_slow);
-    let factor = if is_known && !is_capacity { KNOWN_GAIN_FACTOR } else { GROWING_GAIN_FACTOR };
+    let factor = if is_known && !may_grow { KNOWN_GAIN_FACTOR } else { GROWING_GAIN_FACTOR };
     if margin.formula.is_none() || margin.is_estimated {
         return create_loop(0.0, factor * max_gain, lag.stretch_response(factor));
     }

@@ -188,3 +188,34 @@ fn soft_sensor_gives_a_limit_only_once_four_sites_have_measured_its_error() {
     let (_, violation_rate) = room.follow_limit(&room.fit_critic(&merge_sites(&list_sites(4))));
     assert!(violation_rate < 0.005, "{violation_rate}");
 }
+
+#[test]
+fn limit_keeps_a_load_that_rises_ever_faster_below_its_maximum() {
+    let mut task = create_task();
+    (task.constraints[0].min, task.constraints[0].max, task.constraints[0].soft_sensor) = (None, Some(1.2), None);
+    let compute_flow = |outdoor: f32, supply: f32| (30.0 - outdoor) / (supply - 10.0);
+    let (generator, mut builder) = (&mut ChaCha8Rng::seed_from_u64(0), LogBuilder::new(&task));
+    builder.start_segment("", 0);
+    let (mut outdoor, mut offset, mut supply, mut values) = (0.0, 0.0, 60.0, Vec::new());
+    for _ in 0..ROW_COUNT {
+        outdoor = 0.97 * outdoor + generator.random_range(-0.5..0.5);
+        offset = if generator.random_bool(0.1) { generator.random_range(-4.0..4.0) } else { offset };
+        let (flow, setpoint) = (compute_flow(outdoor, supply) + generator.random_range(-0.005..0.005), 60.0 + offset);
+        builder.push_row(&[outdoor, flow, supply], &[setpoint], -setpoint, false);
+        values.push(flow);
+        supply += 0.7 * (setpoint - supply);
+    }
+    let mut log = builder.build_log();
+    log.constraints.push(LoggedConstraint { name: "comfort".into(), min: f32::NEG_INFINITY, max: 1.2, values });
+    let value = Some(Formula(vec![Instruction::Observation(ROOM)]));
+    log.constraint_formulas.push(ConstraintFormulas { min: f32::MIN, max: 1.2, value, ..Default::default() });
+    let critic = ConstraintCritic::from_log(&task, &log, &SiteEffects::from_log(&task, &log), &FleetEffects::default());
+    let ([mut lower, mut upper], mut supply) = ([[0.0]; 2], 60.0);
+    for _ in 0..50 {
+        critic.compute_row_limits(&[0.0, compute_flow(0.0, supply), supply], &mut lower, &mut upper);
+        supply += 0.7 * (lower[0] - supply);
+        // The true limit is 35.
+        assert!(supply > 35.0, "{supply}");
+    }
+    assert!(supply < 50.0, "{supply}");
+}
