@@ -153,7 +153,7 @@ fn task_directory_round_trips_and_is_never_overwritten() {
     let task = Task::load_file(path.join("task.toml")).unwrap();
     assert_eq!(task, fleet.create_task());
     let (log, _) = import_log(&task, &[path.join("sites/site-001.parquet")], &PlantConfig::default()).unwrap();
-    assert_eq!(log, fleet.generate_site_log(1));
+    assert_eq!(pessimist_task::Log { signals: Default::default(), ..log }, fleet.generate_site_log(1));
     assert!(fleet.write_directory(path).unwrap_err().to_string().contains("is not empty"));
 }
 

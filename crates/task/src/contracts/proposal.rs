@@ -160,12 +160,13 @@ fn propose_sample(
         later_values.any(f64::is_finite)
             || run.value == 0.0 && change > 0.0 && 20.0 * change < statistics.max - statistics.min
     };
+    // A signed power or flow is 0 while it is off, but a temperature, a pressure or a disturbance only passes 0.
+    let is_intensive = is_disturbance || matches!(quantity, Some("temperature" | "pressure") | None);
+    let is_off_at_zero = !(field.min < 0.0 && is_intensive);
     let is_rest = |runs: &[&Run]| {
         let (value, ended_count) = (runs[0].value, runs.iter().filter(|run| has_ended(run)).count());
         let is_at_bound = (value - field.min).min(field.max - value) <= 0.01 * (statistics.max - statistics.min);
-        // A signed power or flow is 0 while it is off, but a temperature, a pressure or a disturbance is not.
-        let is_intensive = is_disturbance || matches!(quantity, Some("temperature" | "pressure") | None);
-        let can_be_off = value == 0.0 && !(field.min < 0.0 && is_intensive);
+        let can_be_off = value == 0.0 && is_off_at_zero;
         let is_extreme = value == 0.0 || [statistics.min, statistics.max].contains(&value);
         let required_count = if is_at_bound || can_be_off {
             1
@@ -183,7 +184,8 @@ fn propose_sample(
     let mut rests_at: Vec<_> = rest_runs.map(|runs| f64::from(runs[0].value as f32)).collect();
     // Equipment that is often off for a short time may also be off for long.
     let zero_count: usize = statistics.zero_runs.iter().filter(|run| has_ended(run)).map(|run| run.reading_count).sum();
-    let is_often_off = statistics.zero_runs.len() > 2 && 100 * zero_count > statistics.step_count;
+    let passes_zero = !is_off_at_zero && statistics.min < 0.0 && zero_count < 4 * statistics.zero_runs.len();
+    let is_often_off = !passes_zero && statistics.zero_runs.len() > 2 && 100 * zero_count > statistics.step_count;
     if is_often_off && !has_outages && !is_weather && !rests_at.contains(&0.0) {
         rests_at.push(0.0);
     }

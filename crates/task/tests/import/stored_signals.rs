@@ -14,7 +14,7 @@ actions = [{ name = 'setpoint', min = 50, max = 120 }]";
 fn import_steps(plant: &PlantConfig, step_count: usize, first_rest_step: usize) -> ImportReport {
     let format_line = |step: usize| {
         let flow = if step >= first_rest_step && step % 300 < 100 { 500 } else { 100 + step * 37 % 101 };
-        format!("{},{flow},{},{},-{}\n", 3600 * step, step * 7 % 31, 60 + step % 11, 1 + step % 5)
+        format!("{},{flow},{},{},-{}\n", 3600 * step, (step * 7 % 31) as i64 - 15, 60 + step % 11, 1 + step % 5)
     };
     let lines: String = (0..step_count).map(format_line).collect();
     let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,reward\n{lines}")]);
@@ -53,4 +53,10 @@ fn a_proposed_rest_is_unconfirmed_until_the_config_declares_or_omits_it() {
     let corrected_config = config.replace(", rests_at = [500.0]", "");
     assert_eq!(find_key(&corrected_config), None);
     assert_eq!(import_steps(&toml::from_str(&corrected_config).unwrap(), 3000, 0).columns[0].suspect_count, 1000);
+}
+
+#[test]
+fn a_signed_sensor_that_often_passes_zero_does_not_rest_there() {
+    let report = import_steps(&PlantConfig::default(), 900, 900);
+    assert_eq!(report.proposed_signals.get_contract("outdoor").rests_at, None);
 }
