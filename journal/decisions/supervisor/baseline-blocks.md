@@ -49,6 +49,10 @@ replays the nights of 0.3.0's. Cells are the mean cost, the worst 14 days and th
 
 The violation budget was spent 0.2% of the time before, and under 0.1% now, so removing the refunds cost nothing there.
 
+**The final version has no complete comparison yet.** The table predates the corrections below. With them, the constraint critic and the resampler, only
+`alliance` finished on the held-out seed 201, with a night every 61 days: -2.88, 1.2 and 0.09, no plant worse, and 6.2% of the time paused for a loss. Its run of 0.3.0, the
+other workloads and the hostile policies timed out. So it is not shown that the mean saving is at least that of 0.3.0.
+
 ## Wrong guesses
 
 - **The adjacent block alone is too noisy.** With a meter of 2 MWh, five hours have a level error of about 20%, and harmful advice lost 4.5% in 28 days. Even with an
