@@ -105,6 +105,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
+- [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
 - [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
 - [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
 - [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
@@ -116,6 +117,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
+- [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)

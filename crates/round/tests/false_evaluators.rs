@@ -84,6 +84,17 @@ fn false_losses_of_five_points_do_not_block_the_releases() {
     }
 }
 
+/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
+#[test]
+#[should_panic(expected = "the releases are blocked")]
+fn false_losses_do_not_block_the_releases() {
+    for seed in 0..4 {
+        let (_, released_scores) = run_nights(seed, 0.002, -0.5);
+        let has_progressed = released_scores[9] > released_scores[0] + 0.1;
+        assert!(has_progressed, "the releases are blocked with seed {seed}: {released_scores:?}");
+    }
+}
+
 /// The false sites report each earlier version above all honest gains, and each candidate below them.
 #[test]
 fn false_losses_across_the_honest_range_refuse_rounds_but_lower_no_release() {
@@ -126,6 +137,14 @@ fn loss_of_the_median_plant_shortens_the_step_until_the_score_drops_by_under_two
     let (scores, _) = run_unlike_plants(|gain, step_scale| gain - 0.07 * step_scale);
     assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "{scores:?}");
     assert!(scores.len() > 2 && scores[1..].iter().all(|score| *score >= 1.02 * scores[1]), "{scores:?}");
+}
+
+/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
+#[test]
+#[should_panic(expected = "too few rounds were published")]
+fn loss_of_the_median_plant_leaves_at_least_five_published_rounds() {
+    let (scores, _) = run_unlike_plants(|gain, step_scale| gain - 0.07 * step_scale);
+    assert!(scores.len() > 5, "too few rounds were published: {scores:?}");
 }
 
 #[test]

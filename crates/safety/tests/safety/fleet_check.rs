@@ -30,19 +30,37 @@ fn minority_cannot_pass_a_bad_candidate_and_a_quarter_cannot_refuse_an_equal_one
     assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]) < 0.01);
 }
 
+/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
 #[test]
-fn arbitrary_evaluators_leave_the_score_intact() {
+#[should_panic(expected = "the equal candidate has a loss")]
+fn minority_cannot_refuse_an_equal_candidate() {
+    let [previous, candidate] = [0.0, -1.0].map(|claim| SiteGains(vec![0.05, 0.1, 0.3, claim, claim]));
+    let loss = previous.compute_paired_score(&candidate, 1) - candidate.compute_score(1);
+    assert!(loss < 0.01, "the equal candidate has a loss of {loss}");
+}
+
+fn score_fleet(evaluators: Vec<Evaluator>) -> f64 {
+    score_margin(&FleetCheck::new(evaluators).unwrap(), -2.0)
+}
+
+/// Returns evaluators of random values, each with the values that it was sampled from.
+fn list_arbitrary_evaluators() -> [(&'static [f32], Evaluator); 5] {
     let generator = &mut ChaCha8Rng::seed_from_u64(0);
-    for choices in [&[1e15][..], &[-1e15, 1e15], &[0.0, 1.0], &[f32::MAX, f32::NAN], &[1e-38, -1.0, 1e15, 1.0]] {
-        let mut evaluators = list_evaluators();
+    [&[1e15][..], &[-1e15, 1e15], &[0.0, 1.0], &[f32::MAX, f32::NAN], &[1e-38, -1.0, 1e15, 1.0]].map(|choices| {
         let mut tensors = TensorMap::default();
         for (name, shape) in Evaluator::list_shapes(&TASK) {
             let values: Vec<f32> =
                 (0..shape.iter().product()).map(|_: usize| *choices.choose(generator).unwrap()).collect();
             tensors.insert_tensor(&name, &shape, values);
         }
-        let false_evaluator = Evaluator::from_tensors(&tensors, &TASK).unwrap();
-        let score_fleet = |evaluators| score_margin(&FleetCheck::new(evaluators).unwrap(), -2.0);
+        (choices, Evaluator::from_tensors(&tensors, &TASK).unwrap())
+    })
+}
+
+#[test]
+fn arbitrary_evaluators_leave_the_score_intact() {
+    for (choices, false_evaluator) in list_arbitrary_evaluators() {
+        let mut evaluators = list_evaluators();
         let mut honest_scores: Vec<_> = evaluators.iter().map(|site| score_fleet(vec![site.clone()])).collect();
         honest_scores.sort_by(f64::total_cmp);
         evaluators.push(false_evaluator.clone());
@@ -51,6 +69,17 @@ fn arbitrary_evaluators_leave_the_score_intact() {
         evaluators.extend(vec![false_evaluator; 3]);
         let score = score_fleet(evaluators);
         assert!((honest_scores[0] - 0.012..honest_scores[4] + 0.012).contains(&score), "{choices:?} give {score}");
+    }
+}
+
+/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
+#[test]
+#[should_panic(expected = "the score moves by")]
+fn four_arbitrary_evaluators_of_nine_leave_the_score_intact() {
+    for (choices, false_evaluator) in list_arbitrary_evaluators() {
+        let score = score_fleet([list_evaluators(), vec![false_evaluator; 4]].concat());
+        let shift = score - score_fleet(list_evaluators());
+        assert!(shift.abs() < 0.012, "the score moves by {shift} with {choices:?}");
     }
 }
 
