@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 
+use pessimist_stats::compute_mean;
+
 use super::{COUNTER_TIMEOUT_FACTOR, Contract, Contracts};
 use crate::derive::derive_reward;
 use crate::schema::{MISSING, Slot};
@@ -70,14 +72,26 @@ pub(crate) fn settle_rewards(
     // A rest condition reads the other counters as logged.
     let changes: Vec<_> = counters
         .map(|(contract, interval)| {
-            (contract.slot, interpolate_counter(steps, rows.clone(), (contract, interval), contracts, settings))
+            (
+                contract.slot,
+                interval,
+                interpolate_counter(steps, rows.clone(), (contract, interval), contracts, settings),
+            )
         })
         .collect();
-    for (slot, values) in &changes {
+    for (slot, _, values) in &changes {
         values.iter().for_each(|&(row, value)| steps.set_value(row, *slot, value));
     }
-    if changes.iter().any(|(_, values)| !values.is_empty()) {
+    if changes.iter().any(|(.., values)| !values.is_empty()) {
         chains.iter().for_each(|chain| derive_reward(steps, chain.clone(), settings, is_absent));
+    }
+    // The reward's other terms must cover the same steps. A load that is subtracted from the fuel would otherwise add
+    // its variation from step to step, which the interpolated fuel lacks.
+    let slowest = changes.iter().filter(|change| change.1 > contracts.grid.step).max_by_key(|change| change.1);
+    for run in slowest.iter().flat_map(|(.., values)| values.chunk_by(|first, second| first.0 + 1 == second.0)) {
+        let rewards = &mut steps.rewards[run[0].0.saturating_sub(1).max(rows.start)..=run[run.len() - 1].0];
+        let mean = compute_mean(rewards.iter().filter(|reward| reward.is_finite()).map(|&reward| f64::from(reward)));
+        rewards.iter_mut().filter(|reward| reward.is_finite()).for_each(|reward| *reward = mean as f32);
     }
 }
 

@@ -221,8 +221,9 @@ fn is_cumulative(rows: &AlignedRows, slot: Slot, settings: &Settings) -> bool {
     if settings.schema.count_difference_steps(slot) == 0 {
         return false;
     }
-    // An odd stride does not alias with the daily cycle.
-    let changes = list_changes(rows, slot).step_by((rows.table.count_rows() / SAMPLE_ROW_COUNT) | 1);
+    // A stride over the rows could miss every update of a periodic counter.
+    let changes = list_changes(rows, slot).filter(|(_, previous, value)| previous != value);
+    let changes = changes.step_by((rows.table.count_rows() / SAMPLE_ROW_COUNT) | 1);
     let increases: Vec<_> = changes.clone().map(|(_, old, new)| new - old).filter(|&change| change > 0.0).collect();
     let usual_increase = compute_quantile(increases.iter().copied(), 0.9);
     // A daily counter's first step can have any consumption, whereas a level that drains falls more often.

@@ -163,3 +163,17 @@ fn a_live_feed_whose_interval_does_not_divide_the_step_has_the_whole_cost() {
         }
     }
 }
+
+#[test]
+fn a_periodic_meter_is_a_counter_in_a_log_of_any_length() {
+    for (row_count, period) in [(20_000, 12), (20_000, 3), (45_000, 15)] {
+        let list_values = |get_value: &dyn Fn(usize) -> f64| (0..row_count).map(get_value).collect::<Vec<_>>();
+        let (fuel, load) = (list_values(&|row| (row - row % period) as f64), list_values(&get_load));
+        let setpoints = list_values(&|row| draw_uniform(row, 1));
+        let columns = [("fuel", &fuel[..]), ("pump", &fuel), ("load", &load), ("setpoint", &setpoints)];
+        let seconds: Vec<_> = (0..row_count as i64).map(|row| 300 * row).collect();
+        let task = Task::parse_toml(TASK).unwrap();
+        let log = import_columns(&task, &PlantConfig::default(), &seconds, &[], &columns).unwrap().0;
+        assert_eq!(log.signals.get_contract("fuel").kind, Some(pessimist_task::SignalKind::Counter), "{period}");
+    }
+}
