@@ -106,6 +106,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
+- [second-reading-of-the-supervisor](measurements/second-reading-of-the-supervisor.md): Second reading of the supervisor's, the filter's and the lease's tests
 - [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
 - [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
 - [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
@@ -115,14 +116,17 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
 - [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
+- [cost-spikes-are-clamped](bugs/open/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spend the loss budget (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
+- [filter-ignores-edited-bound](bugs/open/bug-filter-ignores-edited-bound.md): The filter keeps the bound of the last derivation, not that of `[limits]` (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
 - [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
+- [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
@@ -135,6 +139,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
+- [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
