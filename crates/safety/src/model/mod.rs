@@ -232,10 +232,12 @@ impl SiteModel {
         let familiar_fraction = compute_mean(unfamiliar.iter().map(|index| f32::from(index.is_none())));
         let (mut mean, mut standard_error, mut linear_gain) = (0.0, 0.0, 0.0_f32);
         for (action, held_out_fraction) in self.held_out_fractions.iter().enumerate() {
+            let (gain, loss) = estimate_action_gain(&self.conditions, &offsets, action);
             if policy.has_open_side(action) {
+                // `guarded_gain` stands for this action's net gain.
+                linear_gain += familiar_fraction * gain.value.max(0.0);
                 continue;
             }
-            let (gain, loss) = estimate_action_gain(&self.conditions, &offsets, action);
             let net_gain = familiar_fraction * (gain.value.min(held_out_fraction * gain.value) - loss);
             if net_gain > 0.0 && self.missing_evidence.is_none() {
                 mean += net_gain;
@@ -249,8 +251,8 @@ impl SiteModel {
                 bounds.iter_mut().skip(action).step_by(self.baselines.len()).for_each(|bound| *bound = 0.0);
             }
         }
-        if mean > 0.0 {
-            policy.parameters.realized_fraction = mean / linear_gain;
+        if linear_gain > 0.0 {
+            policy.parameters.realized_fraction = ((mean + guarded_gain) / linear_gain).min(1.0);
         }
         let mut estimate = create_interval(&self.conditions, mean, standard_error);
         if guarded_gain > 0.0 {
