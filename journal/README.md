@@ -142,6 +142,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
+- [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
@@ -150,6 +151,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-of-other-clusters-backup](bugs/open/bug-restore-of-other-clusters-backup.md): `restore` accepted another cluster's backup (partly open)
 - [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
+- [rotation-hides-reverted-disks](bugs/open/bug-rotation-hides-reverted-disks.md): A rotation hides reverted disks (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
