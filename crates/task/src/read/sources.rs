@@ -28,9 +28,37 @@ pub(crate) fn is_identity_name(name: &str) -> bool {
     word.is_some_and(|word| IDENTITY_WORDS.split_whitespace().any(|known| known == word))
 }
 
-/// The first steps of each source, by the name of the column that identifies it, the series and the tag's index.
+/// A bitmap of step indexes, as its nonzero words by their indexes.
 #[derive(Default)]
-pub(crate) struct SourceSteps(HashMap<(String, u32, usize), BTreeMap<String, BTreeSet<i64>>>);
+struct StepSet(BTreeMap<i64, u64>);
+
+impl StepSet {
+    fn list_steps(&self, start: i64) -> impl Iterator<Item = i64> {
+        let words = self.0.range(start.div_euclid(64)..);
+        let steps = words
+            .flat_map(|(index, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| 64 * index + bit));
+        steps.filter(move |&step| step >= start).take(MAX_STEP_COUNT)
+    }
+}
+
+/// A replaced meter follows its predecessor, whereas two sources share most steps from the later one's start.
+fn are_concurrent(sources: [&StepSet; 2]) -> bool {
+    let start = sources.iter().filter_map(|steps| steps.list_steps(i64::MIN).next()).max().unwrap_or(0);
+    let [first, second] = sources.map(|steps| steps.list_steps(start).collect::<BTreeSet<_>>());
+    let [first_count, second_count] = sources.map(|steps| steps.list_steps(i64::MIN).count());
+    let shared_count = first.intersection(&second).count();
+    shared_count >= MIN_SHARED_STEP_COUNT && 2 * shared_count >= first_count.min(second_count)
+}
+
+/// A number with a fraction shows that a column such as `dew point` is a measurement, and no identifier.
+fn is_fraction(cell: &str) -> bool {
+    cell.replace(',', ".").parse::<f64>().is_ok_and(|number| number.is_finite() && number.fract() != 0.0)
+        && cell.contains(['.', ','])
+}
+
+/// The steps of each source, by the name of the column that identifies it, the series and the tag's index.
+#[derive(Default)]
+pub(crate) struct SourceSteps(HashMap<(String, u32, usize), BTreeMap<String, StepSet>>);
 
 impl SourceSteps {
     /// `readings` has the source and the time of one tag's readings in one series.
@@ -41,27 +69,29 @@ impl SourceSteps {
         settings: &Settings,
     ) {
         let (sources, grid) = (self.0.entry(key).or_default(), Grid::new(settings, None));
-        for (source, time) in readings.filter(|(source, _)| !source.is_empty()) {
-            if sources.len() < MAX_SOURCE_COUNT && !sources.contains_key(source) {
-                sources.insert(source.into(), BTreeSet::new());
+        let mut steps = readings.map(|(source, time)| (source, grid.find_index(time))).peekable();
+        while let Some((source, step)) = steps.next() {
+            let (index, mut word) = (step.div_euclid(64), 1 << step.rem_euclid(64));
+            while let Some((_, step)) = steps.next_if(|next| next.0 == source && next.1.div_euclid(64) == index) {
+                word |= 1 << step.rem_euclid(64);
             }
-            if let Some(steps) = sources.get_mut(source).filter(|steps| steps.len() < MAX_STEP_COUNT) {
-                steps.insert(grid.find_index(time));
+            if !source.is_empty() && sources.len() < MAX_SOURCE_COUNT && !sources.contains_key(source) {
+                sources.insert(source.into(), StepSet::default());
+            }
+            if let Some(steps) = sources.get_mut(source) {
+                *steps.0.entry(index).or_default() |= word;
             }
         }
     }
 
-    /// A replaced meter follows its predecessor, whereas two sources share most steps of the shorter one.
     pub fn check_sources(&self, settings: &Settings, report: &mut ImportReport) {
         let mut entries: Vec<_> = self.0.iter().filter(|_| settings.format.duplicates == Duplicates::Error).collect();
+        entries.retain(|(_, sources)| !sources.keys().any(|cell| is_fraction(cell)));
         entries.sort_by_key(|(key, _)| *key);
         for ((column, _, tag_index), sources) in entries {
             let pairs = sources.iter().flat_map(|first| sources.iter().map(move |second| (first, second)));
             let mut pairs = pairs.filter(|(first, second)| first.0 < second.0);
-            let Some((first, second)) = pairs.find(|((_, first), (_, second))| {
-                let shared_count = first.intersection(second).count();
-                shared_count >= MIN_SHARED_STEP_COUNT && 2 * shared_count >= first.len().min(second.len())
-            }) else {
+            let Some((first, second)) = pairs.find(|(first, second)| are_concurrent([first.1, second.1])) else {
                 continue;
             };
             let name = &settings.schema.fields[settings.tags[*tag_index].field_index].name;

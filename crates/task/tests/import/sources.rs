@@ -130,3 +130,80 @@ fn a_row_number_or_a_replaced_meter_is_no_second_series() {
     let rows = format_rows(|step, time| format!("{time},3,{},80,-1,{step},{}", get_load(step), step / 20));
     assert_loads(import_file(format!("{HEADER},id,serial\n{rows}"), ""));
 }
+
+#[test]
+fn an_unused_measurement_whose_name_ends_like_an_identifier_is_no_second_series() {
+    for (name, cells) in [("dew point", ["-0.1", "-0.2"]), ("pressure sensor", ["4", "\"3,9\""])] {
+        let format_row = |minute: i64| {
+            format!("{},3,{},80,-1,{}\n", START_SECONDS + 60 * minute, get_load(minute / 5), cells[minute as usize % 2])
+        };
+        let rows: String = (0..5 * STEP_COUNT).map(format_row).collect();
+        assert_loads(import_file(format!("{HEADER},{name}\n{rows}"), "reward_aggregation = 'mean'"));
+    }
+}
+
+#[test]
+fn a_second_meter_that_starts_later_is_refused_unless_it_replaces_the_first() {
+    let import_meters = |east_steps: std::ops::Range<i64>| {
+        let files = [("east", east_steps, 20, 1.0), ("west", 500..1000, 5, 3.0)].map(|(meter, steps, delay, gain)| {
+            let format_row =
+                |step| format!("{},3,{},80,-1,{meter}\n", START_SECONDS + 300 * step + delay, gain * get_load(step));
+            format!("{HEADER},meter_id\n{}", steps.map(format_row).collect::<String>())
+        });
+        import_files(TASK, &files, "reward_aggregation = 'mean'").map(|(_, report)| report.transition_count)
+    };
+    let error = import_meters(0..1000).unwrap_err().to_string();
+    assert!(error.contains(r#""east" and "west""#), "{error}");
+    assert!(import_meters(0..520).unwrap() > 990);
+}
+
+/// See `journal/bugs/open/bug-unused-column-refuses-log.md`.
+#[test]
+#[should_panic(expected = "load has readings of two series")]
+fn an_unused_measurement_in_whole_numbers_is_no_second_series() {
+    let format_row =
+        |minute: i64| format!("{},,{},,,{}\n", START_SECONDS + 60 * minute, get_load(minute / 5), 400 + minute % 2);
+    let loads: String = (0..5 * STEP_COUNT).map(format_row).collect();
+    let others = format_rows(|_, time| format!("{time},3,80,-1"));
+    let files = [
+        format!("{HEADER},pressure sensor\n{loads}"),
+        format!("timestamp,outdoor_temperature,setpoint,reward\n{others}"),
+    ];
+    assert_loads(import_files(TASK, &files, "reward_aggregation = 'mean'"));
+}
+
+/// See `journal/bugs/open/bug-unused-column-refuses-log.md`.
+#[test]
+#[should_panic(expected = "is in F if that letter or word is a unit")]
+fn an_unused_flag_of_t_and_f_is_no_unit() {
+    let rows = format_rows(|step, time| {
+        let cells = format!("outdoor_temperature,3 load,{} setpoint,80 reward,-1", get_load(step));
+        let lines = cells.split(' ').map(|cells| format!("{time},{cells},{}", if step == 9 { "T" } else { "F" }));
+        lines.collect::<Vec<_>>().join("\n")
+    });
+    assert_loads(import_file(format!("timestamp,tag,value,substituted\n{rows}"), ""));
+}
+
+/// See `journal/bugs/open/bug-legend-unit-ignored.md`.
+#[test]
+#[should_panic(expected = r##"ignored: ["load,Heat output [MW]", "# load: MW", "2,load,MW"]"##)]
+fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
+    let rows = format_rows(|step, time| format!("{time},3,{},80,-1", get_load(step) / 1e3));
+    let is_ignored = |legend: &&str| {
+        import_file(format!("{legend}\nExported by,EMS\n{HEADER}\n{rows}"), "")
+            .is_ok_and(|(log, _)| list_loads(&log)[0] < 1.0)
+    };
+    let legends = ["load,Heat output,MW", "load,Heat output [MW]", "# load: MW", "2,load,MW"];
+    let ignored: Vec<_> = legends.into_iter().filter(is_ignored).collect();
+    assert!(ignored.is_empty(), "ignored: {ignored:?}");
+}
+
+/// See `journal/bugs/open/bug-jitter-loses-transitions.md`.
+#[test]
+#[should_panic(expected = "jitter drops transitions")]
+fn a_fine_log_with_jitter_keeps_nine_in_ten_transitions_without_a_key() {
+    let get_latency = |index: i64| index * index * 7919 % 1009 % 7;
+    let csv = create_indexed_csv((0..3000).map(|index| START_SECONDS + 10 * index + get_latency(index)));
+    let transition_count = import_file(csv, "reward_aggregation = 'mean'").unwrap().1.transition_count;
+    assert!(transition_count >= 90, "jitter drops transitions: {transition_count} of 99 remain");
+}
