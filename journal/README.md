@@ -129,6 +129,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [jitter-loses-transitions](bugs/open/bug-jitter-loses-transitions.md): A fine log with jitter loses transitions (open)
 - [legend-unit-ignored](bugs/open/bug-legend-unit-ignored.md): A unit in some legends is ignored (open)
+- [lost-task-files-are-not-reported](bugs/open/bug-lost-task-files-are-not-reported.md): Nothing reports the task files that a recovery lost (open)
 - [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
@@ -146,6 +147,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
 - [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
+- [recovery-with-only-the-root](bugs/open/bug-recovery-with-only-the-root.md): `recover` with only `root` does not refuse a working cluster (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)

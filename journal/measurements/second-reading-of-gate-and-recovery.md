@@ -14,6 +14,8 @@ and watched task files were compared by name and scenario only, and not assertio
 
 All four are expected failures of [one open bug](../bugs/open/bug-false-quarter-blocks-releases.md).
 
+The test of a hung `TMPDIR` had no successor. It is back, and passes: the run now completes, where the node only reported the hang.
+
 ## Accepted
 
 | Old check | Reason |
@@ -26,8 +28,4 @@ All four are expected failures of [one open bug](../bugs/open/bug-false-quarter-
 | A replica that a restore admitted, but that never started, may hold the last copy | Run on the new code, its setup cannot be reached: a recovered cluster waits for every listed replica |
 | Fuzzed manifests get 400 or 409 | Fuzzed decisions get any status below 500, but must leave the chain unchanged |
 | An abandoned restore yields to the working cluster | Weaker, but already [open](../bugs/open/bug-abandoned-restore.md) with an expected failure |
-
-## Lost, and not restored
-
-- `test_hung_temporary_directory_of_the_reference_command_is_reported` has no successor.
-- `test_false_returned_task_is_bounded_…`: its route is gone, and the fuzz test covers forged records.
+| `test_false_returned_task_is_bounded_…` | Its route is gone. Tasks return in signed records, which the fuzz test covers |

@@ -1,5 +1,6 @@
 """`status`, `nodes list`, readiness and the metrics name the same cause."""
 
+import os
 import re
 import shlex
 
@@ -111,3 +112,20 @@ def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):
     fleet.start_node("a")
     fleet.wait_for_nodes(3)
     fleet.run_command("audit")
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="needs root and FUSE")
+def test_hung_temporary_directory_of_the_node_delays_no_reference_command(deployment):
+    directory = deployment.root / "temporary"
+    directory.mkdir()
+    # No server answers for this mount, which only the node sees.
+    mount_command = 'mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 hung "$TMPDIR"'
+    script = f'exec 9<>/dev/fuse && {mount_command} && exec "$@"'
+    deployment.create_cluster(names="a")
+    deployment.environments["a"] = {"TMPDIR": str(directory)}
+    deployment.command_prefix = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    deployment.start_node("a", "--bootstrap")
+    deployment.command_prefix = []
+    deployment.wait_for_nodes(1)
+    deployment.add_site("north")
+    deployment.complete_run()

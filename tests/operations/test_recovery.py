@@ -321,3 +321,11 @@ def test_recovery_ends_after_its_wait_with_a_majority_of_the_sites(fleet):
     new_hashes = list_version_hashes(fleet)
     assert hashes.items() <= new_hashes.items() and min(new_hashes.keys() - hashes.keys()) == 1_000_000
     fleet.run_command("audit", "--config", "site.toml", machine="west")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check needs the directory `authority`")
+def test_recovery_with_only_the_root_refuses_a_working_cluster(cluster):
+    create_backup(cluster)
+    shutil.copytree(cluster.root / "cluster/root", cluster.root / "spare/root")
+    if cluster.run_process("recover", "backup", "--directory", "spare").returncode == 0:
+        pytest.fail("the recovery succeeded beside a working cluster")
