@@ -110,3 +110,30 @@ def test_operator_reaches_the_cluster_after_an_abandoned_recovery(cluster):
     wait_until(lambda: cluster.run_process("runs", "list", "--credentials", "earlier").returncode == 0, "a quorum")
     if cluster.run_process("runs", "list").returncode != 0:
         pytest.fail("the operator cannot reach the cluster")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recovery's data counts as an intact disk")
+def test_node_directory_that_a_recovery_wrote_loses_no_withdrawal_on_a_new_machine(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    create_backup(cluster)
+    destroy_replicas(cluster, REPLICAS)
+    restore_cluster(cluster)
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    for name in ("north", "b"):
+        cluster.stop_process(name)
+    cluster.wait_for_nodes(2)
+    cluster.run_command("releases", "withdraw")
+    for name in "ac":
+        cluster.lose_power(name)
+    shutil.rmtree(cluster.root / "a")
+    cluster.copy_node_directory("a")
+    for name in "ab":
+        cluster.start_node(name)
+    for name in "ab":
+        wait_until(lambda name=name: "waiting for c (" in cluster.wait_for_problem(name, "awaited_replica"), "the wait")
+    cluster.run_process("nodes", "resume-without", "c")
+    cluster.start_node("c")
+    cluster.wait_for_nodes(3)
+    if cluster.run_command("status")["release"] is not None:
+        pytest.fail("the withdrawal is lost")
