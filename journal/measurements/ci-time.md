@@ -26,3 +26,6 @@ priority themselves, and their tests have deadlines.
 - `list_live_pids` reported a replica or site of a finished night as alive. The launcher reaps every child before it exits, and `pid_max` was
   32,768, so the likely cause is a reused pid. The helper now also checks the process's arguments.
 - A test of a reversed meter assumed that one of three rounds would merge all three sites, but each was sealed at its quorum of two.
+
+A later run under that load found a fault of the agent. It warned of another agent's upload only if a poll showed the receipt first. If its own
+upload met the conflict first, it stored the other's receipt silently, and `test_two_agents_with_one_identity_are_reported` timed out. It now checks both.

@@ -32,6 +32,8 @@ impl Agent<'_> {
         match result {
             Ok(upload) => {
                 tracing::debug!(round, duration_ms = start.elapsed().as_millis(), "upload sent");
+                // After a conflict, the reply is the upload that the cluster already had.
+                self.warn_of_foreign_upload(&upload.receipt);
                 self.append_records(&[Record::Upload(upload)]).await?;
             }
             Err(ClientError::Refused(error)) => {
