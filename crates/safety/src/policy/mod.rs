@@ -84,12 +84,12 @@ pub(crate) struct StateTests {
 pub struct Assessment {
     /// The mean action of the plant's own controller. It is not rounded to the action's step.
     pub baseline: Matrix,
-    /// The trust region, before the plant's limits.
+    /// The trust region within the critic's limits, before the plant's limits.
     pub lower: Matrix,
     pub upper: Matrix,
     /// The shared policy's action.
     pub shared: Matrix,
-    /// `shared` within the trust region, the critic's limits and the plant's limits.
+    /// `shared` within `lower`, `upper` and the plant's limits.
     pub action: Matrix,
     /// The steady-state change of the reward per step, per unit of the action.
     pub gradient: Matrix,
@@ -187,20 +187,18 @@ impl SitePolicy {
         let memberships = clusters.compute_memberships(&states);
         let interpolate_table = |table: &[f32]| multiply_by_table(&memberships, table, action_count);
         let baseline = compute_baseline(&self.baselines, &inputs);
+        let limits = (!self.parameters.open_sides.is_empty()).then(|| self.get_critic().compute_limits(&inputs));
         let [lower, upper] = offset_bounds.each_ref().map(|table| {
             let mut bounds = interpolate_table(table);
             add_scaled(bounds.as_mut_slice(), 1.0, baseline.as_slice());
-            bounds
+            let Some([min, max]) = &limits else { return bounds };
+            Matrix::from_fn(row_count, action_count, |row, index| {
+                bounds[(row, index)].min(max[(row, index)]).max(min[(row, index)])
+            })
         });
         let shared = self.shared.compute_actions(&inputs);
         let bound_action = |row, action| shared[(row, action)].max(lower[(row, action)]).min(upper[(row, action)]);
         let mut action = Matrix::from_fn(row_count, action_count, bound_action);
-        if !self.parameters.open_sides.is_empty() {
-            let [min, max] = self.get_critic().compute_limits(&inputs);
-            action = Matrix::from_fn(row_count, action_count, |row, index| {
-                action[(row, index)].min(max[(row, index)]).max(min[(row, index)])
-            });
-        }
         action.iterate_rows_mut().for_each(|row| action_space.limit_actions(row));
 
         let values = tests.map.transform_rows(&states);
