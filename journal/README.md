@@ -121,7 +121,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
-- [filter-ignores-edited-bound](bugs/open/bug-filter-ignores-edited-bound.md): The filter keeps the bound of the last derivation, not that of `[limits]` (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
@@ -164,6 +163,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
+- [stop-within-a-step-is-free](bugs/open/bug-stop-within-a-step-is-free.md): A stop that ends before the next step spends no allowance (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
@@ -529,6 +529,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [estimated-gain-too-high](bugs/fixed/supervisor/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25)
 - [feed-start-minute-breaks-barrier](bugs/fixed/supervisor/bug-feed-start-minute-breaks-barrier.md): A one-minute feed learned a wrong barrier unless it started at a multiple of the step
 - [file-name-resets-supervisor](bugs/fixed/supervisor/bug-file-name-resets-supervisor.md): A renamed export reset the supervisor
+- [filter-ignores-edited-bound](bugs/fixed/supervisor/bug-filter-ignores-edited-bound.md): The filter kept the bound of the last derivation, not that of `[limits]`
 - [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
 - [future-row-resets-supervisor](bugs/fixed/supervisor/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets
 - [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer

@@ -34,6 +34,7 @@ class Plant:
                 "load": 0.8 + 0.2 * math.sin(angle) + 0.3 * math.sin(angle / 4.3) + self.generator.gauss(0, 0.002),
                 "surplus": 12 + self.deviation + self.generator.uniform(-0.1, 0.1),
                 "design_temperature": 100,
+                "pump": 1,
             }
             previous = {name: self.rows[-1][name] for name in ("supply", "reward") if self.rows}
             own_supply, setpoints = 70 + 20 * row["load"], request_advice(row | previous)["setpoints"]
@@ -53,7 +54,9 @@ class Plant:
 def fleet(binary, tmp_path_factory):
     directory, plants = tmp_path_factory.mktemp("bounds"), [Plant(seed) for seed in (1, 2, 3)]
     (directory / "sites").mkdir()
-    (directory / "task.toml").write_text(TASK)
+    (directory / "task.toml").write_text(
+        'running = "pump > 0"\ninputs = [{ name = "pump", min = 0, max = 1 }]\n' + TASK
+    )
     for name, plant in zip("abc", plants, strict=True):
         write_rows(directory / f"sites/{name}.csv", plant.rows)
     assert run_night(binary, directory)["c"]["adopted"]
@@ -99,7 +102,6 @@ def test_savings_reports_no_saving_for_a_loss_in_rare_unknown_steps(binary, plan
         pytest.fail(f"the saving is {savings['percent']} for a true loss of {loss:.1%}")
 
 
-@expect_open_bug("filter-ignores-edited-bound")
 def test_advice_keeps_a_constraints_edited_bound(plant, advisor, tmp_path):
     plant.run_days(1, advisor.request_advice)
     assert plant.deviation < -6
@@ -109,3 +111,21 @@ def test_advice_keeps_a_constraints_edited_bound(plant, advisor, tmp_path):
     violation_count = sum(row["surplus"] < 6 for row in plant.rows[1 - 4 * STEPS_PER_DAY :])
     if violation_count > 2 or loss > -0.01:
         pytest.fail(f"{violation_count} steps violate the edited bound, and the loss is {loss:.1%}")
+
+
+@expect_open_bug("stop-within-a-step-is-free")
+def test_stops_within_a_step_stay_within_their_allowance(plant, advisor):
+    stop_times = []
+
+    def request_advice(row):
+        answer = advisor.request_advice(row)
+        if answer["setpoints"] and row["timestamp"] % 3600 == 0:
+            stop_times.append(row["timestamp"] + 120)
+            advisor.request_advice(row | {"timestamp": stop_times[-1], "pump": 0})
+        return answer
+
+    plant.run_days(3, request_advice)
+    assert stop_times
+    # The allowance holds 10 stops, and refills by one a week.
+    if len(stop_times) > 12:
+        pytest.fail(f"advice caused {len(stop_times)} stops")

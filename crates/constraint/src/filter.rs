@@ -106,20 +106,24 @@ impl SafetyFilter {
     /// Returns the strictest limit of an action on `side`.
     ///
     /// `get_distrust(constraint_index, side)` is the part of the distance from that bound which may be a sensor's error.
+    /// `constraint_bounds` are each constraint's current minimum and maximum, which may be stricter than the critic's.
     pub fn find_limit(
         &self,
         critic: &ConstraintCritic,
         observation: &[f32],
         (action_index, side): (usize, Side),
         own_action: f32,
+        constraint_bounds: &[(f32, f32)],
         get_distrust: impl Fn(usize, Side) -> f32,
     ) -> Option<ActionLimit> {
         let sign = -side.get_sign();
         let compute_limit = |(index, limit): (usize, &Limit)| {
-            let distrust = limit
-                .constraint_index
-                .map_or(0.0, |index| get_distrust(index, Side::from_gain(limit.bound.get_sign())));
-            let distrust = limit.bound.convert_distance(distrust) * (1.0 + limit.get_loop_gain()) / limit.gain.abs();
+            let unusable_margin = limit.constraint_index.map_or(0.0, |index| {
+                let ((min, max), side) = (constraint_bounds[index], Side::from_gain(limit.bound.get_sign()));
+                let tightening = limit.bound.compute_margin([min, max][side as usize]).max(0.0);
+                tightening + limit.bound.convert_distance(get_distrust(index, side))
+            });
+            let distrust = unusable_margin * (1.0 + limit.get_loop_gain()) / limit.gain.abs();
             let correction = self.observers.get(index).map_or(0.0, |observer| observer.correction);
             let mut value = sign * limit.compute_value(observation) + correction;
             // Only a declared constraint overrules the own controller.

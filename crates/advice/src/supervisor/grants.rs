@@ -85,7 +85,7 @@ impl Supervisor {
         for (index, grant) in grants.iter_mut().enumerate().filter(|_| uses_limits) {
             // If the limits cross, the lower one holds, as in the policy file.
             for side in [Side::Upper, Side::Lower] {
-                self.apply_limit(calibration, row, (index, side), request.baseline[index], grant);
+                self.apply_limit(settings, calibration, row, (index, side), request.baseline[index], grant);
             }
         }
         grants
@@ -129,6 +129,7 @@ impl Supervisor {
     /// Moves `grant` to the safe side of one limit, also beyond the trust region. At the limit, the dither is one-sided.
     fn apply_limit(
         &self,
+        settings: &Settings,
         calibration: &Calibration,
         row: &Row,
         (index, side): (usize, Side),
@@ -138,7 +139,8 @@ impl Supervisor {
         let get_drift = |constraint: usize, side: Side| {
             self.margins.get(2 * constraint + side as usize).map_or(0.0, |margin| margin.estimate_drift() as f32)
         };
-        let limit = self.filter.find_limit(&calibration.critic, &row.observation, (index, side), baseline, get_drift);
+        let (critic, bounds) = (&calibration.critic, &settings.constraint_bounds);
+        let limit = self.filter.find_limit(critic, &row.observation, (index, side), baseline, bounds, get_drift);
         let Some(limit) = limit.filter(|limit| limit.value.is_finite()) else { return };
         let (sign, max_offset) = (f64::from(side.get_sign()), f64::from(limit.value - baseline));
         if sign * grant.offset > sign * max_offset {
