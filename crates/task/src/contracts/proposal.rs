@@ -278,10 +278,11 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
     // A counter that catches up was stalled. One that continues as before was resting, or frozen.
     let (stalls, rests): (Vec<_>, Vec<_>) = (updates.iter().filter(|update| update.rows.len() > timeout))
         .partition(|update| update.increase >= 0.5 * usual_rate * update.rows.len() as f64);
-    // Twice the longest of three or more such periods is normal. Fewer are faults.
+    // Twice the length that three such periods reach is normal. Longer ones are faults, and must not set their own limit.
     let find_limit = |updates: &[&Update], is_regular: bool| {
-        let longest_count = updates.iter().map(|update| update.rows.len()).max();
-        longest_count.filter(|_| is_regular || updates.len() >= 3).map_or(timeout, |count| 2 * count)
+        let mut lengths: Vec<_> = updates.iter().map(|update| update.rows.len()).collect();
+        lengths.sort_unstable();
+        lengths.iter().nth_back(if is_regular { 0 } else { 2 }).map_or(timeout, |count| 2 * count)
     };
     let stall_limit = find_limit(&stalls, false);
     // Regular short stalls must be interpolated over, and not be taken for rests.

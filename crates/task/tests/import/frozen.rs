@@ -283,3 +283,19 @@ fn an_equipment_sensor_is_frozen_also_at_an_extreme() {
         assert!(frozen.is_some_and(|(_, column)| column == "flow"), "flow is not frozen at {value}");
     }
 }
+
+#[test]
+fn two_short_stops_of_a_meter_do_not_excuse_a_long_failure() {
+    let periods = [100.0..106.0, 200.0..206.0, 400.0..800.0];
+    for catches_up in [false, true] {
+        let text = format_log(0..1000, |step, values| {
+            let lost_periods = periods.iter().filter(|period| !catches_up || period.contains(&step));
+            let lost_count: f64 = lost_periods.map(|period| step.clamp(period.start, period.end) - period.start).sum();
+            values[METER] = 1000.0 + step - lost_count;
+        });
+        let (log, report) = import_files(METER_TASK, &[text], "").unwrap();
+        assert!(find_warning(&report, WarningKind::FrozenSensor).is_some(), "catches_up {catches_up}");
+        let transition_count = log.count_transitions();
+        assert!((570..=600).contains(&transition_count), "catches_up {catches_up}: {transition_count}");
+    }
+}
