@@ -20,6 +20,8 @@ VOLUME_BYTES = 512 << 20
 USED_BYTES_PER_VOLUME = 128 << 20
 # Each replica reopens its storage once a second, so it does so several times while the pool is full.
 OUTAGE_SECONDS = 4
+# The coordinator's `REGISTRATION_BATCH_SIZE`: one request then adds one Raft entry of about 9 kB.
+SITES_PER_ENTRY = 1000
 
 
 def run_tool(*arguments: object) -> None:
@@ -119,7 +121,12 @@ async def use_thin_pool(injector: Injector) -> AsyncIterator[ThinPool]:
 
 
 async def cause_write_errors(injector: Injector, pool: ThinPool) -> None:
-    """Fills the pool, and extends the Raft log until a majority of the replicas has failed to write it."""
+    """Fills the pool, and extends the Raft log until a majority of the replicas has failed to write it.
+
+    Only the first write of a block fails, and the pool already backs the free pages of the copied log. So each entry is
+    larger than a page, to exhaust them. It registers a known site repeatedly, which leaves the sites unchanged.
+    """
+    request = {"sites": [injector.workload.sites[0].client.name] * SITES_PER_ENTRY}
     await injector.begin_fault(list_names(injector.replicas))
     await asyncio.to_thread(pool.fill_space)
     output_offsets = {replica: len(replica.read_output()) for replica in injector.replicas}
@@ -134,7 +141,7 @@ async def cause_write_errors(injector: Injector, pool: ThinPool) -> None:
             await asyncio.gather(
                 *(
                     injector.workload.operator.call_node(
-                        replica.name, "PUT", "/v1/release-hold", request={"held": False}, timeout_seconds=1
+                        replica.name, "POST", "/v1/sites", request=request, timeout_seconds=1
                     )
                     for replica in injector.replicas
                 )

@@ -69,3 +69,11 @@ a crash before its truncation leaves one too (`header.rs`, `finalize`). Allocati
 
 `no_write_is_visible_that_the_disk_lacks`, `reserve_is_never_released_when_rows_are_deleted_or_the_file_is_closed`, and the faults `reboot_on_full_pool` (fails on 0.3.0) and
 `reboot_after_full_pool` (fails with the eviction alone).
+
+**The injector must outgrow the log file.** At first it added release hold entries, and about one campaign in three timed out before a majority had a write error.
+A full pool refuses only the first write of a block, and every page of the copied `log.redb` is allocated (69 of 69 in the second fault, of which 45 to 54 were not zero).
+redb reuses free pages, so small entries fail only after hundreds of requests: 495 in one passing run, while a loaded machine sent 375 in the 30 s and only one replica failed.
+Each entry now has about 9 kB. In 16 of 16 campaigns (6, then 10 at once), a majority failed within 9 requests and 2 s.
+
+With these entries, 0.3.0 discarded the Raft state of all three replicas in 4 of 4 runs of `reboot_on_full_pool`. Those used the harness of 4d2ace7, since 0.3.0 refuses
+the current one's `sandbox` setting. The build with the eviction alone was not tested again.
