@@ -250,30 +250,33 @@ async def count_upload_copies(injector: Injector) -> None:
             await asyncio.sleep(0.05)
         return reply.body
 
-    async def list_uncounted_receipts() -> dict[str, Json]:
-        last_round, uploads = (await read_from_survivor("/v1/status"))["state"]["last_round"], []
-        for number in (last_round, last_round - 1):
-            uploads += await read_from_survivor(f"/v1/rounds/{number}/uploads")
-        receipts = [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
-        return {receipt["hash"]: receipt for receipt in receipts if receipt["hash"] not in counted_hashes}
+    async def list_pending_receipts(round_number: int) -> list[Json]:
+        uploads = await read_from_survivor(f"/v1/rounds/{round_number}/uploads")
+        return [upload["receipt"] for upload in uploads if upload["status"] == "pending"]
 
-    for step in (1, 2):
+    async def record_copy_count(round_number: int, receipt: Json) -> None:
+        count = await asyncio.to_thread(count_intact_copies, injector.replicas, receipt)
+        # The files of a resolved upload may have been deleted before they were read.
+        if receipt in await list_pending_receipts(round_number):
+            counted_hashes.add(receipt["hash"])
+            workload.recorder.record_event(
+                "copies", hash=receipt["hash"], count=count, replica_count=len(injector.replicas)
+            )
+
+    async def sample_round(round_number: int) -> None:
+        """An upload is pending for about 1 s, so no sample may wait for the reads or requests of another."""
+        receipts = await list_pending_receipts(round_number)
+        await asyncio.gather(
+            *(record_copy_count(round_number, receipt) for receipt in receipts if receipt["hash"] not in counted_hashes)
+        )
+
+    # The first pass counts while the targets are down, and the second after their restart.
+    for _ in range(2):
+        expected_count = len(counted_hashes) + COUNTED_UPLOAD_COUNT
         async with injector.expect_completion("liveness", f"{COUNTED_UPLOAD_COUNT} pending uploads", 60):
-            while len(counted_hashes) < step * COUNTED_UPLOAD_COUNT:
-                receipts = list((await list_uncounted_receipts()).values())[:3]
-                counts = {
-                    receipt["hash"]: await asyncio.to_thread(count_intact_copies, injector.replicas, receipt)
-                    for receipt in receipts
-                }
-                # The files of a resolved upload may have been deleted before they were read.
-                for upload_hash in counts.keys() & await list_uncounted_receipts():
-                    counted_hashes.add(upload_hash)
-                    fields = {
-                        "hash": upload_hash,
-                        "count": counts[upload_hash],
-                        "replica_count": len(injector.replicas),
-                    }
-                    workload.recorder.record_event("copies", **fields)
+            while len(counted_hashes) < expected_count:
+                last_round = (await read_from_survivor("/v1/status"))["state"]["last_round"]
+                await asyncio.gather(sample_round(last_round), sample_round(last_round - 1))
                 await asyncio.sleep(0.02)
         start_processes(targets)
 
