@@ -192,6 +192,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
 - [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
+- [copy-sampler-misses-pending-uploads](bugs/fixed/cluster/bug-copy-sampler-misses-pending-uploads.md): The fault test's sampler missed pending uploads under load
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
