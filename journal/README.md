@@ -145,6 +145,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
+- [recovery-continues-from-latest-model](bugs/open/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one (open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
 - [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
 - [recovery-with-only-the-root](bugs/open/bug-recovery-with-only-the-root.md): `recover` with only `root` does not refuse a working cluster (open)

@@ -556,3 +556,18 @@ fn site_that_no_report_named_makes_a_finished_recovery_skip_its_numbers() {
     assert_eq!(ledger.get_state().latest_version, Some(EPOCH_STRIDE));
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
+
+/// See `journal/bugs/open/bug-recovery-continues-from-latest-model.md`.
+#[test]
+#[should_panic(expected = "the recovery continues from the score 109")]
+fn recovery_continues_from_the_best_model_that_survives() {
+    let mut backup = create_backup();
+    backup.run_fleet_night(&[110.0, 109.0]);
+    let mut lost = backup.clone();
+    lost.run_fleet_night(&[111.0]);
+    let mut ledger = backup.start_recovery(1);
+    ledger.return_copies(&poll_sites(&lost, 0..3), false);
+    ledger.finish_recovery(false);
+    let score = ledger.store.get_latest_version().unwrap().unwrap().manifest.score;
+    assert!(score == 110.0, "the recovery continues from the score {score}");
+}
