@@ -46,7 +46,7 @@ pub(crate) fn compute_identifiability(variation: f32, typical_variation: f32) ->
 }
 
 impl LogStatistics {
-    /// Returns [`compute_identifiability`] for each action.
+    /// Returns how well the log identifies each action's effect, from 0 to 1.
     pub fn measure_identifiabilities(&self, typical_variations: &[f32]) -> Vec<f32> {
         let pairs = self.action_variations.iter().zip(typical_variations);
         pairs.map(|(&variation, &typical)| compute_identifiability(variation, typical)).collect()

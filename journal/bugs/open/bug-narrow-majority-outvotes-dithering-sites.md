@@ -1,7 +1,8 @@
 # A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
 
 **Known issue (a worse policy).** Plants whose operators react to a disturbance that is not logged can outvote those that dither,
-if at most a quarter of the plants dither. The fleet check can then release a shared policy that is worse than the operators (about twice their cost
+if few plants dither (three of 12, or two of six), or the dither is under about 3.3 times the others' variation. The dithering plants are then flagged.
+The fleet check can then release a shared policy that is worse than the operators (about twice their cost
 in a synthetic task).
 
 **Found by** a tester of the [limit on the typical variation](bug-offline-quarter-beside-poor-explorers.md), which made an older bug more common.
@@ -32,14 +33,16 @@ majority in the trust and in the median. The limit lowered the typical variation
 **Failed attempt.** Applying the limit only if at most a quarter of the round's sites, rounded up, exceed it repaired the first two rows. With 3 of 9, it flagged the dithering
 sites, four rounds were refused, and the release cost 0.0296. By their variations, such sites cannot be told from three poor explorers of nine.
 
-**Second fix.** A reaction biases a gradient by at most the reward's unexplained spread over the action's variation. So the variation that a vote needs now depends on the site's own
+**Second attempt, in abb287a and undone.** A reaction biases a gradient by at most the reward's unexplained spread over the action's variation. So the variation that a vote needs depended on the site's own
 effect relative to that spread: 60% of the typical variation far below it, and 15% far above it, instead of 30% everywhere. On `standard` that ratio is 2 to 10 at most sites.
-Five dithering sites of 12 now win at a ratio of 3. Three of 12 are no longer flagged, but still lose.
+Five dithering sites of 12 then won at a ratio of 3. Three of 12 were no longer flagged, but still lost. But the rule brought back
+[a fixed bug](../fixed/learner/bug-noisy-site-disables-shared-range.md): that test's fleet scored -16 with it, and 6 without. Turning off the return to the logs (-17) or the dispute's
+narrower range (-16) did not help, nor did choosing the wide minority by the earlier rule (-16).
 
-**Still open, and probably a limit.** With at most a quarter of dithering sites, two fleets give the same uploads. In one, nine sites react to an unlogged disturbance, and three honest ones dither.
+**Probably a limit.** With at most a quarter of dithering sites, two fleets give the same uploads. In one, nine sites react to an unlogged disturbance, and three honest ones dither.
 In the other, nine honest sites have noisy rewards, and three that dither have reversed meters. No rule improves both, but one could keep both at their operators. That was not tried.
 
-**Tests.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation`, the same `with_a_third_of_their_variation`, and
+**Tests.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation` and
 `three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_their_variation`.
 
-**Expected failure.** `three_dithering_sites_of_twelve_outvote_confounded_sites`.
+**Expected failures.** `five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation` and `three_dithering_sites_of_twelve_outvote_confounded_sites`.

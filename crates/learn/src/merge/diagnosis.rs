@@ -14,45 +14,22 @@ use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
 use crate::statistics::compute_median;
-use crate::upload::{LogStatistics, compute_identifiability};
-use crate::{Contribution, CriticEvaluation, Diagnosis};
-
-/// The fractions of the typical variation that give a site half a vote if its effect is far below, and far above, its
-/// reward's unexplained spread.
-const REQUIRED_VARIATION_FRACTIONS: [f32; 2] = [0.6, 0.15];
+use crate::upload::LogStatistics;
+use crate::{Contribution, Diagnosis};
 
 /// Returns, for each site and action, how well the logged variation identifies the action's effect, from 0 to 1.
-///
-/// An operator's reaction to an unlogged disturbance biases a gradient by at most the reward's unexplained spread
-/// divided by the action's variation. So a site whose own effect is below that spread needs a larger part of the
-/// typical variation than one whose effect is far above it.
-pub fn measure_identifiabilities(sites: &[&CriticEvaluation]) -> Vec<Vec<f32>> {
+pub fn measure_identifiabilities(sites: &[&LogStatistics]) -> Vec<Vec<f32>> {
     if sites.is_empty() {
         return Vec::new();
     }
-    let typical_variations =
-        pool_action_variations(&sites.iter().map(|site| &site.summary.statistics).collect::<Vec<_>>());
-    let measure_site = |site: &&CriticEvaluation| {
-        let noise = site.summary.metrics.held_out_reward_error.abs().sqrt().max(f32::MIN_POSITIVE);
-        let measure_action = |(action, &typical_variation): (usize, &f32)| {
-            let estimates = site.behavior_estimates.iterate_estimates().skip(action).step_by(typical_variations.len());
-            let effect =
-                compute_median(estimates.map(|estimate| (estimate.gradient * estimate.standard_deviation).abs()));
-            let [noisy, exact] = REQUIRED_VARIATION_FRACTIONS;
-            let fraction = exact + (noisy - exact) / (1.0 + (effect / noise).powi(2));
-            let variation = site.summary.statistics.action_variations[action];
-            compute_identifiability(variation, fraction / MIN_RELATIVE_VARIATION * typical_variation)
-        };
-        typical_variations.iter().enumerate().map(measure_action).collect()
-    };
-    sites.par_iter().map(measure_site).collect()
+    let typical_variations = pool_action_variations(sites);
+    sites.iter().map(|site| site.measure_identifiabilities(&typical_variations)).collect()
 }
 
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
     let mut statistics: Vec<_> = input.contributions.iter().map(|site| &site.scores.summary.statistics).collect();
-    let identifiabilities =
-        measure_identifiabilities(&input.contributions.iter().map(|site| site.scores).collect::<Vec<_>>());
+    let identifiabilities = measure_identifiabilities(&statistics);
     let list_voters =
         |action: usize| (0..statistics.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
     let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();

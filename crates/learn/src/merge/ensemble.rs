@@ -101,8 +101,8 @@ impl<'a> Ensemble<'a> {
     pub fn new(input: MergeInput<'a>, trusts: &[f32]) -> Self {
         let action_count = input.states.parent.count_actions();
         let trusted = input.contributions.iter().copied().enumerate().filter(|(index, _)| trusts[*index] > 0.0);
-        let evaluations: Vec<_> = trusted.clone().map(|(_, site)| site.scores).collect();
-        let sites = trusted.zip(measure_identifiabilities(&evaluations));
+        let statistics: Vec<_> = trusted.clone().map(|(_, site)| &site.scores.summary.statistics).collect();
+        let sites = trusted.zip(measure_identifiabilities(&statistics));
         let sites: Vec<_> =
             sites.map(|((index, site), identifiabilities)| (index, (site, identifiabilities))).collect();
         let mut rows_by_state = vec![Vec::new(); input.states.count_states()];

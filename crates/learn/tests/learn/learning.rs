@@ -221,6 +221,7 @@ fn three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_thei
 }
 
 #[test]
+#[should_panic(expected = "the dithering sites are outvoted")]
 fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation() {
     assert_dithering_sites_improve_policy(12, 5, 3.0);
 }
