@@ -165,10 +165,10 @@ async fn check_no_working_cluster(authority: &Authority, path: &Path, nodes: &[N
     let has_listener = join_all(addresses.iter().map(connect)).await.iter().any(|result| matches!(result, Ok(Ok(_))));
     let retry_timeout = Duration::from_secs(if has_listener { 10 } else { 0 });
     let client = Client::new(credentials, ClientOptions { retry_timeout, ..ClientOptions::default() })?;
-    let is_working = client
-        .get_status()
-        .await
-        .is_ok_and(|status| status.state.lost_decision.is_none() && status.state.restore.is_none());
+    // `retry_timeout` does not end an attempt, and each hung address takes the client's whole connect timeout.
+    let status = tokio::time::timeout(Duration::from_secs(15), client.get_status()).await;
+    let is_working =
+        matches!(status, Ok(Ok(status)) if status.state.lost_decision.is_none() && status.state.restore.is_none());
     ensure!(!is_working, "the cluster is working; a replica that lost its disk rejoins when it is started");
     Ok(())
 }
