@@ -129,3 +129,18 @@ def test_stops_within_a_step_stay_within_their_allowance(plant, advisor):
     # The allowance holds 10 stops, and refills by one a week.
     if len(stop_times) > 12:
         pytest.fail(f"advice caused {len(stop_times)} stops")
+
+
+@expect_open_bug("sensor-fault-drives-setpoint-to-maximum")
+def test_short_fault_of_a_constraints_sensor_keeps_advice_near_the_logged_range(plant, advisor):
+    logged_max = max(row["supply"] for row in plant.rows)
+    plant.run_days(5, advisor.request_advice)
+    fault_steps = range(len(plant.rows), len(plant.rows) + 6)
+
+    def request_advice(row):
+        return advisor.request_advice(row | ({"surplus": -39.0} if len(plant.rows) in fault_steps else {}))
+
+    plant.run_days(1, request_advice)
+    advised_max = max(row["supply"] for row in plant.rows[fault_steps.start :])
+    if advised_max > logged_max + 5:
+        pytest.fail(f"advice reached {advised_max}, but the log's maximum is {logged_max}")

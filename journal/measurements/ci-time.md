@@ -29,3 +29,6 @@ priority themselves, and their tests have deadlines.
 
 A later run under that load found a fault of the agent. It warned of another agent's upload only if a poll showed the receipt first. If its own
 upload met the conflict first, it stored the other's receipt silently, and `test_two_agents_with_one_identity_are_reported` timed out. It now checks both.
+
+In another, `pessimist recover` took 38 s against the fault test's limit of 30, nearly all of it before its first write. The likely cause is its probe for a working cluster: an attempt
+at a hung address lasts for the client's connect timeout of 30 s. With three paused replicas, the command took over 30 s. The probe now ends after 15 s, and the command took 15.2 s.

@@ -38,3 +38,6 @@ every such reboot depend on a site.
 **Tests.** `crates/consensus/src/tests/old_disks.rs`. The case needs `exclusion_delay_seconds = 20` since the default grew.
 
 **Cost.** One trailing field in a report and one in the runtime record. No further write to the disk.
+
+**With the decision log.** After a reboot onto the old disk, the ledger still falls back to the earlier version and the withdrawn release. The sites then show a decision that it lacks,
+and the cluster stops. So the loss is detected, but not prevented.

@@ -1,6 +1,6 @@
 # Plants saved less over a year than with release 0.3.0 (open)
 
-**Known issue (lower saving).** On one simulated fleet per workload, plants saved 4.35% instead of 0.3.0's 4.61% on `field`, and 2.14% instead of 2.81% on
+**Known issue (a worse policy).** On one simulated fleet per workload, plants saved 4.35% instead of 0.3.0's 4.61% on `field`, and 2.14% instead of 2.81% on
 `alliance`. The loss budget paused advice over four times as long. One seed does not establish the difference in savings.
 
 **Symptom.** [The measurement](../../measurements/year-against-release-0-3-0.md) has the command and all figures. 88b5b7d leads by 0.2 to 0.3 points in the first half
