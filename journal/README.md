@@ -111,6 +111,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
 - [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
 - [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
+- [year-against-release-0-3-0](measurements/year-against-release-0-3-0.md): The year benchmark against release 0.3.0
 - [year-benchmark](measurements/year-benchmark.md): The year benchmark
 
 ## Open bugs
@@ -119,6 +120,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [cost-spikes-are-clamped](bugs/open/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spend the loss budget (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [daily-tariff-pauses-advice](bugs/open/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff pauses good advice (open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
@@ -131,6 +133,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-task-files-are-not-reported](bugs/open/bug-lost-task-files-are-not-reported.md): Nothing reports the task files that a recovery lost (open)
 - [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
+- [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
 - [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
@@ -145,11 +148,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
-- [recovery-continues-from-latest-model](bugs/open/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one (open)
 - [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
 - [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
 - [recovery-with-only-the-root](bugs/open/bug-recovery-with-only-the-root.md): `recover` with only `root` does not refuse a working cluster (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
+- [repeated-meter-failures-count-as-rests](bugs/open/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures count as rests (open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
@@ -159,7 +162,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [rotation-hides-reverted-disks](bugs/open/bug-rotation-hides-reverted-disks.md): A rotation hides reverted disks (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
+- [sensor-fault-drives-setpoint-to-maximum](bugs/open/bug-sensor-fault-drives-setpoint-to-maximum.md): A short sensor fault drives the setpoint to its maximum (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
+- [short-gaps-end-held-setpoints](bugs/open/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour end held setpoints (open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
@@ -168,10 +173,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
+- [two-meters-merge-under-unknown-column](bugs/open/bug-two-meters-merge-under-unknown-column.md): Two meters are merged if their column has an unknown name (open)
 - [unused-column-refuses-log](bugs/open/bug-unused-column-refuses-log.md): A column that the task does not use refuses a log (partly open)
+- [upgraded-fleet-keeps-old-policy](bugs/open/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet keeps its old release, and saves less (open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
+- [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants saved less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
 
@@ -262,6 +270,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
+- [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
 - [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time

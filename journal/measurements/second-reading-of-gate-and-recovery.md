@@ -14,7 +14,7 @@ and watched task files were compared by name and scenario only, and not assertio
 
 All four are expected failures of [one open bug](../bugs/open/bug-false-quarter-blocks-releases.md).
 
-`forced_restore_continues_from_the_best_model_that_survives` had no successor as strict, and the behavior was lost. It is back as [an expected failure](../bugs/open/bug-recovery-continues-from-latest-model.md).
+`forced_restore_continues_from_the_best_model_that_survives` had no successor as strict, and the behavior was lost. The test is back, and [the bug is fixed](../bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md).
 
 The test of a hung `TMPDIR` had no successor. It is back, and passes: the run now completes, where the node only reported the hang.
 

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, MergedUpload, Node, Order, ReadStore, Receipt, Release,
-    Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError, StoreResult, Subject,
-    Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
+    Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore,
+    Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError,
+    StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -196,6 +196,23 @@ pub trait Queries: ReadStore {
         tables::MANIFESTS.list_from(self, &from, limit)?.iter().map(|bytes| parse_stored_version(bytes)).collect()
     }
 
+    /// Returns the best version of the current policy whose model the ledger has. It may read all of its versions.
+    fn find_best_version_with_model(&self, state: &LedgerState) -> StoreResult<Option<u64>> {
+        let mut best: Option<Manifest> = None;
+        for Version { manifest, .. } in self.list_versions(state.first_policy_version, usize::MAX)? {
+            if get_blob_table(BlobKind::Model).get_record(self, &manifest.model_hash)?.is_none() {
+                continue;
+            }
+            if state.best_version == Some(manifest.version) {
+                return Ok(state.best_version);
+            }
+            if best.as_ref().map_or(Ok(true), |earlier| is_better_version(self, &manifest, earlier))? {
+                best = Some(manifest);
+            }
+        }
+        Ok(best.map(|manifest| manifest.version))
+    }
+
     /// Returns the bytes that `Manifest::upload_list_hash` covers. A version adopted from a site has none.
     fn get_upload_list_bytes(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
         let bytes = self.get_compressed_upload_list(version)?.map(|bytes| decompress_upload_list(version, &bytes));
@@ -295,6 +312,27 @@ impl<S: ReadStore + ?Sized> Queries for S {}
 /// Returns a version that another record refers to.
 pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {
     parse_stored_version(&tables::MANIFESTS.get_existing(store, &version)?)
+}
+
+/// Compares two versions of one policy. Scores of two checks, or of two rounds of the fleet check, are not comparable.
+/// `later` is then the better one, unless the gate scored `earlier` higher.
+fn is_better_version(store: &(impl ReadStore + ?Sized), later: &Manifest, earlier: &Manifest) -> StoreResult<bool> {
+    if later.check_id == earlier.check_id && !is_fleet_check(&later.check_id) {
+        return Ok(later.score > earlier.score);
+    }
+    Ok(find_best_version_at(store, later)? != earlier.version)
+}
+
+/// Returns the best version at the publication of `manifest`. The scores within one manifest are comparable.
+fn find_best_version_at(store: &(impl ReadStore + ?Sized), manifest: &Manifest) -> StoreResult<u64> {
+    let mut manifest = manifest.clone();
+    while let Some(parent) = manifest.parent_version.filter(|_| Some(manifest.score) < manifest.best_score) {
+        if manifest.parent_score >= manifest.best_score {
+            return Ok(parent);
+        }
+        manifest = get_existing_version(store, parent)?.manifest;
+    }
+    Ok(manifest.version)
 }
 
 /// Returns the latest and best version numbers of the policy that `run` trains, unless it needs a new one.

@@ -12,12 +12,15 @@ impl Coordinator {
     pub async fn prepare_recovery_finish(&self, force: bool) -> Result<Command> {
         let state = self.read_ledger(|ledger| ledger.get_state())?;
         if state.restore.is_some() {
-            let versions = self.read_ledger(|ledger| ledger.list_versions(state.first_policy_version, usize::MAX))?;
-            if let Some(best) = state.best_version {
-                self.confirm_model(best).await?;
+            // Without the latest model, the recovery skips numbers.
+            if let Some(latest) = state.latest_version {
+                self.confirm_model(latest).await?;
             }
-            for version in versions.iter().rev() {
-                if self.confirm_model(version.manifest.version).await? {
+            // The ledger forgets each unconfirmed model, so the next query returns the next best version.
+            while let Some(best) =
+                self.read_ledger(|ledger| ledger.find_best_version_with_model(&ledger.get_state()?))?
+            {
+                if self.confirm_model(best).await? {
                     break;
                 }
             }

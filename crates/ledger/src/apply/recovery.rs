@@ -355,14 +355,7 @@ impl Ledger<'_> {
     /// by subtraction. If no model of the current policy survives, the next run starts a new policy.
     fn continue_versions(&mut self, now_ms: u64) -> Outcome<()> {
         let Some(latest) = self.state.latest_version else { return Ok(()) };
-        let versions = self.store.list_versions(self.state.first_policy_version, usize::MAX)?;
-        let later_first = versions.iter().rev().map(|version| version.manifest.version);
-        let mut candidates = self.state.best_version.take().into_iter().chain(later_first);
-        while self.state.best_version.is_none()
-            && let Some(version) = candidates.next()
-        {
-            self.state.best_version = self.has_model(version)?.then_some(version);
-        }
+        self.state.best_version = self.store.find_best_version_with_model(&self.state)?;
         let Some(best) = self.state.best_version else { return Ok(()) };
         if self.state.next_version == latest + 1 {
             return Ok(());

@@ -557,9 +557,7 @@ fn site_that_no_report_named_makes_a_finished_recovery_skip_its_numbers() {
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
 
-/// See `journal/bugs/open/bug-recovery-continues-from-latest-model.md`.
 #[test]
-#[should_panic(expected = "the recovery continues from the score 109")]
 fn recovery_continues_from_the_best_model_that_survives() {
     let mut backup = create_backup();
     backup.run_fleet_night(&[110.0, 109.0]);
@@ -570,4 +568,33 @@ fn recovery_continues_from_the_best_model_that_survives() {
     ledger.finish_recovery(false);
     let score = ledger.store.get_latest_version().unwrap().unwrap().manifest.score;
     assert!(score == 110.0, "the recovery continues from the score {score}");
+}
+
+#[test]
+fn recovery_compares_no_scores_of_different_checks_or_fleet_rounds() {
+    for first_check in [CHECK_ID, "fleet"] {
+        // The later rounds score version 1 anew, and versions 2 and 3 as -0.9 and -0.901.
+        for (new_score, expected_versions) in [(-0.95, [2, 3]), (-0.899, [1, 3])] {
+            let mut backup = Harness { check_id: first_check, ..Harness::with_sites(1) };
+            backup.run_night(&[101.0]);
+            backup.check_id = "fleet";
+            backup.start_run("task", 2);
+            for score in [-0.9, -0.901] {
+                backup.open_round();
+                backup.record_uploads([0]);
+                backup.seal_round();
+                let mut submission = backup.create_submission(score);
+                submission.compared_scores.iter_mut().find(|scored| scored.version == 1).unwrap().score = new_score;
+                backup.apply_valid(Command::SubmitCandidate(submission));
+            }
+            let mut ledger = backup.start_recovery(1);
+            for expected_version in expected_versions {
+                let hash = ledger.store.get_version(expected_version).unwrap().unwrap().manifest.model_hash;
+                let mut finished = ledger.clone();
+                finished.finish_recovery(true);
+                assert_eq!(finished.store.get_latest_version().unwrap().unwrap().manifest.model_hash, hash);
+                ledger.apply_recovery(RecoveryCommand::ForgetModel { hash });
+            }
+        }
+    }
 }

@@ -1,13 +1,0 @@
-# A recovery that loses the best model continues from the latest one (open)
-
-**Known issue (a worse policy).** If a recovery loses the best version's model, it continues from the latest surviving model, and not from the best one.
-Later versions can then score over 2% below an earlier version that still exists.
-
-**Found by** the fault test, with `--seed 73421 --faults 12 --sites 40` and only the recovery scenarios and `revoke_site`. Version 6 (10226) was lost, and the recovery published
-version 5 (10073) again, although version 2 (10225) survived. Version 3000005 then scored 10009, which violates P5.
-
-**Cause.** `continue_versions` tries `best_version`, and then the versions from the latest back. Release 0.3.0 compared the scores that were comparable. Its tests
-`forced_restore_continues_from_the_best_model_that_survives` and `restore_compares_no_scores_of_different_checks_or_fleet_rounds` were deleted with its restore.
-`prepare_recovery_finish` must confirm the models in the same order.
-
-**Expected failure.** `recovery_continues_from_the_best_model_that_survives`.
