@@ -32,3 +32,9 @@ upload met the conflict first, it stored the other's receipt silently, and `test
 
 In another, `pessimist recover` took 38 s against the fault test's limit of 30, nearly all of it before its first write. The likely cause is its probe for a working cluster: an attempt
 at a hung address lasts for the client's connect timeout of 30 s. With three paused replicas, the command took over 30 s. The probe now ends after 15 s, and the command took 15.2 s.
+
+**On an idle machine,** a cold run took 591 s, of which the build took 120 s and pytest 466 s. It found two more races:
+
+- An agent's check of the previous active task could end after a run had begun, and erase the problem that the run's import had reported. Such a result is now dropped.
+- `test_release_whose_task_a_restore_lost_...` expected no policy after a second release, and passed only if it looked before the installation. A recovery now returns the run, so that release
+  brings its own task. The test expects no policy before that release, and the right task after it. No second reader has checked this change.

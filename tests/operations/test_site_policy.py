@@ -228,11 +228,10 @@ def test_release_whose_task_a_restore_lost_is_never_installed_beside_another_tas
     cluster.start_agent("north")
     wait_until(lambda: run_policy_command(cluster, "show")["latest"], "the derivation from the stored model")
     assert "needs the task with hash" in run_policy_command(cluster, "show")["installed"]["reason"]
-    cluster.run_command("releases", "create", version)
     assert "needs the task with hash" in cluster.wait_for_health("north", "problem")
     assert read_installed_version(cluster) is None
 
-    cluster.activate_task({"task.toml": TASK + NEW_SENSOR})
+    # The recovered decisions include the run, so a new download of the release brings its task.
     cluster.run_command("releases", "create", version)
     wait_until(lambda: read_installed_version(cluster) == version, "the policy")
     assert (cluster.root / "north/data/released/task.toml").read_text() == TASK + NEW_SENSOR

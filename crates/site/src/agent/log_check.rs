@@ -101,7 +101,9 @@ pub(super) async fn run_log_checks(
                 tracing::error!("the log cannot be used {subject}: {summary}: {cause:#}");
             }
             let mut report = report.borrow_mut();
-            if is_active {
+            // A run or an activation that began during the check has a newer result, which must not be replaced.
+            let is_current = |view: &SiteView| view.active_run.is_none() && view.active_task == Some(bundle);
+            if is_active && views.borrow().as_ref().is_some_and(is_current) {
                 report.record_import(result.as_ref().copied());
             }
             schedule.failed_at = result.is_err().then(Instant::now);
