@@ -145,12 +145,12 @@ class Checker:
         self.verdict.counts["restores"] += 1
         self._operator_checker.process_restore(saved_at, self._event["time"])
         self._releases.process_restore(saved_at)
-        self._facts["upload layout"].clear()
         del self._announcement_times[bisect.bisect_left(self._announcement_times, saved_at) :]
         self._restores.process_restore(first_unsaved_version=len(self._announcement_times))
         for (kind, key), seen_at in list(self._fact_times.items()):
             is_held = kind in ("version hash", "model hash") and key <= self._restores.held_version
-            if seen_at >= saved_at and not is_held and kind != "opening time of round":
+            is_lost = seen_at >= saved_at and not is_held and kind != "opening time of round"
+            if is_lost or kind == "upload layout":
                 del self._fact_times[kind, key], self._facts[kind][key]
                 if kind == "base version of round":
                     self._restores.lost_rounds.add(key)
