@@ -362,6 +362,10 @@ def end_lease_of_last_release(events):
     find_events(events, "advice")[-1]["is_unleased"] = True
 
 
+def end_lease_before_rollback(events):
+    find_advice(events).update(is_unleased=True, time=0)
+
+
 def release_untrained_version(events):
     for ledger in list_ledgers(events):
         ledger["releases"][0]["version"] = 0

@@ -365,7 +365,8 @@ class Checker:
         scores = self._compute_true_scores(manifests, self._audit["scores"])
         tolerance = FLEET_TOLERANCE if self._actions else 0
         self._check_gate(manifests, scores, tolerance)
-        self._report_errors("plant", find_installation_errors(self._advice_events, ledger["releases"]))
+        errors = find_installation_errors(self._advice_events, ledger["releases"], self._releases.request_times)
+        self._report_errors("plant", errors)
         self._operator_checker.check_runs(ledger, manifests)
         self._releases.check_final_state(ledger, manifests, lost_versions=set(manifests) - set(scores))
         self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance)

@@ -1,5 +1,6 @@
 """Checks the promises of docs/advice.md and docs/site.md to a plant."""
 
+import math
 from collections.abc import Iterator
 
 from .history import Json
@@ -31,16 +32,32 @@ def find_advice_errors(event: Json) -> Iterator[str]:
         yield f"the setpoint {force} is not from the installed policy, {policy}"
 
 
-def find_installation_errors(events: list[Json], releases: list[Json]) -> Iterator[str]:
-    """The manifest hashes that each plant installed must be a subsequence of the released ones. `None` is no policy."""
+def is_undone_by(reversal: Json, version_hash: str, releases: list[Json]) -> bool:
+    """A withdrawal undoes every version, and a rollback those that were released after its target."""
+    numbers = range((reversal["restored_release"] or reversal["release"]) + 1, reversal["release"])
+    return reversal["is_withdrawal"] or any(
+        release["hash"] == version_hash for release in releases if release["release"] in numbers
+    )
+
+
+def find_installation_errors(
+    events: list[Json], releases: list[Json], request_times: dict[int, float]
+) -> Iterator[str]:
+    """The manifest hashes that each plant installed must be a subsequence of the released ones. `None` is no policy.
+
+    `request_times` has the time of the first request for each release number.
+    """
     hashes = [None if release["is_withdrawal"] else release["hash"] for release in releases]
     indices: dict[str, int] = {}
     for event in events:
         site, start = event["site"], indices.get(event["site"], 0)
         if event["installed_hash"] in hashes[start:]:
             indices[site] = hashes.index(event["installed_hash"], start)
-            later_releases = releases[indices[site] + 1 :]
-            is_undone = any(release["is_withdrawal"] or release["restored_release"] for release in later_releases)
+            is_undone = any(
+                is_undone_by(release, event["installed_hash"], releases)
+                for release in releases[indices[site] + 1 :]
+                if request_times.get(release["release"], math.inf) < event["time"]
+            )
             if event["is_unleased"] and not is_undone:
                 yield f"the lease of {site} omits {event['installed_hash']}, which nothing has undone"
         else:

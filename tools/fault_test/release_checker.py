@@ -28,6 +28,7 @@ class ReleaseChecker:
         self._has_forced_recovery = False
         # Element n is the time at which a reply first announced release n + 1 or a later one.
         self._release_times: list[float] = []
+        self.request_times: dict[int, float] = {}
         self._refusals: list[Json] = []
         self._observation_counts: dict[int, int] = {}
         # `last_release` and the announced release, for each status without a release.
@@ -53,6 +54,8 @@ class ReleaseChecker:
 
     def process_call(self, call: Json) -> None:
         path, status, request, body = (call[key] for key in ("path", "status", "request", "body"))
+        if path in RELEASE_PATHS and request:
+            self.request_times.setdefault(request["release"], call["started"])
         if path in RELEASE_PATHS and status in (400, 409):
             self._refusals.append(call)
         elif status != 200 or body is None:
