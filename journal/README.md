@@ -162,7 +162,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [rotation-hides-reverted-disks](bugs/open/bug-rotation-hides-reverted-disks.md): A rotation hides reverted disks (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [sensor-fault-drives-setpoint-to-maximum](bugs/open/bug-sensor-fault-drives-setpoint-to-maximum.md): A short sensor fault drives the setpoint to its maximum (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [short-gaps-end-held-setpoints](bugs/open/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour end held setpoints (open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
@@ -590,6 +589,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scheduled-gaps-spend-violation-budget](bugs/fixed/supervisor/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget
 - [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
 - [sensor-fault-before-a-start](bugs/fixed/supervisor/bug-sensor-fault-before-a-start.md): A sensor that failed before a start passed for a constant or absent one
+- [sensor-fault-drives-setpoint-to-maximum](bugs/fixed/supervisor/bug-sensor-fault-drives-setpoint-to-maximum.md): A short sensor fault drove the setpoint to its maximum
 - [series-of-recorded-rows](bugs/fixed/supervisor/bug-series-of-recorded-rows.md): Recorded rows got another series than the log
 - [setpoint-jump-starts-fallback](bugs/fixed/supervisor/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback
 - [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step

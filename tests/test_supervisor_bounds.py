@@ -131,7 +131,6 @@ def test_stops_within_a_step_stay_within_their_allowance(plant, advisor):
         pytest.fail(f"advice caused {len(stop_times)} stops")
 
 
-@expect_open_bug("sensor-fault-drives-setpoint-to-maximum")
 def test_short_fault_of_a_constraints_sensor_keeps_advice_near_the_logged_range(plant, advisor):
     logged_max = max(row["supply"] for row in plant.rows)
     plant.run_days(5, advisor.request_advice)

@@ -1,7 +1,8 @@
 //! Tightens a critic's limits from the live margins, as a disturbance observer.
 //!
 //! Each step shows the demand, whoever chose the action. Where it exceeds what the curve covers, as after a pump loss,
-//! the limit rises by the excess. The filter never loosens a limit, so a sensor that is stuck high gains nothing.
+//! the limit rises by the excess, at most to the own controller's action. The filter never loosens a limit, so a sensor
+//! that is stuck high gains nothing.
 
 use std::collections::VecDeque;
 
@@ -125,12 +126,13 @@ impl SafetyFilter {
             });
             let distrust = unusable_margin * (1.0 + limit.get_loop_gain()) / limit.gain.abs();
             let correction = self.observers.get(index).map_or(0.0, |observer| observer.correction);
-            let mut value = sign * limit.compute_value(observation) + correction;
+            let mut value = sign * limit.compute_value(observation);
             // Only a declared constraint overrules the own controller.
             if limit.constraint_index.is_none() {
                 value = value.min(sign * own_action);
             }
-            let value = value.max((value + distrust).min(sign * own_action));
+            // Live readings may be wrong, so they withdraw advice at most, and never move an action beyond the own one.
+            let value = value.max((value + correction + distrust).min(sign * own_action));
             ActionLimit { value: sign * value, constraint_index: limit.constraint_index }
         };
         let limits = critic

@@ -17,4 +17,5 @@ In the other case the log's error was 5%, the blocks' levels scattered by 10%, a
 
 **Best repair.** Each night could measure the error of half a block's mean directly, instead of deriving it from the hourly one.
 
-**Expected failures.** `a_coarse_meter_pauses_no_advice_that_saves` and `a_meter_that_becomes_unaligned_after_the_log_hides_no_loss`.
+**Expected failure.** `a_meter_that_becomes_unaligned_after_the_log_hides_no_loss`. `a_coarse_meter_pauses_no_advice_that_saves` passes on its seed since the filter's
+correction ends at the own controller's action, which does not touch the cause.

@@ -266,9 +266,7 @@ fn a_coarse_meter_hides_no_loss() {
     assert!(harmful.loss < 0.03 && saving.advised_fraction > 0.7, "{harmful:?} {saving:?}");
 }
 
-/// See `journal/bugs/open/bug-noise-pauses-advice.md`.
 #[test]
-#[should_panic(expected = "advice that saves was paused")]
 fn a_coarse_meter_pauses_no_advice_that_saves() {
     assert_loss_is_metered([Coarse(4.0); 2], 3);
 }
