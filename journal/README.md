@@ -31,6 +31,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A leader with a slow disk (designed, not built)
+- [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
 - [task-bundle](decisions/cluster/task-bundle.md): The task is an immutable object in the ledger
 - [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster

@@ -1,6 +1,7 @@
-// A preloaded library that three files in the working directory control:
+// A preloaded library that four files in the working directory control:
 // - While `fsync-fails` exists, fsync and fdatasync fail.
 // - While `fsync-stalls` exists, they do not return.
+// - They wait one millisecond for each byte of `fsync-delay`.
 // - Each sync of the Raft log removes one byte of `crash-countdown`. The one that removes the last kills the process.
 #include <errno.h>
 #include <signal.h>
@@ -18,6 +19,8 @@ static void count_log_sync(int descriptor) {
 
 static int sync_or_fail(long system_call, int descriptor) {
     while (access("fsync-stalls", F_OK) == 0) usleep(50000);
+    struct stat delay;
+    if (stat("fsync-delay", &delay) == 0) usleep(1000 * delay.st_size);
     if (access("fsync-fails", F_OK) == 0) {
         errno = EIO;
         return -1;

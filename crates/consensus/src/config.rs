@@ -27,6 +27,9 @@ pub enum Role {
     Voter,
     /// A permanent Raft learner.
     Worker,
+    /// A replica that does not vote until it swaps roles with a voter. Only the membership assigns this role, to a node
+    /// that is configured as a `Voter`.
+    Standby,
 }
 
 #[derive(Clone)]

@@ -112,7 +112,7 @@ impl Consensus {
 
     /// Allows a node with a new name or address to join. It then replaces any node with the same name.
     pub async fn admit_node(&self, peer: Peer, role: Role) -> Result<(), Error> {
-        if self.node.config.is_sole_replica && role == Role::Voter {
+        if self.node.config.is_sole_replica && role != Role::Worker {
             let name = &self.node.config.node.name;
             return Err(Error::InvalidRequest(format!(
                 "restart {name} without --sole-replica before you add a replica"
@@ -142,6 +142,15 @@ impl Consensus {
             tracing::warn!(name, cause, "cannot confirm the copies after a removal");
         }
         Ok(())
+    }
+
+    /// Makes a replica a standby, and a standby a replica, which then asks for its promotion like any other.
+    ///
+    /// It fails if the membership has changed since the caller's `Status::applied_index`.
+    pub async fn swap_roles(&self, replica_name: &str, standby_name: &str, applied_index: u64) -> Result<(), Error> {
+        let change =
+            MembershipChange::SwapRoles { replica_name: replica_name.into(), standby_name: standby_name.into() };
+        self.change_membership(change, applied_index).await
     }
 
     /// Asks the voter `successor` to take over. It has no effect unless this node is the leader.

@@ -1,5 +1,6 @@
 //! Takes a node whose Raft instance has started to the phase `Ready`.
 
+use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -54,7 +55,8 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
     }
 }
 
-pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) -> Result<(), Restart> {
+/// Makes the node ready, and then repeats the promotion whenever the node ceases to be a standby.
+pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) -> Result<Infallible, Restart> {
     let node = &consensus.node;
     node.set_phase(Phase::Joining);
     // The read index alone is not sufficient: the leader can still count a forgotten acknowledgement above it.
@@ -69,22 +71,27 @@ pub async fn catch_up_and_promote(consensus: &Consensus, session: &Session) -> R
         node.lower_fence(None);
     }
     session.has_caught_up.store(true, Ordering::Release);
-    while let Err(error) = request_promotion(consensus, session).await {
-        tracing::warn!(%error, "cannot become a voter yet");
-        sleep(PROMOTION_RETRY_DELAY).await;
+    let (id, mut status) = (session.storage.identity.node_id, node.status.subscribe());
+    let awaits_promotion = |member: &Member| member.id == id && member.role == Role::Voter && !member.is_voter;
+    loop {
+        while let Err(error) = request_promotion(consensus, session).await {
+            tracing::warn!(%error, "cannot become a voter yet");
+            sleep(PROMOTION_RETRY_DELAY).await;
+        }
+        node.set_phase(Phase::Ready);
+        status.wait_for(|status| status.members.iter().any(awaits_promotion)).await.ok();
     }
-    node.set_phase(Phase::Ready);
-    Ok(())
 }
 
 async fn request_promotion(consensus: &Consensus, session: &Session) -> Result<(), Error> {
     let config = &consensus.node.config;
     let id = session.storage.identity.node_id;
     let mut members = consensus.get_status().members;
-    if config.role == Role::Worker || members.iter().any(|member| member.id == id && member.is_voter) {
+    let has_final_role = |member: &Member| member.id == id && (member.is_voter || member.role == Role::Standby);
+    if config.role == Role::Worker || members.iter().any(has_final_role) {
         return Ok(());
     }
-    members.retain(|member| member.is_holder && member.peer.name != config.node.name);
+    members.retain(|member| member.is_holder && member.role != Role::Standby && member.peer.name != config.node.name);
     members.push(Member { id, peer: config.node.clone(), role: Role::Voter, is_voter: true, is_holder: true });
     consensus.hook.prepare_voters(consensus.clone(), members).await.map_err(Error::Unavailable)?;
     session.call_leader::<()>(&consensus.node, Call::Promote { id }).await?;

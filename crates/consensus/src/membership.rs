@@ -2,6 +2,9 @@
 //!
 //! A node may join if the membership has one with its name, role and Raft address. That is either its own earlier
 //! ID, or the placeholder of an operator's admission. With `Config::has_unique_names`, the address may differ.
+//!
+//! A standby replaces a voter in two changes. The first only swaps their roles, after which a recovery waits for the
+//! standby as for any replica that may be a voter in some log. The second is the standby's ordinary promotion.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +18,13 @@ use crate::rules::Barrier;
 use crate::session::Session;
 use crate::types::{LogId, Membership, NodeRecord, generate_id, list_members};
 use crate::{Config, Error, Peer, Role};
+
+/// Returns `record` with the role of a standby, if the membership has assigned that to the replica's name.
+fn inherit_role(membership: &Membership, record: &NodeRecord) -> NodeRecord {
+    let is_standby = record.role == Role::Voter
+        && membership.nodes().any(|(_, other)| other.peer.name == record.peer.name && other.role == Role::Standby);
+    NodeRecord { role: if is_standby { Role::Standby } else { record.role }, ..record.clone() }
+}
 
 fn is_admitted(membership: &Membership, record: &NodeRecord, has_unique_names: bool) -> bool {
     list_members(membership).iter().any(|other| {
@@ -38,7 +48,8 @@ pub async fn commit_barrier(
     }
     let membership = memberships.effective().membership();
     if membership.get_node(&id).is_none() {
-        return Ok(BarrierReply::NotMember { is_admitted: is_admitted(membership, record, config.has_unique_names) });
+        let is_admitted = is_admitted(membership, &inherit_role(membership, record), config.has_unique_names);
+        return Ok(BarrierReply::NotMember { is_admitted });
     }
     let log_id = session.raft.write_blank().await.map_err(Error::from_unavailable)?.log_id;
     let metrics = session.get_metrics();
@@ -78,8 +89,14 @@ impl<'a> MembershipEditor<'a> {
     fn check_role_unchanged(&self, name: &str, role: Role) -> Result<(), Error> {
         let has_joined = |id: &NodeId| self.membership.get_node(id).is_some_and(|record| !record.is_placeholder);
         let mut members = list_members(&self.membership).into_iter();
-        if members.any(|other| other.peer.name == name && other.role != role && has_joined(&other.id)) {
-            let current_role = if role == Role::Worker { "replica" } else { "worker" };
+        if let Some(other) =
+            members.find(|other| other.peer.name == name && other.role != role && has_joined(&other.id))
+        {
+            let current_role = match other.role {
+                Role::Voter => "replica",
+                Role::Worker => "worker",
+                Role::Standby => "standby",
+            };
             let message = format!("node {name:?} is a {current_role}; remove it before you add it in another role");
             return Err(Error::InvalidRequest(message));
         }
@@ -91,9 +108,29 @@ impl<'a> MembershipEditor<'a> {
         self.membership.get_joint_config().last().cloned().unwrap_or_default()
     }
 
+    fn has_role(&self, id: &NodeId, role: Role) -> bool {
+        self.membership.get_node(id).is_some_and(|record| record.role == role)
+    }
+
+    /// Whether the voters outside `voter_ids` stay as learners. Only a standby does, unless it has a newer ID.
+    fn retains_leaving_voters(&self, voter_ids: &BTreeSet<NodeId>) -> bool {
+        let mut leaving = list_members(&self.membership);
+        leaving.retain(|member| member.is_voter && !voter_ids.contains(&member.id));
+        leaving.iter().all(|member| member.role == Role::Standby && self.find_ids(&member.peer.name).len() == 1)
+    }
+
     async fn commit_changes(self, changes: Vec<ChangeMembers<NodeId, NodeRecord>>) -> Result<(), Error> {
+        self.commit_batch(changes, false).await
+    }
+
+    async fn commit_batch(
+        self,
+        changes: Vec<ChangeMembers<NodeId, NodeRecord>>,
+        retains_voters: bool,
+    ) -> Result<(), Error> {
         let precondition = Precondition::LastMembershipLogId { last_membership_log_id: self.log_id };
-        let result = self.session.raft.change_membership_if(ChangeMembers::Batch(changes), false, [precondition]).await;
+        let result =
+            self.session.raft.change_membership_if(ChangeMembers::Batch(changes), retains_voters, [precondition]).await;
         result.map(drop).map_err(Error::from_unavailable)
     }
 
@@ -125,6 +162,7 @@ impl<'a> MembershipEditor<'a> {
 /// Returns whether the node is a member afterwards.
 pub async fn register_node(config: &Config, session: &Session, id: NodeId, record: NodeRecord) -> Result<bool, Error> {
     let editor = MembershipEditor::new(session).await?;
+    let record = inherit_role(&editor.membership, &record);
     editor.check_role_unchanged(&record.peer.name, record.role)?;
     match editor.membership.get_node(&id) {
         Some(stored) if *stored == record => {}
@@ -140,12 +178,21 @@ pub async fn register_node(config: &Config, session: &Session, id: NodeId, recor
 
 pub async fn promote_learner(session: &Session, id: NodeId) -> Result<(), Error> {
     let editor = MembershipEditor::new(session).await?;
-    let record = editor.membership.get_node(&id).ok_or(Error::InvalidRequest(format!("node {id} is not a member")))?;
-    let name = &record.peer.name;
-    let mut voter_ids = &editor.get_voter_ids() - &editor.find_ids(name);
+    let record = editor.membership.get_node(&id).filter(|record| record.role == Role::Voter);
+    let name =
+        &record.ok_or(Error::InvalidRequest(format!("node {id} is not a member in the role of a voter")))?.peer.name;
+    let (current_ids, own_ids) = (editor.get_voter_ids(), editor.find_ids(name));
+    let mut voter_ids = &current_ids - &own_ids;
+    if voter_ids == current_ids {
+        let live_ids = editor.list_live_ids(&current_ids);
+        let standby_ids = current_ids.iter().filter(|id| editor.has_role(id, Role::Standby));
+        if let Some(replaced_id) = standby_ids.min_by_key(|id| live_ids.contains(id)) {
+            voter_ids.remove(replaced_id);
+        }
+    }
     voter_ids.insert(id);
     tracing::info!(name, id, "promoting a learner to a voter");
-    replace_voters(editor, voter_ids, BTreeSet::new()).await
+    replace_voters(editor, voter_ids, None).await
 }
 
 /// Returns false, and changes nothing, if the membership has changed since the caller applied `origin_index`.
@@ -157,6 +204,9 @@ pub async fn change_membership(session: &Session, change: MembershipChange, orig
     match change {
         MembershipChange::Admit { peer, role } => admit_node(editor, peer, role).await?,
         MembershipChange::Remove { name } => remove_node(editor, &name).await?,
+        MembershipChange::SwapRoles { replica_name, standby_name } => {
+            swap_roles(editor, &replica_name, &standby_name).await?
+        }
     }
     Ok(true)
 }
@@ -178,15 +228,23 @@ async fn admit_node(editor: MembershipEditor<'_>, peer: Peer, role: Role) -> Res
 
 async fn remove_node(editor: MembershipEditor<'_>, name: &str) -> Result<(), Error> {
     let voter_ids = &editor.get_voter_ids() - &editor.find_ids(name);
-    let learner_ids = editor.find_learner_ids(name);
     tracing::info!(name, "removing a node");
-    replace_voters(editor, voter_ids, learner_ids).await
+    replace_voters(editor, voter_ids, Some(name)).await
+}
+
+async fn swap_roles(editor: MembershipEditor<'_>, replica_name: &str, standby_name: &str) -> Result<(), Error> {
+    let mut records = BTreeMap::new();
+    for (name, role) in [(replica_name, Role::Standby), (standby_name, Role::Voter)] {
+        let namesakes = editor.membership.nodes().filter(|(_, record)| record.peer.name == name);
+        records.extend(namesakes.map(|(&id, record)| (id, NodeRecord { role, ..record.clone() })));
+    }
+    editor.commit_changes(vec![ChangeMembers::SetNodes(records)]).await
 }
 
 async fn replace_voters(
     editor: MembershipEditor<'_>,
     voter_ids: BTreeSet<NodeId>,
-    removed_learner_ids: BTreeSet<NodeId>,
+    removed_name: Option<&str>,
 ) -> Result<(), Error> {
     editor.check_live_quorum(&voter_ids)?;
     // Recovery polls only voters, so a leader must not remove itself.
@@ -196,8 +254,10 @@ async fn replace_voters(
         }
         return Err(Error::from_unavailable("the leader cannot remove itself until another voter leads"));
     }
+    let retains_voters = removed_name.is_none() && editor.retains_leaving_voters(&voter_ids);
+    let removed_learner_ids = removed_name.map(|name| editor.find_learner_ids(name)).unwrap_or_default();
     let changes = vec![ChangeMembers::ReplaceAllVoters(voter_ids), ChangeMembers::RemoveNodes(removed_learner_ids)];
-    editor.commit_changes(changes).await
+    editor.commit_batch(changes, retains_voters).await
 }
 
 /// Completes a change that a failover interrupted between its two entries.
@@ -207,5 +267,5 @@ pub async fn leave_joint_configuration(session: &Session) -> Result<(), Error> {
         return Ok(());
     }
     let voter_ids = editor.get_voter_ids();
-    replace_voters(editor, voter_ids, BTreeSet::new()).await
+    replace_voters(editor, voter_ids, None).await
 }

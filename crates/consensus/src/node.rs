@@ -208,7 +208,7 @@ impl Node {
         };
         let (last_log_id, membership) = storage.get_log_position()?;
         let (replicas, workers) =
-            list_members(membership.membership()).into_iter().partition(|member| member.role == Role::Voter);
+            list_members(membership.membership()).into_iter().partition(|member| member.role != Role::Worker);
         Ok(NodeReport {
             possible_voters: storage.list_possible_voters()?,
             node_id: storage.identity.node_id,

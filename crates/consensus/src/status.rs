@@ -32,9 +32,10 @@ pub struct Member {
     pub id: NodeId,
     pub peer: Peer,
     pub role: Role,
-    /// False for a worker, and for a replica that is admitted or catching up.
+    /// False for a worker, and for a replica that is admitted or catching up. A voter that has become a standby votes
+    /// until its successor's promotion.
     pub is_voter: bool,
-    /// Whether a blob on this node counts as a copy: true for a voter, and for a worker that has joined.
+    /// Whether a blob on this node counts as a copy: true for a voter, and for a worker or standby that has joined.
     pub is_holder: bool,
 }
 
@@ -43,7 +44,8 @@ impl From<Member> for Node {
         let role = match member.role {
             _ if !member.is_holder => NodeRole::Learner,
             Role::Worker => NodeRole::Worker,
-            Role::Voter => NodeRole::Voter,
+            Role::Standby if !member.is_voter => NodeRole::Standby,
+            Role::Voter | Role::Standby => NodeRole::Voter,
         };
         Self { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
     }

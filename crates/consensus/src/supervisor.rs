@@ -125,7 +125,7 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
     let take_part = async {
         joining::register_with_leader(consensus, &session).await?;
         let become_ready = joining::catch_up_and_promote(consensus, &session);
-        tokio::try_join!(become_ready, monitor::watch_membership(node, &session)).map(|((), never)| never)
+        tokio::try_join!(become_ready, monitor::watch_membership(node, &session)).map(|(never, _)| never)
     };
     let mut diverged_id = node.diverged_id.subscribe();
     tokio::select! {

@@ -91,8 +91,8 @@ pub fn list_members(membership: &Membership) -> Vec<Member> {
         .map(|(&id, record)| {
             let is_voter = membership.voter_ids().any(|voter| voter == id);
             // Release 0.2.0 let a voter store the role of a worker.
-            let role = if is_voter { Role::Voter } else { record.role };
-            let is_holder = is_voter || role == Role::Worker && !record.is_placeholder;
+            let role = if is_voter && record.role == Role::Worker { Role::Voter } else { record.role };
+            let is_holder = is_voter || role != Role::Voter && !record.is_placeholder;
             Member { id, peer: record.peer.clone(), role, is_voter, is_holder }
         })
         .collect();

@@ -18,6 +18,9 @@ const MIN_EXCLUSION_DELAY_SECONDS: u64 = 20;
 pub struct CoordinatorConfig {
     /// The node's name, which must equal the name in its certificate.
     pub name: String,
+    /// Shared by the nodes that can fail together, such as those of one data centre.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Holds the Raft log, the ledger and the blobs.
     pub data_directory: PathBuf,
     /// Holds the CA certificate, the node's certificate and key, and the issuing key.
@@ -41,6 +44,9 @@ pub struct CoordinatorConfig {
     /// Set by `--sole-replica`. It must not be in the file, which can be rolled back together with the disk.
     #[serde(skip)]
     pub is_sole_replica: bool,
+    /// How long a replica must be out of service before a standby replaces it. The default is 30.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacement_delay_seconds: Option<std::num::NonZeroU64>,
     /// Set by `pessimist local`, which runs all replicas and can change their ports.
     #[serde(skip)]
     pub has_unique_names: bool,

@@ -56,6 +56,7 @@ impl Coordinator {
         let (members, membership_position) = self.consensus.read_stored_membership().unwrap_or_default();
         NodeHealth {
             name: self.config.name.clone(),
+            zone: self.config.zone.clone(),
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             supported_version: Self::SUPPORTED_VERSION,
             is_ready: causes.is_empty(),

@@ -75,11 +75,12 @@ impl Call {
     }
 }
 
-/// An operator's change.
+/// A change that an operator or the leader's coordinator asks for.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum MembershipChange {
     Admit { peer: Peer, role: Role },
     Remove { name: String },
+    SwapRoles { replica_name: String, standby_name: String },
 }
 
 pub type ProposalResult = Result<ProposalReply, Error>;
@@ -112,7 +113,7 @@ pub struct NodeReport {
     pub has_bootstrap_flag: bool,
     pub vote: Option<LeaderId>,
     pub last_log_id: Option<LogId>,
-    /// The voters, and the replicas that are admitted or catching up.
+    /// The voters, the standbys, and the replicas that are admitted or catching up.
     pub replicas: Vec<Member>,
     pub is_leader: bool,
     /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.

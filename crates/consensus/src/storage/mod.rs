@@ -277,7 +277,7 @@ impl Storage {
         memberships.insert(0, applied.last_membership);
         let effective = memberships.pop().expect("the list has the applied membership");
         let mut members = memberships.pop().map(|previous| list_members(previous.membership())).unwrap_or_default();
-        members.retain(|member| member.is_voter && effective.get_node(&member.id).is_none());
+        members.retain(|member| member.is_voter && effective.voter_ids().all(|id| id != member.id));
         members.extend(list_members(effective.membership()).into_iter().filter(|member| {
             let has_joined = effective.get_node(&member.id).is_some_and(|record| !record.is_placeholder);
             has_joined && member.role == Role::Voter && !member.is_voter

@@ -12,6 +12,7 @@ mod recovery;
 mod replication;
 mod roles;
 mod runtime_record;
+mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};

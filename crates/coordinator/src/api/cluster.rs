@@ -164,7 +164,12 @@ async fn add_node(
     }
     let peer = Peer { name, api_address: request.api_address, consensus_address: request.raft_address };
     refuse_other_cluster(&coordinator, &peer).await?;
-    let role = if request.worker { Role::Worker } else { Role::Voter };
+    let role = match (request.worker, request.standby) {
+        (true, true) => return Err(Error::from_invalid_input("`worker` and `standby` cannot both be true")),
+        (true, false) => Role::Worker,
+        (false, true) => Role::Standby,
+        (false, false) => Role::Voter,
+    };
     // An admission displaces a worker of that name at once, whereas a removal first copies its uploads.
     let is_displaced = |member: &Member| {
         (role, member.role, member.is_holder) == (Role::Worker, Role::Worker, true)

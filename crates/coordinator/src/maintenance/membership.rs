@@ -45,7 +45,7 @@ pub async fn serve_membership_requests(
     mut requests: mpsc::UnboundedReceiver<MembershipRequest>,
 ) {
     while let Some((members, mut sender)) = requests.recv().await {
-        let nodes: Vec<Node> = members.into_iter().map(convert_member).collect();
+        let nodes: Vec<Node> = members.into_iter().map(Node::from).collect();
         tokio::select! {
             result = prepare_membership(&coordinator, &nodes) => drop(sender.send(result)),
             () = sender.closed() => {}
@@ -53,19 +53,14 @@ pub async fn serve_membership_requests(
     }
 }
 
-fn convert_member(member: Member) -> Node {
-    let role = if member.role == Role::Worker { NodeRole::Worker } else { NodeRole::Voter };
-    Node { id: member.id, name: member.peer.name, address: member.peer.api_address, role }
-}
-
 /// Fails if the other voters lack a version blob, unless the replica `name` confirms that it lacks the blob too.
 pub async fn require_no_last_copy(coordinator: &Arc<Coordinator>, name: &str) -> Result<(), ConsensusError> {
     coordinator.consensus.wait_for_read_barrier().await?;
     let mut members = coordinator.consensus.get_status().members;
-    // A replica that has never been a voter has only copies of what the voters gave it.
-    members.retain(|member| member.role == Role::Voter && member.is_holder);
+    // A replica that has never been a voter has only copies of what the voters gave it. A standby may have been one.
+    members.retain(|member| member.role != Role::Worker && member.is_holder);
     let (leaving, remaining): (Vec<_>, Vec<_>) =
-        members.into_iter().map(convert_member).partition(|node| node.name == name);
+        members.into_iter().map(Node::from).partition(|node| node.name == name);
     let Some(peer) = leaving.first().map(|node| coordinator.peers.get_node_peer(node)) else { return Ok(()) };
     let result = synchronize_voters(coordinator, &remaining).await;
     let mut missing = result.map_err(|error| ConsensusError::Unavailable(error.to_string()))?;

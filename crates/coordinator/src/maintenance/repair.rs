@@ -77,9 +77,9 @@ impl Coordinator {
         })
     }
 
-    /// Gives each of `receipts` f+1 verified copies on the replicas among `nodes`, and records the holders.
+    /// Gives each of `receipts` f+1 verified copies on the voters among `nodes`, and records the holders.
     pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
-        let replicas: Vec<_> = nodes.iter().filter(|node| node.role != NodeRole::Worker).cloned().collect();
+        let replicas: Vec<_> = nodes.iter().filter(|node| node.role == NodeRole::Voter).cloned().collect();
         let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &replicas));
         repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
@@ -212,19 +212,17 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Returns the pending uploads that fewer than f+1 reachable replicas or no voter hold, and the replicas.
+/// Returns the pending uploads that fewer than f+1 reachable voters hold, and the voters.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
         let mut nodes = ledger.list_nodes()?;
-        nodes.retain(|node| node.role != NodeRole::Worker);
+        nodes.retain(|node| node.role == NodeRole::Voter);
         let reachable: Vec<_> =
             nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
         let mut receipts = Vec::new();
         for receipt in ledger.list_pending_uploads()? {
             let holders = ledger.get_blob(receipt.hash)?.map(|blob| blob.holders).unwrap_or_default();
-            let roles: Vec<_> =
-                reachable.iter().filter(|node| holders.contains(&node.id)).map(|node| node.role).collect();
-            if roles.len() < count_required_copies(&nodes) || !roles.contains(&NodeRole::Voter) {
+            if reachable.iter().filter(|node| holders.contains(&node.id)).count() < count_required_copies(&nodes) {
                 receipts.push(receipt);
             }
         }

@@ -38,9 +38,9 @@ impl Coordinator {
         candidates.into_iter().filter(|(node, _)| names.insert(&node.name)).map(|(_, peer)| peer).collect()
     }
 
-    /// [`Self::rank_peers`] with so few other nodes that any `copy_count` of the result include a replica.
+    /// [`Self::rank_peers`], changed so that the first `copy_count` span two zones if the responsive nodes do.
     ///
-    /// Rounds need only a majority of the voters, so they must not depend on uploads that only learners hold.
+    /// A majority of the voters already outlasts a zone with a minority of them, even when a slow node is skipped.
     pub fn select_holder_candidates(
         &self,
         nodes: &[Node],
@@ -48,20 +48,30 @@ impl Coordinator {
         preferred_ids: &[NodeId],
         copy_count: usize,
     ) -> Vec<Arc<Peer>> {
-        let (mut peers, mut other_count) = (self.rank_peers(nodes, hash, preferred_ids), 0);
-        peers.retain(|peer| {
-            let is_replica = nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Voter);
-            other_count += usize::from(!is_replica);
-            is_replica || other_count < copy_count
-        });
+        let mut peers = self.rank_peers(nodes, hash, preferred_ids);
+        let Some(first) = peers.first() else { return peers };
+        let (zone, sort_key) = (self.find_zone(first), first.health.get_sort_key());
+        let remote_index =
+            peers.iter().position(|peer| peer.health.get_sort_key() == sort_key && self.find_zone(peer) != zone);
+        if let Some(index) = remote_index.filter(|index| (2..=*index).contains(&copy_count)) {
+            peers[copy_count - 1..=index].rotate_right(1);
+        }
         peers
+    }
+
+    /// Returns the zone that `peer` declared in its last ping.
+    pub fn find_zone(&self, peer: &Peer) -> Option<String> {
+        match self.is_own_peer(peer) {
+            true => self.config.zone.clone(),
+            false => peer.last_ping.lock().as_ref()?.health.zone.clone(),
+        }
     }
 
     pub fn is_own_peer(&self, peer: &Peer) -> bool {
         peer.name == self.config.name
     }
 
-    /// Makes `bytes` durable on f+1 replicas. This node gets a copy if `write_own_copy` succeeds.
+    /// Makes `bytes` durable on f+1 voters. This node gets a copy if `write_own_copy` succeeds.
     pub async fn store_copies(
         &self,
         key: BlobKey,
@@ -70,10 +80,10 @@ impl Coordinator {
     ) -> Result<Blob> {
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
         let (own_id, size_bytes) = (self.get_node_id()?, bytes.len() as u64);
-        nodes.retain(|node| node.role != NodeRole::Worker || node.id == own_id);
-        // A worker keeps a copy so that it can score the upload. That copy is extra, since it can fail with f replicas.
-        let is_worker = nodes.iter().any(|node| node.role == NodeRole::Worker);
-        let required_count = count_required_copies(&nodes) + usize::from(is_worker);
+        nodes.retain(|node| node.role == NodeRole::Voter || node.id == own_id);
+        // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f voters.
+        let has_extra_copy = nodes.iter().any(|node| node.role != NodeRole::Voter);
+        let required_count = count_required_copies(&nodes) + usize::from(has_extra_copy);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 
         let (nodes, bytes) = (&nodes, &bytes);

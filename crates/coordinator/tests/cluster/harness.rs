@@ -122,6 +122,7 @@ impl Cluster {
             issue_credentials(Role::Node, &node.name);
             let mut config = CoordinatorConfig {
                 name: node.name.clone(),
+                zone: None,
                 data_directory: directory.path().join(&node.name).join("data"),
                 credentials_directory: directory.path().join(&node.name).join("credentials"),
                 initial_task: Some(directory.path().join("task")),
@@ -131,6 +132,7 @@ impl Cluster {
                 certificate_lifetime_seconds: None,
                 exclusion_delay_seconds: None,
                 is_sole_replica: false,
+                replacement_delay_seconds: None,
                 has_unique_names: false,
                 storage: StorageConfig::default(),
                 sandbox: SandboxConfig { allowed_paths: vec![directory.path().join("state")], ..Default::default() },
@@ -159,7 +161,11 @@ impl Cluster {
         (0..nodes.len()).for_each(|index| cluster.start_node(index));
         for node in nodes.iter().filter(|node| node.worker) {
             let NodeConfig { name, api_address, raft_address, worker } = node.clone();
-            cluster.operator.add_node(&name, &AddNodeRequest { api_address, raft_address, worker }).await.unwrap();
+            cluster
+                .operator
+                .add_node(&name, &AddNodeRequest { api_address, raft_address, worker, standby: false })
+                .await
+                .unwrap();
         }
         for index in 0..nodes.len() {
             cluster.wait_until_ready(index).await;

@@ -115,6 +115,7 @@ async fn uploads_move_off_a_worker_before_an_admission_replaces_it() {
     let upload = send_upload_to(&cluster, FIRST_WORKER, 0, &cluster.wait_until_opened(1).await).await;
     let node = cluster.configs[FIRST_WORKER].get_own_node().unwrap();
     let request = AddNodeRequest {
+        standby: false,
         api_address: node.api_address.replace(":91", ":93"),
         raft_address: node.raft_address.replace(":92", ":94"),
         worker: true,

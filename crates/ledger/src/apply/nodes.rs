@@ -32,7 +32,9 @@ impl Ledger<'_> {
     pub(super) fn check_copies(&self, kind: BlobKind, blob: &Blob) -> Outcome<()> {
         let nodes = self.store.list_nodes()?;
         let is_holder = |node: &&Node| {
-            blob.holders.contains(&node.id) && (kind == BlobKind::Upload || node.role != NodeRole::Worker)
+            let keeps_copies = matches!(node.role, NodeRole::Voter | NodeRole::Learner);
+            blob.holders.contains(&node.id)
+                && (keeps_copies || kind == BlobKind::Upload && node.role == NodeRole::Worker)
         };
         let actual = nodes.iter().filter(is_holder).count() as u32;
         let required = count_required_copies(&nodes) as u32;

@@ -116,6 +116,8 @@ pub enum NodeRole {
     Learner,
     /// Stores and scores uploads, and never votes.
     Worker,
+    /// Keeps the ledger and every version, and votes once it has replaced a dead replica.
+    Standby,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

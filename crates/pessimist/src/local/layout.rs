@@ -117,6 +117,8 @@ impl LayoutWriter<'_> {
             certificate_lifetime_seconds: None,
             exclusion_delay_seconds: None,
             is_sole_replica: false,
+            zone: None,
+            replacement_delay_seconds: None,
             has_unique_names: false,
             storage: StorageConfig::default(),
             // The command is the user's own, so only the keys under OUT/state are closed to it.

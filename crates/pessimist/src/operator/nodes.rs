@@ -24,6 +24,9 @@ pub enum Command {
         /// Add it as a worker, which stores and scores uploads and never votes
         #[arg(long)]
         worker: bool,
+        /// Add it as a standby, which votes only after it has replaced a dead replica
+        #[arg(long, conflicts_with = "worker")]
+        standby: bool,
     },
     /// Remove a node, running or not, once the others hold its files
     Remove {
@@ -42,9 +45,10 @@ pub enum Command {
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
         Command::List => {}
-        Command::Add { node, worker } => {
+        Command::Add { node, worker, standby } => {
             let node = node.to_config(worker);
-            let request = AddNodeRequest { api_address: node.api_address, raft_address: node.raft_address, worker };
+            let request =
+                AddNodeRequest { api_address: node.api_address, raft_address: node.raft_address, worker, standby };
             client.add_node(&node.name, &request).await?;
         }
         Command::Remove { name, force } => {
@@ -89,13 +93,14 @@ fn format_node_table(reports: &[NodeReport]) -> String {
             format_option(report.get_name()),
             address.clone(),
             format_variant(member.as_ref().map(|node| node.role)),
+            format_option(health.and_then(|health| health.zone.as_ref())),
             format_option(health.map(|health| &health.software_version)),
             format_option(health.map(|health| health.applied_index)),
             format_option(health.map(|health| format_gigabytes(health.free_disk_bytes))),
             report.describe_state(reports),
         ]
     });
-    format_table(["node", "address", "role", "software", "applied", "free disk", "state"], rows)
+    format_table(["node", "address", "role", "zone", "software", "applied", "free disk", "state"], rows)
 }
 
 pub fn format_nodes(reports: &[NodeReport]) -> String {

@@ -45,7 +45,7 @@ enum Command {
     /// Create the authority, the operator's credentials and a directory for each replica
     Create {
         /// Three or five replicas. Sites connect to PORT, and the replicas to each other also on PORT+1
-        #[arg(value_name = "NAME=HOST:PORT", required = true)]
+        #[arg(value_name = "NAME=HOST:PORT[@ZONE]", required = true)]
         replicas: Vec<NodeAddress>,
         /// The directory with task.toml and the reference files, which become the cluster's first task
         #[arg(long, value_name = "DIRECTORY")]
@@ -53,7 +53,7 @@ enum Command {
     },
     /// Create the directory of one more node, to start before `pessimist nodes add`
     CreateNode {
-        #[arg(value_name = "NAME=HOST:PORT")]
+        #[arg(value_name = "NAME=HOST:PORT[@ZONE]")]
         node: NodeAddress,
         /// Needed only while the ledger has no task
         #[arg(long, value_name = "DIRECTORY")]
@@ -269,6 +269,9 @@ impl ClusterDirectory {
             "certificate_lifetime_seconds": self.certificate_lifetime.as_secs(),
             "nodes": nodes,
         });
+        if let Some(zone) = &node.zone {
+            config["zone"] = zone.as_str().into();
+        }
         if let Some(archive) = task_archive {
             fs::write(directory.join(INITIAL_TASK_FILE), archive)?;
             config["initial_task"] = INITIAL_TASK_FILE.into();

@@ -21,12 +21,14 @@ pub struct NodeAddress {
     pub name: String,
     host: String,
     pub port: u16,
+    pub zone: Option<String>,
 }
 
 impl FromStr for NodeAddress {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (text, zone) = text.split_once('@').map_or((text, None), |(text, zone)| (text, Some(zone.to_owned())));
         let parts = text.split_once('=').and_then(|(name, address)| Some((name, address.rsplit_once(':')?)));
         let (name, (host, port)) = parts.context("expected NAME=HOST:PORT, such as a=replica-a.example.org:7400")?;
         let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
@@ -34,19 +36,23 @@ impl FromStr for NodeAddress {
             (1..=64).contains(&name.len()) && name.chars().all(is_name_character) && !name.starts_with('-'),
             "NAME must be 1 to 64 letters, digits, '-' or '_'"
         );
+        ensure!(
+            zone.as_ref().is_none_or(|zone| !zone.is_empty() && zone.chars().all(is_name_character)),
+            "the ZONE after '@' must consist of letters, digits, '-' or '_'"
+        );
         let is_dns_name = !host.is_empty() && host.chars().all(|c| is_name_character(c) || c == '.');
         ensure!(
             is_dns_name || format!("{host}:1").parse::<SocketAddr>().is_ok(),
             "HOST must be a DNS name, an IPv4 address, or an IPv6 address in brackets"
         );
         let port = port.parse().ok().filter(|port| (1..u16::MAX).contains(port));
-        Ok(Self { name: name.into(), host: host.into(), port: port.context("PORT must be between 1 and 65534")? })
+        Ok(Self { name: name.into(), host: host.into(), port: port.context("PORT must be between 1 and 65534")?, zone })
     }
 }
 
 impl NodeAddress {
     pub fn to_config(&self, worker: bool) -> NodeConfig {
-        let Self { name, host, port } = self;
+        let Self { name, host, port, .. } = self;
         let (api_address, raft_address) = (format!("{host}:{port}"), format!("{host}:{}", port + 1));
         NodeConfig { name: name.clone(), api_address, raft_address, worker }
     }

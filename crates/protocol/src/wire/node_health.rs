@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 #[serde(default)]
 pub struct NodeHealth {
     pub name: String,
+    /// From the node's configuration.
+    pub zone: Option<String>,
     pub software_version: String,
     /// The newest formats that the node's build supports.
     pub supported_version: ClusterVersion,

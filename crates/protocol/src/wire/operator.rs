@@ -229,6 +229,9 @@ pub struct AddNodeRequest {
     /// A worker stores and scores uploads, and never votes.
     #[serde(default)]
     pub worker: bool,
+    /// A standby keeps the ledger and every version, and replaces a dead replica. It cannot be a worker.
+    #[serde(default)]
+    pub standby: bool,
 }
 
 /// The body of `POST /v1/restore/finish`.
