@@ -30,7 +30,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
-- [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A leader with a slow disk (designed, not built)
+- [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
 - [task-bundle](decisions/cluster/task-bundle.md): The task is an immutable object in the ledger

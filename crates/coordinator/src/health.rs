@@ -11,7 +11,7 @@ use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
 pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
-pub const WARNING_KINDS: [NodeProblemKind; 3] = [TooFewDisks, UnreachablePeers, WrongClock];
+pub const WARNING_KINDS: [NodeProblemKind; 4] = [DiskSlow, TooFewDisks, UnreachablePeers, WrongClock];
 
 fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<NodeProblem> {
     Some(NodeProblem { kind, message: message.into() })
@@ -44,7 +44,7 @@ impl Coordinator {
         let disk_problem = self.find_disk_problem(&status.phase);
         let problems = [
             find_consensus_problem(&status, &contact),
-            disk_problem.clone(),
+            disk_problem.clone().or_else(|| create_problem(DiskSlow, self.slow_disk_cause.lock().clone()?)),
             self.find_copy_problem(&status, disk_problem.is_some()),
             self.find_link_problem(&status, &contact),
             self.find_clock_problem(clock_offset_ms),
@@ -69,6 +69,7 @@ impl Coordinator {
             members: members.into_iter().map(Into::into).collect(),
             membership_position,
             free_disk_bytes: self.blobs.get_free_bytes().unwrap_or(0),
+            disk_latency_ms: self.blobs.find_latency_range().map(|range| range.end().as_millis() as u64),
             certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
             driver_phase: *self.driver_phase.lock(),
             wait_revision: Some(self.update_wait_revision(&contact)),

@@ -56,6 +56,7 @@ pub async fn run_coordinator(
     tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
     tasks.spawn(driver::drive_while_leader(coordinator.clone()));
     tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));
+    tasks.spawn(maintenance::monitor_disk_latency(coordinator.clone()));
     tasks.spawn(maintenance::assign_standbys(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));

@@ -59,6 +59,8 @@ pub struct Coordinator {
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
     /// How often a version blob has got too few copies since the last successful step of this term's driver.
     pub failed_store_count: AtomicU32,
+    /// Set by `monitor_disk_latency`.
+    pub slow_disk_cause: Mutex<Option<String>>,
     /// See `update_wait_revision`.
     pub wait_revision: Mutex<Option<u64>>,
     /// Held while this node proposes the records that a site has returned.
@@ -111,6 +113,7 @@ impl Coordinator {
             driver_phase: Mutex::default(),
             leadership_transfers: Mutex::default(),
             failed_store_count: AtomicU32::new(0),
+            slow_disk_cause: Mutex::default(),
             wait_revision: Mutex::default(),
             record_offers: Default::default(),
             metrics: Metrics::default(),

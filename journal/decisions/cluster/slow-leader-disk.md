@@ -1,17 +1,26 @@
-# A leader with a slow disk (designed, not built)
+# A replica with a slow disk
 
 ## Problem
 
-A leader passes the leadership on only when its disk probe fails or takes over 8 s (`blob/disk.rs`, `maintenance/leadership.rs`). With an fsync just below that, it stays and
-delays every round, although the other replicas are fast. The target is a cost of at most 15 s.
+A leader passed the leadership on only when its disk probe failed or took over 8 s. The target is a cost of at most 15 s for any slow disk.
+
+The first design stepped down after two probes of over a second. Measuring first refuted it twice. With three replicas, six agents and a delay in each fsync of one
+replica, the median round took 0.30 s without a delay, 1.65 s with 300 ms on the leader, and 1.07 s with 300 ms on a *follower*.
+
+- A moderate delay is the expensive one. A round waits for about five writes of its leader, whereas at 3 s the hedged copies already bypass the disk.
+- A step-down alone only makes a slow follower. That node still receives a third of the uploads and half of the other copies.
 
 ## Design
 
-The ping's reply carries the duration of the replica's last probes, counting one that is still running. A leader is impaired if two successive probes take over a second, and several
-times as long as those of each voter in a majority without it. The existing step-down then acts, and prefers the fastest voter.
+Each node probes its disk every second, and its health carries the slowest probe of the last 3 s. A node is `disk_slow` if its *fastest* probe
+of that time took over 50 ms, and five times as long as the slowest on each voter of a majority without it. Then:
 
-A fixed lower limit is wrong: when all disks are slow, an election only adds to the delay (see the failed attempt in [the black hole's entry](../../bugs/fixed/cluster/bug-leader-loses-large-packets.md)).
+- As the leader, it steps down after the usual 3 s, and it is no successor.
+- Every node tries it last for copies and scores.
+- Its replies carry `Pessimist-Avoid`, so a client prefers other nodes for a minute. A 503 would have needed no change in clients, but would starve a site that reaches only this node.
+- A [standby](standbys-and-zones.md) replaces it.
 
-## To measure first
+A fixed limit is wrong: when all disks are slow, an election only adds to the delay (see the failed attempt in [the black hole's entry](../../bugs/fixed/cluster/bug-leader-loses-large-packets.md)).
+Comparing the fastest with the slowest keeps a burst of uploads from moving the leadership. The price is that a disk with some fast writes in every 3 s is not found.
 
-A leader's disk is the busiest during a burst of uploads, so the ratio must not be reached by load alone, or the leadership would change in every round. `failing_fsync.c` needs a delay for the test.
+**Test.** `test_leader_with_a_slow_disk_gives_up_the_leadership_and_its_sites`.

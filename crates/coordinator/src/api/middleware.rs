@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use pessimist_ledger::Queries;
 use pessimist_protocol::pki::Role;
-use pessimist_protocol::wire::{COMMIT_HEADER, ErrorCode};
+use pessimist_protocol::wire::{AVOID_HEADER, COMMIT_HEADER, ErrorCode};
 
 use super::CoordinatorState;
 use super::access::{check_revocation, get_certificate};
@@ -71,6 +71,10 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
             .is_ok_and(|state| state.roster_size > MAX_KEEP_ALIVE_ROSTER_SIZE)
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    // A refusal would starve a site that reaches only this node.
+    if coordinator.slow_disk_cause.lock().is_some() {
+        response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));
     }
     if is_change {
         let (operator, status) = (&identity.name, response.status().as_u16());

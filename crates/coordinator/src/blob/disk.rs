@@ -1,14 +1,18 @@
-//! Whether the disk takes writes, from the blob store's own operations and a periodic probe.
+//! Whether and how fast the disk takes writes, from the blob store's own operations and a periodic probe.
 
+use std::collections::VecDeque;
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use pessimist_protocol::runtime::run_blocking;
 
 use super::{BlobError, BlobStore};
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
-/// How long a failure is reported, and how long a probe may take. It spans two probes.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a finished probe counts toward the latency.
+const LATENCY_WINDOW: Duration = Duration::from_secs(3);
+/// How long a failure is reported, and how long a probe may take.
 const FAULT_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -24,10 +28,24 @@ pub(super) struct DiskHistory {
     /// From the latest probe, since `statvfs` blocks on a network volume whose server hangs.
     free_bytes: Option<u64>,
     probe_started_at: Option<Instant>,
+    /// When each recent probe ended, and its duration.
+    probes: VecDeque<(Instant, Duration)>,
     error_count: u64,
 }
 
 impl DiskHistory {
+    /// A running probe can still take any time, so it gives the minimum only if no other has ended lately.
+    fn find_latency_range(&self, now: Instant) -> Option<RangeInclusive<Duration>> {
+        let running = self.probe_started_at.map(|start| now - start);
+        let recent = self.probes.iter().filter(|(end, _)| now - *end <= LATENCY_WINDOW).map(|&(_, duration)| duration);
+        Some(recent.clone().min().or(running)?..=recent.chain(running).max()?)
+    }
+
+    fn finish_probe(&mut self, now: Instant) {
+        self.probes.retain(|(end, _)| now - *end <= LATENCY_WINDOW);
+        self.probes.extend(self.probe_started_at.take().map(|start| (now, now - start)));
+    }
+
     fn find_recent_fault(&self) -> Option<DiskFault> {
         let is_recent = |time: &Instant| time.elapsed() <= FAULT_DURATION;
         let failure = self.last_failure.clone().filter(|(time, _)| is_recent(time));
@@ -69,6 +87,11 @@ impl BlobStore {
         self.0.disk_history.lock().free_bytes
     }
 
+    /// Returns the shortest and the longest time that a small durable write has taken in the last seconds.
+    pub fn find_latency_range(&self) -> Option<RangeInclusive<Duration>> {
+        self.0.disk_history.lock().find_latency_range(Instant::now())
+    }
+
     pub(super) fn record_free_bytes(&self) {
         let free_bytes = self.measure_free_bytes().ok();
         self.0.disk_history.lock().free_bytes = free_bytes;
@@ -97,7 +120,7 @@ impl BlobStore {
                 Ok(file.as_file().sync_data()?)
             });
             probe.await.ok();
-            self.0.disk_history.lock().probe_started_at = None;
+            self.0.disk_history.lock().finish_probe(Instant::now());
         }
     }
 }
@@ -120,6 +143,26 @@ mod tests {
             store.run_file_operation(|| Err::<(), _>(error)).await.unwrap_err();
         }
         assert_eq!(store.find_disk_fault(), Some(DiskFault::Failing { cause: "bad sector".into() }));
+    }
+
+    #[test]
+    fn minimum_latency_rises_only_after_a_window_without_a_fast_probe() {
+        let (start, mut history) = (Instant::now(), DiskHistory::default());
+        let to_instant = |time_ms| start + Duration::from_millis(time_ms);
+        let find_range_ms = |history: &DiskHistory, time_ms| {
+            history
+                .find_latency_range(to_instant(time_ms))
+                .map(|range| (range.start().as_millis(), range.end().as_millis()))
+        };
+        assert_eq!(find_range_ms(&history, 0), None);
+        history.probe_started_at = Some(start);
+        history.finish_probe(to_instant(2));
+        history.probe_started_at = Some(to_instant(1000));
+        assert_eq!(find_range_ms(&history, 3000), Some((2, 2000)));
+        assert_eq!(find_range_ms(&history, 3100), Some((2100, 2100)));
+        history.finish_probe(to_instant(5000));
+        history.probe_started_at = Some(to_instant(6000));
+        assert_eq!(find_range_ms(&history, 6001), Some((4000, 4000)));
     }
 
     #[test]

@@ -63,6 +63,9 @@ impl Coordinator {
         if let Some(DiskFault::Failing { cause }) = self.blobs.find_disk_fault() {
             return Some(format!("its storage has failed: {cause}"));
         }
+        if let Some(cause) = self.slow_disk_cause.lock().clone() {
+            return Some(cause);
+        }
         // Pings are small, so they can pass a link that loses every large packet.
         let failure_count = self.failed_store_count.load(Ordering::Relaxed);
         if failure_count > MAX_FAILED_STORE_COUNT {
@@ -86,6 +89,7 @@ impl Coordinator {
                     let has_problem = ping.health.problems.iter().any(|problem| match problem.kind {
                         // A leader with a full disk stores its blobs on other nodes.
                         NodeProblemKind::DiskFull => false,
+                        NodeProblemKind::DiskSlow => true,
                         kind => UNREADY_KINDS.contains(&kind),
                     });
                     let count = voters.iter().filter(|other| ping.reachable_names.contains(&other.peer.name)).count();

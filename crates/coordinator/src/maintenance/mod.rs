@@ -7,6 +7,7 @@ mod recovery;
 mod renewal;
 mod repair;
 mod retention;
+mod slow_disk;
 mod standby;
 
 pub use credentials::{get_joined_marker_path, maintain_credentials, write_joined_marker};
@@ -15,4 +16,5 @@ pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requ
 pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
 pub use retention::{sweep_uploads, sweep_version_blobs};
+pub use slow_disk::monitor_disk_latency;
 pub use standby::assign_standbys;

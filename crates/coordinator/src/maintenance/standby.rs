@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pessimist_consensus::Role;
+use pessimist_protocol::wire::NodeProblemKind::DiskSlow;
 
 use crate::state::Coordinator;
 
@@ -21,7 +22,7 @@ struct Candidate {
     zone: Option<String>,
     is_standby: bool,
     is_voter: bool,
-    /// Whether the node is ready, if that has not changed during the replacement delay.
+    /// Whether the node is ready and its disk is not slow, if that has not changed during the replacement delay.
     is_ready: Option<bool>,
 }
 
@@ -67,7 +68,8 @@ pub async fn assign_standbys(coordinator: Arc<Coordinator>) {
             else {
                 continue;
             };
-            let is_ready = report.is_reachable && report.health.as_ref().is_some_and(|health| health.is_ready);
+            let is_ready = report.is_reachable
+                && report.health.as_ref().is_some_and(|health| health.is_ready && !health.has_problem(DiskSlow));
             let key = (report.name.clone(), is_ready);
             let start = previous_times.get(&key).copied().unwrap_or_else(Instant::now);
             start_times.insert(key, start);

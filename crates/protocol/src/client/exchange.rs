@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::diagnosis::diagnose_error;
 use super::{Client, Failure};
 use crate::pki::Role;
-use crate::wire::{ApiError, COMMIT_HEADER, ErrorCode};
+use crate::wire::{AVOID_HEADER, ApiError, COMMIT_HEADER, ErrorCode};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
 /// For a request that has only just started, since a needless failover costs it little.
@@ -85,6 +85,9 @@ impl Client {
             self.reset_login_backoff();
             if !response.status().is_success() {
                 return Ok(Err(read_error(response).await));
+            }
+            if response.headers().contains_key(AVOID_HEADER) {
+                self.demote_node(address);
             }
             if let Some(proof) = response.headers().get(COMMIT_HEADER) {
                 *self.commit_proof.lock().expect("lock is not poisoned") = Some(proof.clone());

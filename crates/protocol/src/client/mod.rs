@@ -168,9 +168,12 @@ impl Client {
             let list_addresses =
                 || self.pinned_address.clone().map_or_else(|| self.rank_addresses(), |pinned| vec![pinned]);
             while let Some(address) = list_addresses().into_iter().find(|address| tried.insert(address.clone())) {
+                let start = Instant::now();
                 let cause = match attempt(address.clone()).await {
                     Ok(value) => {
-                        self.failed_at.lock().expect("lock is not poisoned").remove(&address);
+                        // The reply itself can have demoted the node.
+                        let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
+                        failed_at.retain(|other, time| *other != address || *time > start);
                         return Ok(value);
                     }
                     Err(Failure::Refused(error)) => return Err(error.into()),

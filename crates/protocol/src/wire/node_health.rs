@@ -30,11 +30,19 @@ pub struct NodeHealth {
     /// The epoch, term and log index of `members`.
     pub membership_position: [u64; 3],
     pub free_disk_bytes: u64,
+    /// The longest time that a small durable write has taken in the last seconds.
+    pub disk_latency_ms: Option<u64>,
     pub certificate_expires_at_ms: u64,
     /// Present on the leader.
     pub driver_phase: Option<DriverPhase>,
     /// The value of the header `Pessimist-Revision` for a waiver, which then cannot end a later wait.
     pub wait_revision: Option<String>,
+}
+
+impl NodeHealth {
+    pub fn has_problem(&self, kind: NodeProblemKind) -> bool {
+        self.problems.iter().any(|problem| problem.kind == kind)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -54,6 +62,8 @@ pub enum NodeProblemKind {
     NoQuorum,
     DiskFull,
     DiskFailing,
+    /// The node's disk is far slower than those of a majority, so it avoids the leadership, copies and clients.
+    DiskSlow,
     /// Too few nodes can store an upload for it to be acknowledged.
     TooFewDisks,
     UnreachablePeers,

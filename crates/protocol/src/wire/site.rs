@@ -12,6 +12,8 @@ use super::{DecisionCursor, DecisionUpdate, SiteHealth};
 
 /// Carries an opaque proof of a commit in a replica's replies to a site, which sends the last one with each request.
 pub const COMMIT_HEADER: &str = "Pessimist-Commit";
+/// On a reply, asks the client to prefer the other nodes for a while.
+pub const AVOID_HEADER: &str = "Pessimist-Avoid";
 
 /// The body of `POST /v1/poll`, which is both a site's long poll and its heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
