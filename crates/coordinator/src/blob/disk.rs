@@ -62,16 +62,21 @@ impl BlobStore {
     ) -> Result<T, BlobError> {
         run_blocking(operation).await.inspect_err(|error| {
             let mut history = self.0.disk_history.lock();
-            let is_first_fault = history.find_recent_fault().is_none();
+            let recent_fault = history.find_recent_fault();
             match error {
                 BlobError::DiskFull => history.last_full_at = Some(Instant::now()),
                 BlobError::Io(cause) => {
                     history.error_count += 1;
-                    history.last_failure = Some((Instant::now(), cause.to_string()));
+                    // The first cause stays while failures continue, so that successive health reports agree.
+                    let cause = match &recent_fault {
+                        Some(DiskFault::Failing { cause }) => cause.clone(),
+                        _ => cause.to_string(),
+                    };
+                    history.last_failure = Some((Instant::now(), cause));
                 }
                 _ => return,
             }
-            if is_first_fault {
+            if recent_fault.is_none() {
                 tracing::warn!(%error, "a file operation failed");
             }
         })
@@ -139,7 +144,8 @@ mod tests {
         assert!(matches!(store.find_disk_fault(), Some(DiskFault::Failing { .. })));
         store.0.disk_history.lock().probe_started_at = None;
 
-        for error in [BlobError::Io(std::io::Error::other("bad sector")), BlobError::DiskFull] {
+        let create_error = |cause| BlobError::Io(std::io::Error::other(cause));
+        for error in [create_error("bad sector"), create_error("read-only file system"), BlobError::DiskFull] {
             store.run_file_operation(|| Err::<(), _>(error)).await.unwrap_err();
         }
         assert_eq!(store.find_disk_fault(), Some(DiskFault::Failing { cause: "bad sector".into() }));
