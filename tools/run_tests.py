@@ -52,6 +52,8 @@ def run_job(job: Job) -> tuple[str, bool]:
 
 
 def main() -> None:
+    # A seeded test then has the same result on every CPU. The tests of `nn` still run each instruction set.
+    os.environ["PESSIMIST_NO_AVX512"] = "1"
     rust_jobs = list_rust_jobs()
     # Each test runs a cluster of several processes, which would each start a thread for every core.
     thread_limits = ["env", "RAYON_NUM_THREADS=4", "TOKIO_WORKER_THREADS=2", "OMP_NUM_THREADS=2"]

@@ -37,3 +37,9 @@ the true advantages, from one seed. The last two columns compare BF16 with f32 e
 So `Precision::F32` is the default, and a caller opts in per `Tape`. Results in BF16 also depend on the CPU, since one
 without the instruction runs f32. Propagating the difference of two passes through the layers should keep its relative
 precision in BF16. It was not built, because one input gradient is cheaper than two passes per action.
+
+## Reproducible results
+
+Two seeded tests passed on a processor with BF16 and failed on one with only AVX2: training amplifies the rounding. One was a real bug of the merge
+that the other processor's rounding had hidden. `PESSIMIST_NO_AVX512` selects the AVX2 kernels, which most plant PCs run, and `scripts/test` sets it.
+The cost is that only the tests of `nn` now run the AVX-512 and BF16 kernels. Training with AVX2 is 27 to 36% slower, measured on two different machines.

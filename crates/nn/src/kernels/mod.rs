@@ -62,7 +62,13 @@ pub fn select_instruction_set(instruction_set: InstructionSet) -> Result<(), Err
 
 pub fn get_kernels() -> &'static Kernels {
     SELECTED_KERNELS.get_or_init(|| {
-        InstructionSet::ALL.into_iter().find_map(InstructionSet::find_kernels).expect("portable kernels always exist")
+        // Training rounds differently with AVX-512. `PESSIMIST_NO_AVX512` gives a seed one result on every x86 CPU
+        // with AVX2, and is off by default because it is slower: journal/decisions/learner/bf16-products.md.
+        let candidates = match std::env::var_os("PESSIMIST_NO_AVX512") {
+            Some(_) => &[InstructionSet::Avx2, InstructionSet::Portable][..],
+            None => &InstructionSet::ALL,
+        };
+        candidates.iter().find_map(|set| set.find_kernels()).expect("portable kernels always exist")
     })
 }
 
