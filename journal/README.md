@@ -112,6 +112,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
 - [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
 - [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
+- [where-the-time-goes](measurements/where-the-time-goes.md): Where the time of a night with 15,000 sites goes
 - [year-against-release-0-3-0](measurements/year-against-release-0-3-0.md): The year benchmark against release 0.3.0
 - [year-benchmark](measurements/year-benchmark.md): The year benchmark
 

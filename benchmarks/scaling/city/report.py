@@ -139,9 +139,10 @@ class Night:
             for time_ms, amounts in process.get("profile", {}).get("intervals", {}).items():
                 profile.update(amounts if any(start <= int(time_ms) + 50 < end for start, end in windows) else {})
             scale = (seconds["user"] + seconds["system"]) / (sum(profile.values()) or math.nan)
-            amounts = [*seconds.values(), *(profile[name] * scale for name in ("computing", "network", "files"))]
+            other = total - sum(seconds.values())
+            amounts = [*seconds.values(), other, *(profile[name] * scale for name in ("computing", "network", "files"))]
             rows.append([process["name"], *(f"{amount / total:.0%}".replace("nan%", "") for amount in amounts)])
-        columns = ["User", "Kernel", "Idle during disk I/O", "Idle", "Computing", "Network", "Files"]
+        columns = ["User", "Kernel", "Idle during disk I/O", "Idle", "Other", "Computing", "Network", "Files"]
         print_table(["Share of the cores until 90% are acknowledged", *columns], rows)
 
     def print_stages(self) -> None:
