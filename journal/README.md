@@ -127,8 +127,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [full-copy-on-write-disk](bugs/open/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (partly open)
-- [hang-in-first-cycle-slows-rounds](bugs/open/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
 - [jitter-loses-transitions](bugs/open/bug-jitter-loses-transitions.md): A fine log with jitter loses transitions (open)
 - [legend-unit-ignored](bugs/open/bug-legend-unit-ignored.md): A unit in some legends is ignored (open)
@@ -167,7 +165,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [short-gaps-end-held-setpoints](bugs/open/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour end held setpoints (open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
-- [slow-site-lengthens-night](bugs/open/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
 - [stop-within-a-step-is-free](bugs/open/bug-stop-within-a-step-is-free.md): A stop that ends before the next step spends no allowance (open)
@@ -179,7 +176,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [upgraded-fleet-keeps-old-policy](bugs/open/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet keeps its old release, and saves less (open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
-- [wrong-clock-at-start](bugs/open/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants saved less over a year than with release 0.3.0 (open)
 
 ## Fixed bugs: cluster
@@ -225,7 +221,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [forced-sensor](bugs/fixed/cluster/bug-forced-sensor.md): A forced OPC UA value counted as a reading
 - [format-byte-keeps-replica-failed](bugs/fixed/cluster/bug-format-byte-keeps-replica-failed.md): A flipped format byte keeps a replica failed
 - [from-backup-issues-revoked-operator](bugs/fixed/cluster/bug-from-backup-issues-revoked-operator.md): `cluster create --from-backup` issued credentials under a revoked name
+- [full-copy-on-write-disk](bugs/fixed/cluster/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (a limit after a snapshot)
 - [full-disk-test-timed-out](bugs/fixed/cluster/bug-full-disk-test-timed-out.md): A test of the full disk's recovery timed out once (cause not established)
+- [hang-in-first-cycle-slows-rounds](bugs/fixed/cluster/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds
 - [held-site-misses-withdrawal-after-forced-restore](bugs/fixed/cluster/bug-held-site-misses-withdrawal-after-forced-restore.md): A held site missed a withdrawal whose number a forced restore used again
 - [hidden-row](bugs/fixed/cluster/bug-hidden-row.md): A flipped bit hid a row on a running replica (J10)
 - [hidden-voter](bugs/fixed/cluster/bug-hidden-voter.md): `worker = true` left a hidden voter
@@ -331,6 +329,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
 - [slow-poll](bugs/fixed/cluster/bug-slow-poll.md): A slow connection lost recorded rows (slow-poll-loses-rows)
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
+- [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
 - [stale-best-score-after-drift](bugs/fixed/cluster/bug-stale-best-score-after-drift.md): After a drift, a stale score let a worse version replace the release
 - [stale-replica-addresses](bugs/fixed/cluster/bug-stale-replica-addresses.md): Stored replica addresses go stale when all replicas are replaced
 - [stale-summary-after-failure](bugs/fixed/cluster/bug-stale-summary-after-failure.md): A night that failed early left the previous night's summary
@@ -362,6 +361,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [world-readable-files](bugs/fixed/cluster/bug-world-readable-files.md): Log-derived files were readable by every local user (`log-derived-files-world-readable`, `plant-page-world-readable`)
 - [write-protected-backup-replaced](bugs/fixed/cluster/bug-write-protected-backup-replaced.md): `backup` replaced a fuller backup whose ledger was write-protected
 - [wrong-answers-around-restores](bugs/fixed/cluster/bug-wrong-answers-around-restores.md): Wrong answers during and after a restore
+- [wrong-clock-at-start](bugs/fixed/cluster/bug-wrong-clock-at-start.md): A node that starts with a far-off clock stays out
 
 ## Fixed bugs: site
 

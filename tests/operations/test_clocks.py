@@ -116,20 +116,20 @@ def test_site_whose_clock_is_ahead_does_not_renew_a_new_certificate(deployment):
         time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two clocks that disagree have no majority")
-def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certificates(cluster):
+@pytest.mark.parametrize("offset", ["+3650d", "-365d"])
+def test_two_restarted_replicas_commit_although_one_clock_is_outside_the_certificates(cluster, offset):
     for name in "abc":
         cluster.stop_process(name)
-    set_clock_offset(cluster, "a", "+3650d")
+    set_clock_offset(cluster, "a", offset)
     for name in "ab":
         cluster.start_node(name)
     deadline = time.monotonic() + 15
     while (result := cluster.run_process("releases", "hold")).returncode != 0:
         if time.monotonic() > deadline:
             pytest.fail(f"a and b commit nothing: {result.stderr}")
+    assert "until a majority agrees" in cluster.wait_for_problem("a", "wrong_clock")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two clocks that disagree have no majority")
 def test_two_restarted_replicas_start_a_run_that_is_due_on_both_clocks(cluster):
     start_time = time.strftime("%H:%M", time.gmtime(time.time() + 600))
     cluster.run_command("schedule", "set", start_time, "--time-zone", "UTC")

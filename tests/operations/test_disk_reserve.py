@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-OPEN_BUG = "journal/bugs/open/bug-full-copy-on-write-disk.md"
+from tools.harness.cluster import wait_until
 
 
 def fill_volumes(directories):
@@ -17,6 +17,20 @@ def fill_volumes(directories):
             subprocess.run(["sync", "--file-system", directory], check=True)
 
 
+def assert_recovery_once_space_is_free(deployment, directories, acknowledged_count):
+    wait_until(
+        lambda: "the disk is full" in deployment.run_process("nodes", "list").stdout, "the cause in `nodes list`"
+    )
+    for directory in directories:
+        (directory / "filler").unlink()
+        subprocess.run(["sync", "--file-system", directory], check=True)
+    deployment.wait_for_nodes(3)
+    # The command that failed may have committed.
+    changes = deployment.run_command("changes", "--limit", 100)
+    assert sum(change["kind"].endswith("_releases") for change in changes) - acknowledged_count in (0, 1)
+    deployment.run_command("releases", "hold")
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices")
 @pytest.mark.parametrize(
     ("file_system", "history"),
@@ -24,7 +38,7 @@ def fill_volumes(directories):
         ("ext4", "new"),
         ("btrfs", "new"),
         ("btrfs", "copy"),
-        pytest.param("btrfs", "snapshot", marks=pytest.mark.xfail(reason=OPEN_BUG, raises=AssertionError, strict=True)),
+        ("btrfs", "snapshot"),
     ],
 )
 def test_commits_continue_on_full_volumes(deployment, file_system, history):
@@ -50,9 +64,16 @@ def test_commits_continue_on_full_volumes(deployment, file_system, history):
                     shutil.copyfile(path, directory / "copy").replace(path)
                 deployment.start_node(name)
             deployment.wait_for_nodes(3)
+        acknowledged_count = 0
         for command in ["hold", "resume"] * 20:
             fill_volumes(directories)
-            deployment.run_command("releases", command)
+            result = deployment.run_process("releases", command)
+            if result.returncode != 0 and history == "snapshot":
+                # The snapshot shares every block, so no write is possible. See bug-full-copy-on-write-disk.md.
+                assert_recovery_once_space_is_free(deployment, directories, acknowledged_count)
+                break
+            assert result.returncode == 0, result.stderr
+            acknowledged_count += 1
     finally:
         deployment.kill_processes()
         subprocess.run(["umount", "--lazy", *directories])

@@ -54,6 +54,7 @@ impl Coordinator {
         let causes: Vec<_> = causes.map(|problem| problem.message.as_str()).collect();
         let leader = status.members.iter().find(|member| contact.has_quorum && Some(member.id) == status.leader);
         let (members, membership_position) = self.consensus.read_stored_membership().unwrap_or_default();
+        let certificate = self.credentials.get_certificate_info();
         NodeHealth {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
@@ -70,7 +71,8 @@ impl Coordinator {
             membership_position,
             free_disk_bytes: self.blobs.get_free_bytes().unwrap_or(0),
             disk_latency_ms: self.blobs.find_latency_range().map(|range| range.end().as_millis() as u64),
-            certificate_expires_at_ms: convert_to_ms(self.credentials.get_certificate_info().not_after),
+            certificate_starts_at_ms: convert_to_ms(certificate.not_before),
+            certificate_expires_at_ms: convert_to_ms(certificate.not_after),
             driver_phase: *self.driver_phase.lock(),
             wait_revision: Some(self.update_wait_revision(&contact)),
         }
@@ -158,7 +160,7 @@ impl Coordinator {
             Some(offset_ms) => vec![(offset_ms, "the other replicas".to_owned())],
             None => {
                 let readings = self.list_clock_readings().into_iter().filter_map(|(name, reading)| {
-                    let reference = format!("that of {name}; schedules and timeouts wait until a majority agrees");
+                    let reference = format!("that of {name}; schedules follow the earlier one until a majority agrees");
                     Some((get_system_time_ms() as i64 - reading?.system_time_ms as i64, reference))
                 });
                 readings.collect()

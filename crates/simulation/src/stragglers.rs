@@ -61,6 +61,7 @@ pub struct Measurement {
     pub min_effort: f64,
     /// The share of the training time whose result was not merged.
     pub wasted_share: f64,
+    pub published_count: u32,
     pub refused_count: u32,
 }
 
@@ -86,6 +87,16 @@ fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
 }
 
 pub fn measure_night(scenario: Scenario, seed: u64, timing: RoundTiming) -> StoreResult<Measurement> {
+    measure_night_within(scenario, seed, timing, None)
+}
+
+/// Like [`measure_night`], with a finish-by time `duration_ms` after the start.
+pub fn measure_night_within(
+    scenario: Scenario,
+    seed: u64,
+    timing: RoundTiming,
+    duration_ms: Option<u64>,
+) -> StoreResult<Measurement> {
     let mut pool = LocalPool::new();
     let mut world = World::new(&pool, seed, 3);
     world.shared_core_count = match scenario {
@@ -107,7 +118,11 @@ pub fn measure_night(scenario: Scenario, seed: u64, timing: RoundTiming) -> Stor
     while world.scheduler.get_now_ms() < 5000 {
         world.scheduler.run_step(&mut pool);
     }
-    world.commit_command(&world.create_start_command(create_spec("task", ROUND_COUNT, timing)));
+    let mut start = world.create_start_command(create_spec("task", ROUND_COUNT, timing));
+    if let Command::StartRun { finish_by_ms, now_ms, .. } = &mut start {
+        *finish_by_ms = duration_ms.map(|duration_ms| *now_ms + duration_ms);
+    }
+    world.commit_command(&start);
     let hung_site = matches!(scenario, Scenario::HungSite | Scenario::HungFirstCycle | Scenario::BusyFirstCycle)
         .then(|| sites.remove(1));
     hung_site.iter().for_each(|site| site.is_hang_busy.set(scenario == Scenario::BusyFirstCycle));
@@ -166,6 +181,7 @@ fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement
         mean_merged_share: compute_mean(&shares),
         min_effort,
         wasted_share: wasted_ms as f64 / total_ms as f64,
+        published_count: run.published_count,
         refused_count: run.refused_count,
     })
 }

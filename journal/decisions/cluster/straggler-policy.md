@@ -66,8 +66,8 @@ lasted three times its longest cycle.
 | A first cycle only sets the pace (seeds 0 to 3) | 1.11 / 0 / 40% | 2.08 / 2 / 50% |
 | And hung training is not reported (seeds 100 to 119) | 1.20 / 0 / 40% | 1.20 / 0 / 48% |
 
-The cost: a site that hangs in its first cycle sets the pace until that has lasted three caps, unless it
-[uses no CPU](../../bugs/open/bug-hang-in-first-cycle-slows-rounds.md).
+The cost: a site that hangs in its first cycle sets the pace until that has lasted one cap, unless it
+[uses no CPU](../../bugs/fixed/cluster/bug-hang-in-first-cycle-slows-rounds.md).
 
 ## Clocks
 

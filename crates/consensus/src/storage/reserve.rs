@@ -1,7 +1,7 @@
 //! Raft's reserve on copy-on-write file systems, where even an overwrite needs a free block.
 //!
 //! btrfs can overwrite the Raft files in place. For ZFS, and for blocks that a snapshot shares, a file is deleted when
-//! the disk is full. See `journal/bugs/open/bug-full-copy-on-write-disk.md`.
+//! the disk is full. See `journal/bugs/fixed/cluster/bug-full-copy-on-write-disk.md`.
 
 use std::fs::{self, File};
 use std::io;

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use pessimist_ledger::{
     Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, Response, Round, RoundStatus,
 };
-use pessimist_protocol::runtime::{get_now_ms, is_clock_confirmed};
+use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 
 pub use self::leadership_transfer::HealthCheckRequest;
@@ -82,7 +82,7 @@ impl Driver {
             if clock_origin.0.abs_diff(expected_ms) > MAX_CLOCK_STEP_MS {
                 planner = Planner::default();
             }
-            planner.is_clock_unconfirmed = !is_clock_confirmed();
+            planner.max_clock_lead_ms = self.coordinator.compute_max_clock_lead_ms();
             let Err(error) = self.execute_next_action(&mut planner).await else {
                 self.coordinator.failed_store_count.store(0, Ordering::Relaxed);
                 retry_delay = MIN_RETRY_DELAY;
@@ -114,7 +114,7 @@ impl Driver {
     async fn plan_and_execute(&self, planner: &mut Planner, active_run: Option<u64>) -> Result<()> {
         let coordinator = &self.coordinator;
         let run = coordinator.read_ledger(|ledger| active_run.map_or(Ok(None), |run| ledger.get_run(run)))?;
-        let finish_by_ms = run.and_then(|run| run.finish_by_ms).filter(|_| !planner.is_clock_unconfirmed);
+        let finish_by_ms = run.and_then(|run| planner.find_finish_time(&run));
         let mut status = coordinator.consensus.watch_status();
         status.mark_unchanged();
         let (state, action) = coordinator.heartbeats.read_activity(|activity| {

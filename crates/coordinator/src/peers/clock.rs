@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pessimist_consensus::Member;
-use pessimist_protocol::runtime::{get_cluster_time_ms, get_system_time_ms, is_clock_confirmed, set_cluster_time};
+use pessimist_protocol::runtime::{
+    get_cluster_time_ms, get_now_ms, get_system_time_ms, is_clock_confirmed, set_cluster_time, set_provisional_time,
+};
 use pessimist_protocol::tls::create_clock_client_builder;
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
@@ -29,16 +31,22 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 pub struct ClockReading {
     pub system_time_ms: u64,
     pub cluster_time_ms: Option<u64>,
+    /// The time that the node uses, which can also be a provisional one.
+    pub now_ms: u64,
 }
 
 impl ClockReading {
     pub fn read_own_clocks() -> Self {
-        Self { system_time_ms: get_system_time_ms(), cluster_time_ms: get_cluster_time_ms() }
+        Self { system_time_ms: get_system_time_ms(), cluster_time_ms: get_cluster_time_ms(), now_ms: get_now_ms() }
     }
 
     fn add_duration(self, duration: Duration) -> Self {
         let add_to = |time_ms: u64| time_ms.saturating_add(duration.as_millis() as u64);
-        Self { system_time_ms: add_to(self.system_time_ms), cluster_time_ms: self.cluster_time_ms.map(add_to) }
+        Self {
+            system_time_ms: add_to(self.system_time_ms),
+            cluster_time_ms: self.cluster_time_ms.map(add_to),
+            now_ms: add_to(self.now_ms),
+        }
     }
 }
 
@@ -53,6 +61,11 @@ fn find_agreed_time(mut times_ms: Vec<u64>, voter_count: usize) -> Option<u64> {
         return Some(majority[majority.len() / 2]);
     }
     (times_ms.len() == voter_count && voter_count > 2).then(|| times_ms[voter_count / 2])
+}
+
+/// Returns a time that is not after the true one, since a majority of `voter_count` clocks includes a right one.
+fn find_earliest_time(times_ms: Vec<u64>, voter_count: usize) -> Option<u64> {
+    times_ms.iter().copied().min().filter(|_| times_ms.len() > voter_count / 2)
 }
 
 /// Lists each replica once. During its promotion, one that lost its disk is a voter under its old and its new ID.
@@ -87,6 +100,16 @@ impl Coordinator {
         apply_readings(&readings, voters.len());
     }
 
+    /// Returns how far `get_now_ms` may be ahead of the true time, or `u64::MAX` if too few replicas answer.
+    pub fn compute_max_clock_lead_ms(&self) -> u64 {
+        if is_clock_confirmed() {
+            return 0;
+        }
+        let voters = self.list_clock_readings();
+        let times_ms = voters.iter().filter_map(|(_, reading)| Some(reading.as_ref()?.now_ms)).collect();
+        find_earliest_time(times_ms, voters.len()).map_or(u64::MAX, |time_ms| get_now_ms().saturating_sub(time_ms))
+    }
+
     /// Returns the time for a record that a wrong clock would spoil for good. After an error, clients try another node.
     pub fn get_confirmed_time_ms(&self) -> Result<u64> {
         self.update_cluster_time();
@@ -108,14 +131,23 @@ impl Coordinator {
         };
         let fetch_reading = async |peer: &Arc<Peer>| {
             if self.is_own_peer(peer) {
-                return Some((ClockReading::read_own_clocks(), Instant::now()));
+                return Some((ClockReading::read_own_clocks(), Instant::now(), 0..=u64::MAX));
             }
             let reply =
                 peer.send_ping(PingQuery { max_age_ms: 0, heartbeat_cursor: None }, FETCH_TIMEOUT).await.ok()?;
-            Some((reply.clock.filter(|_| reply.health.name == peer.name)?, Instant::now()))
+            let validity_ms = reply.health.certificate_starts_at_ms..=reply.health.certificate_expires_at_ms;
+            Some((reply.clock.filter(|_| reply.health.name == peer.name)?, Instant::now(), validity_ms))
         };
         let replies = join_all(replicas.iter().map(fetch_reading)).await.into_iter().flatten();
-        let readings: Vec<_> = replies.map(|(reading, read_at)| reading.add_duration(read_at.elapsed())).collect();
+        let mut readings = Vec::new();
+        for (reading, read_at, validity_ms) in replies {
+            let reading = reading.add_duration(read_at.elapsed());
+            // Two replicas cannot tell whose clock is wrong, but only on this one's can they connect.
+            if !validity_ms.contains(&get_now_ms()) && validity_ms.contains(&reading.now_ms) {
+                set_provisional_time(reading.now_ms);
+            }
+            readings.push(reading);
+        }
         // A membership from an old disk can name this node alone, which confirms nothing.
         if replicas.iter().any(|peer| !self.is_own_peer(peer)) && !is_clock_confirmed() {
             apply_readings(&readings, replicas.len());
@@ -171,6 +203,12 @@ mod tests {
         let voters = list_distinct_voters(members.into());
         let times_ms = voters.iter().map(|voter| if voter.peer.name == "c" { 3_700_000 } else { 100_000 });
         assert_eq!(find_agreed_time(times_ms.collect(), voters.len()), Some(100_000));
+    }
+
+    #[test]
+    fn only_a_majority_of_clocks_bounds_the_time() {
+        assert_eq!(find_earliest_time(vec![900, 100], 3), Some(100));
+        assert_eq!(find_earliest_time(vec![900, 100], 5), None);
     }
 
     #[test]

@@ -77,11 +77,16 @@ pub struct Planner {
     /// When this driver saw that over half of the sites had reported to a recovery.
     majority_at_ms: Option<u64>,
     next_assessment_ms: u64,
-    /// While true, `now_ms` measures only durations: no scheduled run starts, and no run ends at its finish-by time.
-    pub is_clock_unconfirmed: bool,
+    /// How far `now_ms` may be ahead of the true time. A scheduled start and a finish-by time apply that much later.
+    pub max_clock_lead_ms: u64,
 }
 
 impl Planner {
+    /// Returns the `now_ms` at which the finish-by time of `run` has certainly passed.
+    pub fn find_finish_time(&self, run: &Run) -> Option<u64> {
+        run.finish_by_ms?.checked_add(self.max_clock_lead_ms)
+    }
+
     fn plan_recovery(
         &mut self,
         store: &(impl ReadStore + ?Sized),
@@ -113,18 +118,19 @@ impl Planner {
             return self.plan_recovery(store, &state, now_ms);
         }
         let Some(run) = state.active_run else {
-            return if self.is_clock_unconfirmed {
-                Ok(Action::Wait { until_ms: None })
-            } else {
-                plan_scheduled_run(store, now_ms)
-            };
+            let lead_ms = self.max_clock_lead_ms;
+            let Some(earliest_ms) = now_ms.checked_sub(lead_ms) else { return Ok(Action::Wait { until_ms: None }) };
+            return Ok(match plan_scheduled_run(store, earliest_ms)? {
+                Action::Wait { until_ms } => Action::Wait { until_ms: until_ms.map(|until_ms| until_ms + lead_ms) },
+                action => action,
+            });
         };
         let run = RUNS.get_existing(store, &run)?;
         let finish_run = |status| Action::Propose(Command::FinishRun { run: run.run, status, detail: None, now_ms });
         if run.count_closed_rounds() == run.round_count {
             return Ok(finish_run(RunStatus::Completed));
         }
-        let finish_by_ms = run.finish_by_ms.filter(|_| !self.is_clock_unconfirmed);
+        let finish_by_ms = self.find_finish_time(&run);
         if finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
             return Ok(finish_run(RunStatus::DeadlineReached));
         }
@@ -174,7 +180,8 @@ impl Planner {
         if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < round.roster_size {
             return Ok(Action::Wait { until_ms: Some(seal_at_ms.min(expiry_ms)) });
         }
-        let seal_at_ms = stragglers::compute_seal_time(store, &round, run, &self.clock, input)?;
+        let seal_at_ms =
+            stragglers::compute_seal_time(store, &round, run, self.find_finish_time(run), &self.clock, input)?;
         self.clock.seal_plan = (seal_at_ms, now_ms + u64::from(round.roster_size / SCANNED_SITES_PER_MS));
         Ok(if now_ms < seal_at_ms {
             Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }

@@ -22,6 +22,7 @@ const ROUNDS_PER_MERGE: u32 = 3;
 const UNPACED_ROUND_PERCENT: u64 = 20;
 /// Those rounds go on without the first cycles of this percentage of the sites.
 const UNPACED_SITE_PERCENT: u32 = 10;
+const SPARE_TIME_DIVISOR: u64 = 4;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -81,12 +82,22 @@ pub(super) fn compute_seal_time(
     store: &(impl ReadStore + ?Sized),
     round: &Round,
     Run { timing, round_count, .. }: &Run,
+    finish_by_ms: Option<u64>,
     clock: &RoundClock,
     input: &PlannerInput,
 ) -> StoreResult<u64> {
     let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
     let quorum_ms = to_round_time(clock.quorum_at_ms.unwrap_or(input.now_ms));
-    let cap_ms = quorum_ms.saturating_add(timing.straggler_cap_ms);
+    // No slow site is worth a lost round. A wait spends only a part of the time that the run could spare at this round's
+    // speed, since later rounds can be slower.
+    let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
+    let needed_ms = (quorum_ms + clock.merge_ms)
+        .saturating_add(grace_ms)
+        .saturating_mul(u64::from(round_count - round.index_in_run) + 1);
+    let spare_ms = finish_by_ms.map_or(u64::MAX, |time_ms| to_round_time(time_ms).saturating_sub(needed_ms));
+    let cap_ms = quorum_ms.saturating_add(
+        timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(spare_ms / SPARE_TIME_DIVISOR)),
+    );
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
 
@@ -118,8 +129,9 @@ pub(super) fn compute_seal_time(
             continue;
         }
         // A first cycle has no estimate, so a wait for its end has no bound. It only sets the pace, even when it is
-        // stale, so that the run does not use up its rounds before the site can take part.
-        if progress.remaining_ms.is_none() {
+        // stale, so that the run does not use up its rounds before the site can take part. It can be an endless loop, so
+        // it does that for one cap in all.
+        if progress.remaining_ms.is_none() && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
             first_cycle_count += 1;
             first_cycle_ms = first_cycle_ms.max(cycle_ms);
         }
@@ -142,7 +154,6 @@ pub(super) fn compute_seal_time(
         first_cycle_ms = 0;
     }
     // The merge is part of the round, so it uses up to a third of the grace.
-    let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
     let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
     // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.

@@ -153,7 +153,7 @@ fn skipped_hour_does_not_move_the_finish_to_the_next_day() {
 fn unconfirmed_clock_neither_starts_nor_ends_a_run() {
     let plan_unconfirmed = |ledger: &Harness| {
         let mut planner = Planner::default();
-        planner.is_clock_unconfirmed = true;
+        planner.max_clock_lead_ms = u64::MAX;
         let input = PlannerInput { now_ms: ledger.now_ms, activity: &Default::default() };
         planner.plan_next_action(&ledger.store, &input).unwrap()
     };
@@ -163,6 +163,26 @@ fn unconfirmed_clock_neither_starts_nor_ends_a_run() {
     ledger.apply_valid(start);
     ledger.now_ms = parse_instant("2028-01-07T20:00Z");
     assert_eq!(plan_unconfirmed(&ledger), Action::CreateInitialVersion { run: 1 });
+}
+
+#[test]
+fn clock_that_may_be_ahead_starts_and_ends_a_run_that_much_later() {
+    let plan_with_lead = |ledger: &Harness, now_ms| {
+        let mut planner = Planner::default();
+        planner.max_clock_lead_ms = 20_000;
+        planner.plan_next_action(&ledger.store, &PlannerInput { now_ms, activity: &Default::default() }).unwrap()
+    };
+    let mut ledger = create_ledger(create_schedule("22:00", "2027-01-07T19:00Z"));
+    let start_ms = parse_instant("2027-01-07T20:00Z") + 20_000;
+    assert_eq!(plan_with_lead(&ledger, start_ms - 1), Action::Wait { until_ms: Some(start_ms) });
+    let Action::Propose(start @ Command::StartRun { finish_by_ms: Some(finish_by_ms), .. }) =
+        plan_with_lead(&ledger, start_ms)
+    else {
+        panic!("expected a start")
+    };
+    ledger.apply_valid(start);
+    assert_eq!(plan_with_lead(&ledger, finish_by_ms + 19_999), Action::CreateInitialVersion { run: 1 });
+    assert!(matches!(plan_with_lead(&ledger, finish_by_ms + 20_000), Action::Propose(Command::FinishRun { .. })));
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub struct NodeHealth {
     pub free_disk_bytes: u64,
     /// The longest time that a small durable write has taken in the last seconds.
     pub disk_latency_ms: Option<u64>,
+    pub certificate_starts_at_ms: u64,
     pub certificate_expires_at_ms: u64,
     /// Present on the leader.
     pub driver_phase: Option<DriverPhase>,

@@ -24,7 +24,7 @@ anchor of `docs/` and `deploy/` in `--help` or the tree.
 | X5 | Never publish a drop of over 2% | `--release-uncompared` releases a published version on request, and bypasses no gate. **Open**, listed: [the fleet check's drops](../learner/bug-fleet-score-drop.md), [false evaluators](../learner/bug-false-evaluators.md), [a task's first version](bug-new-policy-skips-gate.md). |
 | X6 | `round_refused` | Only sealed uploads get it; those of an open round stay pending (`save_refusal`). guarantees.md corrected. |
 | X7 | `--bootstrap` after lost disks | Ran. It is ignored if only the data is lost. New copies of all node directories equal a first start, and create an empty cluster, whose versions an earlier site refuses. recovery.md, deploy.md and the unit corrected. |
-| X8 | One wrong clock | [Fixed in the code](../../open/bug-wrong-clock-at-start.md). |
+| X8 | One wrong clock | [Fixed in the code](bug-wrong-clock-at-start.md). |
 | X9 | The bound on false evaluators | Already resolved. Only reference-check.md states it, as `compute_paired_score` computes it. |
 | X10 | Scores kept beyond a run | Fixed in the code: `local` compares no scores of two tasks. The ledger keeps scores only under the rules of 0.1.0. |
 | X11 | Revoked for good | Ran. A site returns with a new token; `keys revoke` takes no site. security.md corrected. |

@@ -1,6 +1,4 @@
-# A site that hangs in its first cycle slows the rounds (partly open)
-
-**Known issue (stalls and crashes).** A site whose first cycle loops endlessly can make a night several times as long.
+# A site that hangs in its first cycle slows the rounds
 
 J35, noted by the developer of the straggler policy in straggler-policy.md.
 
@@ -12,7 +10,8 @@ J35, noted by the developer of the straggler policy in straggler-policy.md.
   time in 20 s. A slow site uses far more, and a site that continues is reported again. The simulated night lasts 104 s. The simulated
   agent feeds its CPU time to the same code.
 - **Rejected:** a shorter timeout would starve slow sites, as `first-cycle` did in that journal.
-- **Open:** a hang in an endless computation looks like a slow site, and sets the pace for three straggler caps.
-  `site_that_hangs_in_its_first_cycle_while_it_uses_cpu_costs_at_most_the_cap` is its expected failure.
-- **Tests:** `site_that_hangs_in_its_first_cycle_costs_at_most_the_cap`, `first_cycle_is_hung_only_while_its_local_work_uses_no_cpu` and
-  `test_site_whose_first_import_blocks_stops_setting_the_pace`.
+- **Second fix:** an endless computation looks like a slow site, and set the pace for three straggler caps. A first cycle now does so for one cap, whatever the agent
+  reports. The simulated night lasts 193 s. The cost: a site whose first cycle needs more than the cap is not awaited beyond it, and can miss most of a short run.
+- **Rejected:** reporting completed steps instead of CPU time. The import and each fit would need to count them, and a loop that counts would still pace the run.
+- **Tests:** `site_that_hangs_in_its_first_cycle_costs_at_most_the_cap`, `site_that_hangs_in_its_first_cycle_while_it_uses_cpu_costs_at_most_the_cap`,
+  `first_cycle_is_hung_only_while_its_local_work_uses_no_cpu` and `test_site_whose_first_import_blocks_stops_setting_the_pace`.
