@@ -6,6 +6,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Decisions: cluster
 
 - [admission](decisions/cluster/admission.md): 10,000 sites: admission control and connections
+- [archive](decisions/cluster/archive.md): An archive decides what the history is
 - [blob-durability](decisions/cluster/blob-durability.md): Copies, hedging and deletion of blobs
 - [certificates](decisions/cluster/certificates.md): Enrolment, renewal and revocation
 - [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica

@@ -62,6 +62,8 @@ class Cluster:
         self.binary, self.root = binary, root
         self.addresses: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # For every process, and for that of one machine.
+        self.environment: dict[str, str] = {}
         self.environments: dict[str, dict[str, str]] = {}
         # A command that executes its arguments, such as prlimit.
         self.command_prefix: list[str] = []
@@ -74,7 +76,10 @@ class Cluster:
 
     def run_process(self, *arguments: object, machine: str = ".") -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *map(str, arguments)]
-        return subprocess.run(command, cwd=self.root / machine, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        directory, environment = self.root / machine, os.environ | self.environment
+        return subprocess.run(
+            command, cwd=directory, env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+        )
 
     def run_command(self, *arguments: object, machine: str = ".") -> Any:
         """Returns the JSON result. The command must succeed."""
@@ -85,7 +90,7 @@ class Cluster:
     def start_process(self, machine: str, *arguments: str, binary: Path | None = None) -> None:
         with (self.root / f"{machine}.log").open("a") as log:
             command = [*self.command_prefix, str(binary or self.binary), *arguments]
-            environment = os.environ | self.environments.get(machine, {})
+            environment = os.environ | self.environment | self.environments.get(machine, {})
             self.processes[machine] = subprocess.Popen(
                 command, cwd=self.root / machine, env=environment, stdout=log, stderr=log
             )

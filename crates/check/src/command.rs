@@ -84,6 +84,9 @@ impl ExternalCommand {
             .current_dir(&task_directory)
             .env("PESSIMIST_CHECK_SEED", "0")
             .env("TMPDIR", call_directory)
+            // The node's credentials for the archive.
+            .env_remove("AWS_SECRET_ACCESS_KEY")
+            .env_remove("AWS_SESSION_TOKEN")
             .stdin(Stdio::null())
             .stdout(stdout.try_clone()?)
             .stderr(stderr.try_clone()?);

@@ -8,6 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use pessimist_ledger::{Command, Response, decode_value, encode_value};
 use pessimist_protocol::runtime::run_blocking;
 
+use crate::archive::create_recovery_payload;
 use crate::network::{Transport, is_closed_reply};
 use crate::startup::{apply_initial_entries, create_membership};
 use crate::storage::{Database, Fault, FaultLatch, write_recovered_state};
@@ -60,10 +61,11 @@ pub fn create_epoch(
     let node_ids: Vec<_> = replicas.iter().map(|_| generate_id()).collect();
     let peers = BTreeMap::from_iter(node_ids.iter().copied().zip(replicas.iter().map(|(peer, _)| peer.clone())));
     let origin_index = ledger.get_applied_state()?.last_log_id.next_index();
-    let payloads = [
+    let mut payloads = Vec::from_iter(ledger.get_archive_state()?.as_ref().map(create_recovery_payload));
+    payloads.extend([
         EntryPayload::Membership(create_membership(peers)),
         EntryPayload::Normal(Proposal { origin_index, nonce: 0, command: encode_value(command).into() }),
-    ];
+    ]);
     for (node_id, (_, data_directory)) in node_ids.into_iter().zip(replicas) {
         write_recovered_state(data_directory, Identity { cluster, node_id }, ledger, |state_machine| {
             let response = apply_initial_entries(state_machine, payloads.clone())?.pop().flatten().unwrap_or_default();

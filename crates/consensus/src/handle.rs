@@ -22,7 +22,7 @@ pub struct Consensus {
     pub(crate) hook: Arc<dyn BlobHook>,
     pub(crate) stop_requested: CancellationToken,
     stopped: CancellationToken,
-    runtime: tokio::runtime::Handle,
+    pub(crate) runtime: tokio::runtime::Handle,
 }
 
 impl Consensus {
@@ -170,7 +170,7 @@ impl Consensus {
     }
 
     /// Runs on the Raft thread, which owns the connections.
-    async fn run_in_session<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+    pub(crate) async fn run_in_session<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
         create_future: impl FnOnce(Arc<Node>, Arc<Session>) -> F,
     ) -> Result<T, Error> {

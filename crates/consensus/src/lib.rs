@@ -9,11 +9,14 @@
 //! 4. `monitor` reacts to a stopped leader and to a removal.
 //! 5. `exclusion` prepares for power losses while a minority stays silent.
 //!
+//! With an `archive`, no entry is applied before it is archived, and a blocked majority continues from there.
+//!
 //! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
 
 // The futures of `supervisor` nest deeper than the default limit.
 #![recursion_limit = "256"]
 
+mod archive;
 mod config;
 mod contact;
 mod epoch;
@@ -39,6 +42,7 @@ mod supervisor;
 mod tests;
 mod types;
 
+pub use archive::{ArchiveError, ArchiveSource, ArchiveStatus, BlobSource};
 pub use config::{BlobHook, Config, Peer, Role};
 pub use contact::Contact;
 pub use epoch::{create_epoch, download_ledger, open_ledger_file};
@@ -46,4 +50,4 @@ pub use error::Error;
 pub use exclusion::DEFAULT_EXCLUSION_DELAY;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};
-pub use storage::{LedgerView, apply_archived_log, get_runtime_directory, get_runtime_record_path};
+pub use storage::{LedgerView, apply_stored_log, get_runtime_directory, get_runtime_record_path};

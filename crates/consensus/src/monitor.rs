@@ -8,6 +8,7 @@ use openraft::raft::TransferLeaderRequest;
 use pessimist_ledger::Queries;
 use tokio::time::{sleep, timeout};
 
+use crate::archive::NO_NODE;
 use crate::failure_detector::FailureDetector;
 use crate::membership::leave_joint_configuration;
 use crate::node::{HEARTBEAT_INTERVAL, Node};
@@ -103,7 +104,7 @@ pub async fn manage_elections(node: &Node, session: &Session) -> std::convert::I
         let may_campaign = if is_following {
             has_leader_stopped(node, session, &mut detector).await
         } else {
-            metrics.current_term == 0
+            metrics.vote.leader_id().node_id == NO_NODE || metrics.current_term == 0
         };
         if may_campaign && is_best_candidate(node, session).await && session.is_leaderless(2 * HEARTBEAT_INTERVAL) {
             contested_vote = Some(metrics.vote);

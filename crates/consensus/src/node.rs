@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pessimist_ledger::NodeId;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
+use crate::archive::ArchiveReport;
 use crate::contact::ContactTable;
 use crate::exclusion::Exclusion;
 use crate::network::{NodeReport, Transport};
@@ -43,6 +44,9 @@ pub struct Node {
     pub contact: ContactTable,
     /// The last ID of this node whose committed entries a leader contradicted.
     pub diverged_id: watch::Sender<Option<NodeId>>,
+    /// Notified when this leader finds that the archive has another history.
+    pub divergence: Notify,
+    pub archive_error: Mutex<Option<String>>,
     /// The state, and an incarnation that changes whenever the storage is closed.
     state: Mutex<(State, u64)>,
     /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.
@@ -58,6 +62,8 @@ impl Node {
             transport: Transport::new(&config.credentials, Some(sender)),
             callers: Mutex::default(),
             contact: ContactTable::default(),
+            divergence: Notify::new(),
+            archive_error: Mutex::default(),
             diverged_id: watch::Sender::default(),
             status: watch::Sender::new(Status::from_phase(Phase::Recovering { waiting_for: Vec::new() })),
             state: Mutex::new((State::Closed, generate_id())),
@@ -143,7 +149,7 @@ impl Node {
         self.status.borrow().phase.to_error()
     }
 
-    fn get_session(&self) -> Result<Arc<Session>, Error> {
+    pub fn get_session(&self) -> Result<Arc<Session>, Error> {
         let state = self.lock_state().0.clone();
         let State::Running(session) = state else { return Err(self.get_phase_error()) };
         Ok(session)
@@ -199,6 +205,7 @@ impl Node {
             &State::Empty { node_id, has_history } => return Ok(NodeReport { node_id, has_history, ..report }),
             State::Recovering(storage) => storage,
             State::Running(session) => {
+                report.is_running = true;
                 report.is_leader = session.get_metrics().state.is_leader();
                 report.is_leaderless = session.is_leaderless(2 * HEARTBEAT_INTERVAL);
                 report.is_isolated = session.is_isolated(self);
@@ -220,6 +227,7 @@ impl Node {
                 .directory
                 .runtime_record
                 .read_state(|state| state.find_forgotten_log_id(last_log_id)),
+            archive: ArchiveReport::from_storage(storage),
             replicas,
             workers,
             exclusion,

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 
 use tokio::time::sleep;
 
+use crate::archive::is_established;
 use crate::exclusion::{Exclusion, set_stage};
 use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
@@ -39,6 +40,10 @@ pub async fn load_exclusion(node: &Node, storage: &Storage) -> StorageResult<()>
 pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
     let runtime_record = &node.directory.runtime_record;
     if runtime_record.read_state(|state| state.is_recovered) {
+        // A cluster that was just rebuilt can do nothing that the archive does not confirm.
+        if !is_established(storage) {
+            return Ok(());
+        }
         return confirm_runtime_record(node, storage).await;
     }
     let fence = obtain_fence(node, storage).await?;

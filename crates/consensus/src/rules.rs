@@ -93,6 +93,14 @@ pub fn may_vote_for<L: Ord>(candidate_last_log_id: L, fence_last_log_id: L) -> b
     candidate_last_log_id >= fence_last_log_id
 }
 
+/// Whether a node's report permits a rebuild from an archive that is active at its last entry, `head_index`.
+///
+/// `changed_index` is that of the node's last entry that changes the archive's mode, if the node is in the cluster that
+/// wrote the head. A suspension takes effect only when every voter has such an entry, so one in each majority reports it.
+pub fn permits_rebuild<I: Ord>(applied_index: I, changed_index: Option<I>, head_index: I) -> bool {
+    applied_index <= head_index && changed_index.is_none_or(|index| index <= head_index)
+}
+
 /// How far one remaining voter is in excluding a minority. The other remaining voters are its *partners*.
 ///
 /// The stages follow each other in a cycle, which may skip `Stored`. A partner that excludes another minority counts

@@ -15,7 +15,7 @@ use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, contact, exclusion, joining, latency, monitor, recovery, startup};
+use crate::{Consensus, Phase, Status, archive, contact, exclusion, joining, latency, monitor, recovery, startup};
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
@@ -31,7 +31,7 @@ pub enum Restart {
     Fault(Fault),
     /// The Raft state is unusable for the given reason. The node joins under a new ID.
     Discard(String),
-    /// The Raft state belongs to another history or another node. It is archived, and the node joins under a new ID.
+    /// The Raft state belongs to another history or another node. It is kept aside, and the node joins under a new ID.
     Leave,
     /// The node is neither a member nor admitted. It keeps its state, and asks again.
     Removed(Identity),
@@ -39,6 +39,8 @@ pub enum Restart {
     TimeoutsChanged,
     /// A copy of the data directory has run on another machine since the runtime record was written.
     Superseded,
+    /// The node continues from the archive.
+    Rebuild,
 }
 
 impl From<Fault> for Restart {
@@ -74,10 +76,16 @@ fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
 pub async fn supervise_node(consensus: &Consensus) {
     let node = &consensus.node;
     let run_forever = async {
+        let mut is_rebuild = false;
         loop {
-            let Err(restart) = run_node(consensus).await;
+            let Err(restart) = run_node(consensus, is_rebuild).await;
+            is_rebuild =
+                matches!(restart, Restart::Rebuild) || is_rebuild && matches!(restart, Restart::Fault(Fault::InUse));
             // These leave the disk with all that it acknowledged, which excludes a write that failed for lack of space.
-            if !matches!(restart, Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged) {
+            if !matches!(
+                restart,
+                Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged | Restart::Rebuild
+            ) {
                 node.directory.require_recovery();
             }
             prepare_restart(node, restart).await;
@@ -90,10 +98,10 @@ pub async fn supervise_node(consensus: &Consensus) {
     close_node(node, Phase::Stopped).await;
 }
 
-async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
+async fn run_node(consensus: &Consensus, is_rebuild: bool) -> Result<Infallible, Restart> {
     let node = &consensus.node;
     let epoch = node.config.credentials.get_generation().epoch;
-    let storage = loop {
+    let mut storage = loop {
         let directory_owner = node.clone();
         if let Some(storage) = run_blocking(move || directory_owner.directory.open_storage()).await? {
             break storage;
@@ -114,13 +122,26 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
     }
     recovery::load_exclusion(node, &storage).await?;
     node.replace_state(State::Recovering(storage.clone()));
+    if is_rebuild {
+        archive::rebuild_storage(node, &mut storage).await?;
+        node.replace_state(State::Recovering(storage.clone()));
+    }
+    tokio::select! {
+        biased;
+        result = run_session(consensus, &storage) => result,
+        restart = archive::watch_history(node, &storage) => Err(restart),
+    }
+}
+
+async fn run_session(consensus: &Consensus, storage: &Storage) -> Result<Infallible, Restart> {
+    let (node, identity) = (&consensus.node, storage.identity);
     node.status.send_modify(|status| {
         (status.cluster_id, status.epoch) = (Some(identity.cluster.id), identity.cluster.epoch);
         status.node_id = Some(identity.node_id);
     });
-    recovery::recover_node(node, &storage).await?;
+    recovery::recover_node(node, storage).await?;
     let mut timeout_factor = node.transport.timeout_factor.subscribe();
-    let session = Arc::new(Session::new(storage.clone(), start_raft(node, &storage).await?));
+    let session = Arc::new(Session::new(storage.clone(), start_raft(node, storage).await?));
     node.replace_state(State::Running(session.clone()));
     let take_part = async {
         joining::register_with_leader(consensus, &session).await?;
@@ -136,7 +157,7 @@ async fn run_node(consensus: &Consensus) -> Result<Infallible, Restart> {
         _ = timeout_factor.changed() => Err(Restart::TimeoutsChanged),
         result = recovery::watch_generation(node) => result,
         result = take_part => result,
-        result = exclusion::maintain_exclusion(node, &storage) => Ok(result?),
+        result = exclusion::maintain_exclusion(node, storage) => Ok(result?),
         never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
@@ -168,22 +189,23 @@ async fn close_node(node: &Node, phase: Phase) {
     node.set_phase(phase.clone());
     node.status.send_replace(Status::from_phase(phase));
     if let State::Running(session) = &state {
+        session.storage.get_gate().close_gate();
         session.raft.shutdown().await.ok();
     }
 }
 
 async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
     match restart {
-        Restart::TimeoutsChanged | Restart::Superseded => {
+        Restart::TimeoutsChanged | Restart::Superseded | Restart::Rebuild => {
             close_node(node, Phase::Recovering { waiting_for: Vec::new() }).await
         }
         Restart::Leave => {
-            // A state without a log holds nothing, and must not fill the disk with archives.
+            // A state without a log holds nothing, and must not fill the disk with replaced states.
             let is_empty =
                 node.find_storage().is_some_and(|storage| matches!(storage.get_log_position(), Ok((None, _))));
             replace_storage(node, move |node| match is_empty {
                 true => node.directory.delete_storage(),
-                false => node.directory.archive_storage(),
+                false => node.directory.set_storage_aside(),
             })
             .await
         }

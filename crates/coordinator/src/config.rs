@@ -28,6 +28,9 @@ pub struct CoordinatorConfig {
     /// A task archive or directory, which a ledger without a task imports if a majority of the replicas has the same.
     #[serde(default, alias = "task_directory", skip_serializing_if = "Option::is_none")]
     pub initial_task: Option<PathBuf>,
+    /// The URL of an archive, which a cluster attaches if it has never had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_archive: Option<pessimist_archive::Location>,
     /// Local socket of the HTTP API.
     pub api_listen_address: SocketAddr,
     /// Local socket of the Raft transport.

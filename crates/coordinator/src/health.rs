@@ -3,7 +3,7 @@
 use pessimist_consensus::{Contact, Member, Phase, Status};
 use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
 use pessimist_protocol::wire::NodeProblemKind::{self, *};
-use pessimist_protocol::wire::{NodeHealth, NodeProblem};
+use pessimist_protocol::wire::{ArchiveHealth, NodeHealth, NodeProblem};
 
 use crate::blob::DiskFault;
 use crate::peers::{CLOCK_TOLERANCE_MS, Peer};
@@ -11,7 +11,8 @@ use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
 pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
-pub const WARNING_KINDS: [NodeProblemKind; 4] = [DiskSlow, TooFewDisks, UnreachablePeers, WrongClock];
+pub const WARNING_KINDS: [NodeProblemKind; 6] =
+    [DiskSlow, TooFewDisks, UnreachablePeers, WrongClock, ArchiveBehind, ArchiveFailing];
 
 fn create_problem(kind: NodeProblemKind, message: impl Into<String>) -> Option<NodeProblem> {
     Some(NodeProblem { kind, message: message.into() })
@@ -42,12 +43,19 @@ impl Coordinator {
         let (status, contact) = (self.consensus.get_status(), self.consensus.get_contact());
         let clock_offset_ms = get_cluster_time_ms().map(|time_ms| get_system_time_ms() as i64 - time_ms as i64);
         let disk_problem = self.find_disk_problem(&status.phase);
+        let archive = self.consensus.get_archive_status();
         let problems = [
             find_consensus_problem(&status, &contact),
             disk_problem.clone().or_else(|| create_problem(DiskSlow, self.slow_disk_cause.lock().clone()?)),
             self.find_copy_problem(&status, disk_problem.is_some()),
             self.find_link_problem(&status, &contact),
             self.find_clock_problem(clock_offset_ms),
+            archive.as_ref().filter(|archive| !archive.is_current).and_then(|_| {
+                create_problem(ArchiveBehind, "the archive lacks the latest changes until it has caught up")
+            }),
+            archive.as_ref().and_then(|archive| {
+                create_problem(ArchiveFailing, format!("cannot use the archive: {}", archive.error.as_ref()?))
+            }),
         ];
         let problems: Vec<_> = problems.into_iter().flatten().collect();
         let causes = problems.iter().filter(|problem| UNREADY_KINDS.contains(&problem.kind));
@@ -74,6 +82,8 @@ impl Coordinator {
             certificate_starts_at_ms: convert_to_ms(certificate.not_before),
             certificate_expires_at_ms: convert_to_ms(certificate.not_after),
             driver_phase: *self.driver_phase.lock(),
+            archive: archive
+                .map(|archive| ArchiveHealth { url: archive.location.to_string(), is_current: archive.is_current }),
             wait_revision: Some(self.update_wait_revision(&contact)),
         }
     }

@@ -128,6 +128,8 @@ impl Coordinator {
         scrape.add_gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires", expiry);
         let offset_seconds = health.clock_offset_ms.map(|offset_ms| offset_ms as f64 / 1000.0);
         scrape.add_gauge("clock_offset_seconds", "How far the system clock is ahead of the majority's", offset_seconds);
+        let is_current = health.archive.as_ref().map(|archive| f64::from(archive.is_current));
+        scrape.add_gauge("archive_current", "1 if the attached archive has every confirmed change", is_current);
         let kinds = UNREADY_KINDS.into_iter().chain(WARNING_KINDS);
         let kinds: Vec<_> = kinds.map(|kind| (kind, serde_json::json!(kind))).collect();
         let problems = kinds.iter().filter_map(|(kind, name)| {

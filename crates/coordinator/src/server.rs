@@ -59,6 +59,7 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::monitor_disk_latency(coordinator.clone()));
     tasks.spawn(maintenance::assign_standbys(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
+    tasks.spawn(maintenance::maintain_archive(coordinator.clone()));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_own_copies(coordinator.clone()));
     tasks.spawn(maintenance::maintain_upload_copies(coordinator.clone()));

@@ -5,10 +5,10 @@ use utoipa::ToSchema;
 
 use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
-    Baselines, Blob, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest, RecoveryCommand,
-    RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus, RunTrigger, Schedule,
-    ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus, TaskCommand, Upload,
-    UploadHeader, Version,
+    Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
+    RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
+    RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus,
+    TaskCommand, Upload, UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -234,11 +234,33 @@ impl Command {
             Self::SetSchedule { .. } => Some(Subject::Schedule),
             Self::InviteSite { site, .. } | Self::SetSiteStatus { site, .. } => Some(Subject::Site(site.clone())),
             Self::StartRun { .. } | Self::FinishRun { .. } => Some(Subject::ActiveRun),
+            Self::RecordNodeRequest { request: NodeRequest::AttachArchive | NodeRequest::DetachArchive, .. } => {
+                Some(Subject::Archive)
+            }
             Self::RecordNodeRequest { node, .. } => Some(Subject::Node(node.clone())),
             Self::RevokeIdentity { identity } => identity.strip_prefix("node ").map(|name| Subject::Node(name.into())),
             Self::Task(command) => command.get_subject(),
             _ => self.get_release_number().map(|_| Subject::ReleaseHold),
         }
+    }
+
+    /// Lists the models, tasks and merge states that the command can make live.
+    pub fn list_version_blobs(&self) -> Vec<(BlobKind, Hash)> {
+        let (model, merge_states) = match self {
+            Self::ByOperator { command, .. }
+            | Self::IfUnchanged { command, .. }
+            | Self::OperatorRequest(OperatorRequest { command, .. }) => return command.list_version_blobs(),
+            Self::PublishInitialVersion { model, .. }
+            | Self::Recovery(RecoveryCommand::AdoptModel { model, .. })
+            | Self::Task(TaskCommand::Store { archive: model, .. }) => (model, [&None, &None]),
+            Self::Publish(Publication { model, merge_state, .. }) => (model, [merge_state, &None]),
+            Self::SubmitCandidate(Submission { model, merge_state, refusal_state, .. }) => {
+                (model, [merge_state, refusal_state])
+            }
+            _ => return Vec::new(),
+        };
+        let merge_states = merge_states.into_iter().flatten().map(|blob| (BlobKind::MergeState, blob.hash));
+        merge_states.chain([(BlobKind::Model, model.hash)]).collect()
     }
 
     pub(crate) fn get_release_number(&self) -> Option<u64> {
@@ -277,6 +299,7 @@ pub enum Subject {
     Node(String),
     /// The proposed and the active task.
     Task,
+    Archive,
 }
 
 impl std::fmt::Display for Subject {
@@ -288,6 +311,7 @@ impl std::fmt::Display for Subject {
             Self::ActiveRun => write!(formatter, "the active run"),
             Self::Node(name) => write!(formatter, "node {name}"),
             Self::Task => write!(formatter, "the task"),
+            Self::Archive => write!(formatter, "the archive"),
         }
     }
 }

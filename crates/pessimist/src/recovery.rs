@@ -41,7 +41,7 @@ pub struct Machine {
 }
 
 /// A URL would otherwise become a directory such as `s3:` on this machine's own disk.
-pub fn parse_local_path(text: &str) -> anyhow::Result<PathBuf> {
+fn parse_local_path(text: &str) -> anyhow::Result<PathBuf> {
     ensure!(!text.contains("://"), "it is a URL; use a directory, on which other storage may be mounted");
     Ok(text.into())
 }

@@ -1,4 +1,4 @@
-//! The client's side of revoking keys and waiving silent replicas.
+//! The client's side of revoking keys, attaching an archive and waiving silent replicas.
 
 use reqwest::Method;
 
@@ -12,6 +12,14 @@ impl Client {
 
     pub async fn list_revoked_identities(&self) -> Result<Vec<String>, ClientError> {
         self.get_json("/v1/revoked-identities", &()).await
+    }
+
+    pub async fn attach_archive(&self, url: &str) -> Result<(), ClientError> {
+        self.begin_change().await?.send_command(Method::PUT, "/v1/archive", &url).await
+    }
+
+    pub async fn detach_archive(&self) -> Result<(), ClientError> {
+        self.begin_change().await?.send_command(Method::DELETE, "/v1/archive", &()).await
     }
 
     /// Makes the node at `address` stop waiting for the silent replica `name`.

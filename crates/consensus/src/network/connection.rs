@@ -20,7 +20,7 @@ use crate::Error;
 use crate::storage::{Fault, LedgerView, Row, StagedLedger, StorageResult};
 
 /// Nodes with different values refuse each other, so a cluster never mixes such builds.
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const QUEUED_CHUNK_COUNT: usize = 4;

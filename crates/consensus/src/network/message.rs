@@ -7,6 +7,7 @@ use pessimist_ledger::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::archive::{ArchiveReport, Position};
 use crate::exclusion::Exclusion;
 use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
@@ -38,8 +39,8 @@ pub enum Request {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Call {
-    /// `Result<Option<LogId>, StreamAppendError>`.
-    Append(AppendEntriesRequest<TypeConfig>),
+    /// `Result<Option<LogId>, StreamAppendError>`. With an archive, the receiver may apply entries up to the position.
+    Append(AppendEntriesRequest<TypeConfig>, Option<Position>),
     /// `VoteResponse`.
     Vote(VoteRequest<TypeConfig>),
     /// `VoteResponse`.
@@ -66,7 +67,7 @@ impl Call {
     /// Returns the leader or candidate that sent one of Raft's own messages.
     pub fn find_raft_sender(&self) -> Option<NodeId> {
         let vote = match self {
-            Self::Append(request) => &request.vote,
+            Self::Append(request, _) => &request.vote,
             Self::Vote(request) | Self::PreVote(request) => &request.vote,
             Self::TransferLeader(request) => request.from_leader(),
             _ => return None,
@@ -129,6 +130,9 @@ pub struct NodeReport {
     /// The last entry that the node wrote, if its runtime record shows that its disk was rolled back since.
     pub forgotten_log_id: Option<LogId>,
     pub generation: Option<u64>,
+    /// The node handles Raft messages.
+    pub is_running: bool,
+    pub archive: Option<ArchiveReport>,
 }
 
 impl NodeReport {

@@ -70,7 +70,8 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
         let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT };
-        let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request), duration).await?;
+        let released = self.node.find_storage().and_then(|storage| storage.get_gate().get_released());
+        let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request, released), duration).await?;
         Ok(result.map_err(Into::into))
     }
 

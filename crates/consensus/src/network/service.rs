@@ -18,7 +18,7 @@ use super::message::{Call, Envelope, ProposalReply, ProposalResult, Request};
 use super::transport::IDLE_TIMEOUT;
 use crate::node::Node;
 use crate::session::Session;
-use crate::storage::{LedgerView, Snapshot, SnapshotData};
+use crate::storage::{Fault, LedgerView, Snapshot, SnapshotData};
 use crate::types::{Identity, Proposal, Raft, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, membership};
 
@@ -109,7 +109,14 @@ async fn receive_snapshot(
     meta: SnapshotMeta,
 ) -> Result<SnapshotResponse<TypeConfig>, Error> {
     node.check_not_excluded(vote.leader_id().node_id)?;
-    let destination = node.get_addressed_session(target)?.storage.state_machine.get_path().to_path_buf();
+    let storage = node.get_addressed_session(target)?.storage.clone();
+    if storage.get_gate().is_waiting() {
+        // The snapshot would be installed after entries whose release this log can no longer verify.
+        let fault = Fault::Other("the node is too far behind to apply its log, and reopens it".into());
+        storage.faults.record_failure(Err(fault))?;
+    }
+    let destination = storage.state_machine.get_path().to_path_buf();
+    drop(storage);
     accept_transfer(connection).await.map_err(Error::from_unavailable)?;
     let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(connection.receive_ledger(destination).await?) };
     let result = node.get_addressed_session(target)?.raft.install_full_snapshot(vote, snapshot).await;
@@ -143,9 +150,10 @@ async fn create_reply(node: &Node, target: Identity, call: Call) -> Vec<u8> {
 async fn dispatch_call(node: &Node, session: &Session, call: Call) -> Result<Vec<u8>, Error> {
     let raft = &session.raft;
     Ok(match call {
-        Call::Append(request) => {
+        Call::Append(request, released) => {
             check_committed_entries(node, session, &request)?;
             let result = raft.append_entries(request).await.map_err(Error::from_unavailable)?;
+            session.storage.get_gate().accept_release(released);
             encode_success(result.map_err(StreamAppendError::from))
         }
         Call::Vote(request) => {
@@ -164,6 +172,7 @@ async fn dispatch_call(node: &Node, session: &Session, call: Call) -> Result<Vec
         }
         Call::GetReadIndex => {
             let linearizer = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(Error::from_unavailable)?;
+            session.storage.get_gate().confirm_read().await;
             encode_success(linearizer.read_log_id().index())
         }
         Call::CommitBarrier { id, record } => {

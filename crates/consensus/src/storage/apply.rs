@@ -6,7 +6,8 @@ use serde_bytes::ByteBuf;
 
 use super::fault::{Fault, StorageResult};
 use super::table::{ReadRows, create_index_key, delete_rows, encode_record, put_row};
-use super::view::{APPLIED_KEY, LedgerWriter, RESPONSE_PREFIX, read_applied_state};
+use super::view::{APPLIED_KEY, ARCHIVE_KEY, LedgerWriter, RESPONSE_PREFIX, read_applied_state};
+use crate::archive::{advance_state, is_archive_command};
 use crate::types::{Entry, Membership, Proposal, StoredMembership, list_members};
 
 /// For this many entries after its origin index, a repeated proposal gets its first response. Later it is ignored.
@@ -24,9 +25,13 @@ impl LedgerWriter<'_, '_> {
     pub fn apply_entries(&mut self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
         let mut applied = read_applied_state(self.table)?;
         let mut responses = Vec::with_capacity(entries.len());
-        for Entry { log_id, payload } in entries {
+        let mut archive_state = self.table.get_record(ARCHIVE_KEY)?;
+        for entry in entries {
+            advance_state(&mut archive_state, &entry);
+            let Entry { log_id, payload } = entry;
             let oldest_origin_index = log_id.index.saturating_sub(PROPOSAL_LIFETIME);
             responses.push(match payload {
+                EntryPayload::Normal(proposal) if is_archive_command(&proposal) => Some(ByteBuf::new()),
                 EntryPayload::Normal(proposal) if proposal.origin_index >= oldest_origin_index => {
                     Some(self.apply_proposal(&proposal)?)
                 }
@@ -43,6 +48,9 @@ impl LedgerWriter<'_, '_> {
             applied.last_log_id = Some(log_id);
         }
         put_row(self.table, APPLIED_KEY, &encode_record(&applied))?;
+        if let Some(state) = archive_state {
+            put_row(self.table, ARCHIVE_KEY, &encode_record(&state))?;
+        }
         Ok(responses)
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -130,6 +130,42 @@ impl LogStore {
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.lock_contents().get_last_log_id()
+    }
+
+    pub fn has_entry(&self, log_id: LogId) -> bool {
+        self.lock_contents().entries.get(&log_id.index).is_some_and(|entry| entry.log_id == log_id)
+    }
+
+    /// Returns those entries of `indexes` that the log has. The range may be empty.
+    pub fn list_entries(&self, indexes: RangeInclusive<u64>) -> Vec<Entry> {
+        let entries = &self.lock_contents().entries;
+        let entries = entries.range(indexes.start()..).take_while(|(index, _)| indexes.contains(index));
+        entries.map(|(_, entry)| entry.clone()).collect()
+    }
+
+    pub fn find_last_index(&self, start_index: u64, predicate: impl Fn(&Entry) -> bool) -> Option<u64> {
+        self.lock_contents().entries.range(start_index..).rfind(|(_, entry)| predicate(entry)).map(|(&index, _)| index)
+    }
+
+    /// Atomically makes this the log of another cluster, with `entry` after `last_purged`.
+    pub async fn replace_log(
+        &self,
+        identity: Identity,
+        vote: Vote,
+        last_purged: LogId,
+        entry: Entry,
+    ) -> StorageResult<()> {
+        let rows = vec![
+            (IDENTITY_KEY.into(), encode_record(&identity)),
+            (VOTE_KEY.into(), encode_record(&vote)),
+            (PURGED_KEY.into(), encode_record(&last_purged)),
+            (EXCLUSION_KEY.into(), encode_record(&None::<Exclusion>)),
+            (create_index_key(ENTRY_PREFIX, entry.log_id.index), encode_record(&entry)),
+        ];
+        let entries = BTreeMap::from([(entry.log_id.index, entry)]);
+        *self.lock_contents() =
+            LogContents { vote: Some(vote), last_purged: Some(last_purged), entries, exclusion_at_open: None };
+        self.write_durably(Some((0, u64::MAX)), rows).await
     }
 
     /// Whether another log with `log_ids` contradicts an entry of this one that is known to be committed.

@@ -3,10 +3,10 @@
 //! The directory `consensus` appears and disappears only by rename, so it is either complete or absent.
 
 mod apply;
-mod archive;
 mod backend;
 mod fault;
 mod log;
+mod replaced;
 mod reserve;
 mod runtime_record;
 mod state_machine;
@@ -22,13 +22,14 @@ use openraft::LogIdOptionExt;
 use pessimist_files::{FileLock, PUBLIC_MODE, sync_directory, write_atomically};
 use pessimist_ledger::NodeId;
 
-pub use self::archive::apply_archived_log;
 pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::LogStore;
+pub use self::replaced::apply_stored_log;
 pub use self::runtime_record::{RuntimeRecord, get_runtime_directory, get_runtime_record_path};
 pub use self::state_machine::{Snapshot, SnapshotData, StagedLedger, StateMachine};
 pub use self::table::{Database, Row};
 pub use self::view::LedgerView;
+use crate::archive::Gate;
 use crate::types::{Identity, LogId, StoredMembership, list_members};
 use crate::{Config, Error, Member, Role};
 
@@ -95,7 +96,9 @@ impl DataDirectory {
 
     /// Whether this directory has ever belonged to a cluster.
     pub fn has_history(&self) -> StorageResult<bool> {
-        Ok(self.get_state_path().try_exists()? || self.get_discarded_path().try_exists()? || self.has_archive()?)
+        Ok(self.get_state_path().try_exists()?
+            || self.get_discarded_path().try_exists()?
+            || self.has_replaced_state()?)
     }
 
     /// Returns the ID that an earlier process reserved for the node `name`, or else durably reserves `new_id`.
@@ -136,6 +139,7 @@ impl DataDirectory {
             LogStore::open_file(&directory.join(LOG_FILE), faults.clone(), self.runtime_record.clone())?;
         let ledger_path = directory.join(LEDGER_FILE);
         let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone());
+        let state_machine = state_machine.with_gate(Gate::new(log.clone()))?;
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
 
@@ -163,7 +167,7 @@ impl DataDirectory {
     ) -> StorageResult<u64> {
         let directory = self.path.join("consensus.new");
         let transaction_id = write_state(&directory, identity, None, initialize)?;
-        self.archive_storage()?;
+        self.set_storage_aside()?;
         fs::rename(&directory, self.get_state_path())?;
         sync_parent_directory(&directory)?;
         Ok(transaction_id)
@@ -194,7 +198,7 @@ impl DataDirectory {
 
     /// Deletes a Raft state that has no log. The directory keeps its history.
     pub fn delete_storage(&self) -> StorageResult<()> {
-        if !self.get_discarded_path().try_exists()? && !self.has_archive()? {
+        if !self.get_discarded_path().try_exists()? && !self.has_replaced_state()? {
             return self.discard_storage();
         }
         let directory = self.path.join("consensus.new");
@@ -257,6 +261,10 @@ pub struct Storage {
 }
 
 impl Storage {
+    pub fn get_gate(&self) -> &Gate {
+        self.state_machine.gate.as_ref().expect("`open_storage` adds it")
+    }
+
     /// Returns the last log ID and the effective membership. The ledger can be ahead of the log after a snapshot.
     pub fn get_log_position(&self) -> StorageResult<(Option<LogId>, StoredMembership)> {
         let applied = self.state_machine.create_view()?.get_applied_state()?;

@@ -10,16 +10,17 @@ use std::sync::{Arc, RwLock};
 use futures::{Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use pessimist_protocol::runtime::run_blocking;
 use redb::Durability;
 use serde_bytes::ByteBuf;
 use tempfile::TempPath;
 
 use super::fault::{FaultLatch, StorageResult};
-use super::table::{Database, Row, put_row};
-use super::view::{LedgerView, LedgerWriter};
+use super::table::{Database, ReadRows, Row, put_row};
+use super::view::{ARCHIVE_KEY, LedgerView, LedgerWriter, read_applied_state};
 use super::{TEMPORARY_PREFIX, sync_parent_directory};
+use crate::archive::{ArchiveCommand, ArchiveState, Gate};
 use crate::types::{Entry, LogId, SnapshotMeta, StoredMembership, TypeConfig};
 
 const MAX_APPLY_BATCH: usize = 1024;
@@ -58,6 +59,16 @@ impl StagedLedger {
         Ok(Self { database, path })
     }
 
+    /// Applies those of `entries` that follow the last applied one, and returns the archive's state after them.
+    pub fn append_entries(&self, mut entries: Vec<Entry>) -> StorageResult<Option<ArchiveState>> {
+        self.database.run_transaction(Durability::Immediate, |table| {
+            let next_index = read_applied_state(table)?.last_log_id.next_index();
+            entries.retain(|entry| entry.log_id.index >= next_index);
+            LedgerWriter { table, faults: &FaultLatch::default() }.apply_entries(entries)?;
+            table.get_record(ARCHIVE_KEY)
+        })
+    }
+
     /// Atomically replaces `destination`.
     pub fn persist_database(self, destination: &Path) -> StorageResult<Database> {
         self.path.persist(destination).map_err(io::Error::from)?;
@@ -71,11 +82,25 @@ pub struct StateMachine {
     database: Arc<RwLock<Arc<Database>>>,
     path: PathBuf,
     faults: FaultLatch,
+    /// Absent outside a node's storage.
+    pub(super) gate: Option<Gate>,
 }
 
 impl StateMachine {
     pub fn new(database: Database, path: &Path, faults: FaultLatch) -> Self {
-        Self { database: Arc::new(RwLock::new(Arc::new(database))), path: path.into(), faults }
+        Self { database: Arc::new(RwLock::new(Arc::new(database))), path: path.into(), faults, gate: None }
+    }
+
+    pub(super) fn with_gate(self, gate: Gate) -> StorageResult<Self> {
+        let state_machine = Self { gate: Some(gate), ..self };
+        state_machine.update_gate().map(|()| state_machine)
+    }
+
+    fn update_gate(&self) -> StorageResult<()> {
+        if let Some(gate) = &self.gate {
+            gate.record_applied(self.create_view()?.get_archive_state()?);
+        }
+        Ok(())
     }
 
     fn get_database(&self) -> Arc<Database> {
@@ -93,9 +118,23 @@ impl StateMachine {
     pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
         let faults = &self.faults;
         // After a power loss, a recovery waits for a removed voter unless a disk shows that the removal was committed.
-        let has_membership = entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
-        let durability = if has_membership { Durability::Immediate } else { Durability::None };
-        self.get_database().run_transaction(durability, |table| LedgerWriter { table, faults }.apply_entries(entries))
+        // A node must likewise know the archive's mode without reaching the archive.
+        let is_needed_early = |entry: &Entry| {
+            matches!(entry.payload, EntryPayload::Membership(_)) || ArchiveCommand::from_entry(entry).is_some()
+        };
+        let durability = if entries.iter().any(is_needed_early) { Durability::Immediate } else { Durability::None };
+        let responses = self
+            .get_database()
+            .run_transaction(durability, |table| LedgerWriter { table, faults }.apply_entries(entries))?;
+        self.update_gate().map(|()| responses)
+    }
+
+    pub fn install_ledger(&self, staged: StagedLedger) -> StorageResult<()> {
+        let database = Arc::new(staged.persist_database(&self.path)?);
+        let replaced = std::mem::replace(&mut *self.database.write().expect("no holder panics"), database);
+        // Closing writes to the disk, so it happens after the lock is released.
+        drop(replaced);
+        self.update_gate()
     }
 
     pub fn make_durable(&self) -> StorageResult<()> {
@@ -146,6 +185,11 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         let mut batches = entries.ready_chunks(MAX_APPLY_BATCH);
         while let Some(batch) = batches.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = batch.into_iter().collect::<io::Result<_>>()?;
+            if let Some(gate) = &self.gate
+                && !self.faults.record_failure(gate.wait_for_release(&entries).await)?
+            {
+                return Err(io::Error::other("the storage was closed"));
+            }
             let responses = self.run_operation(|state_machine| state_machine.apply_entries(entries)).await?;
             for (responder, response) in responders.into_iter().zip(responses) {
                 if let Some(responder) = responder {
@@ -168,11 +212,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     StagedLedger::create_file(&state_machine.path, |sink| view.visit_chunks(sink))?
                 }
             };
-            let database = Arc::new(staged.persist_database(&state_machine.path)?);
-            let replaced = std::mem::replace(&mut *state_machine.database.write().expect("no holder panics"), database);
-            // Closing writes to the disk, so it happens after the lock is released.
-            drop(replaced);
-            Ok(())
+            state_machine.install_ledger(staged)
         })
         .await
     }

@@ -6,10 +6,12 @@ use pessimist_ledger::{Order, ReadStore, Store, StoreError, StoreResult};
 
 use super::fault::{FaultLatch, StorageResult};
 use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
+use crate::archive::ArchiveState;
 use crate::types::SnapshotMeta;
 
 /// The last applied entry and membership.
 pub const APPLIED_KEY: &[u8] = &[0];
+pub const ARCHIVE_KEY: &[u8] = &[0, 0];
 /// Prefix of the responses to recent proposals.
 pub const RESPONSE_PREFIX: u8 = 1;
 const LEDGER_PREFIX: u8 = 2;
@@ -30,6 +32,10 @@ impl LedgerView {
 
     pub(crate) fn get_applied_state(&self) -> StorageResult<SnapshotMeta> {
         self.faults.record_failure(read_applied_state(&self.table))
+    }
+
+    pub(crate) fn get_archive_state(&self) -> StorageResult<Option<ArchiveState>> {
+        self.faults.record_failure(self.table.get_record(ARCHIVE_KEY))
     }
 
     /// Passes every row to `consume_chunk`, in key order, until that returns false.

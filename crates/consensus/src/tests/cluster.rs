@@ -8,14 +8,17 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pessimist_ledger::{Command, NodeId, Queries, Response};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response};
 use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Root};
 use tempfile::TempDir;
 use tokio::sync::watch;
 
-use crate::{BlobHook, Config, Consensus, Error, Member, Peer, Phase, Role, Status, get_runtime_record_path};
+use crate::{
+    BlobHook, BlobSource, Config, Consensus, Error, Member, Peer, Phase, Role, Status, get_runtime_record_path,
+};
 
 /// Only a hang exceeds this, even on a loaded machine.
 const HANG_TIMEOUT: Duration = Duration::from_secs(90);
@@ -36,6 +39,12 @@ impl BlobHook for TestHook {
     }
 }
 
+impl BlobSource for TestHook {
+    fn load_blob(&self, _: Hash) -> BoxFuture<'_, Result<Option<Bytes>, String>> {
+        unreachable!("no command names a blob")
+    }
+}
+
 pub struct TestCluster {
     pub configs: Vec<Config>,
     pub nodes: Vec<Option<Consensus>>,
@@ -45,6 +54,8 @@ pub struct TestCluster {
     pub exclusion_delay: Duration,
     /// If false, every stop is a power loss.
     pub keeps_runtime_records: bool,
+    /// Pairs for `block_link`, which stay blocked when a node starts.
+    pub blocked_links: Vec<(usize, usize)>,
     pub root: Root,
     authority: Authority,
     /// A loopback address of this cluster's own, so that no other test takes the port of a stopped node.
@@ -65,6 +76,7 @@ impl TestCluster {
             directory: TempDir::new().unwrap(),
             runtime_directory: TempDir::new_in("/dev/shm").unwrap(),
             keeps_runtime_records: false,
+            blocked_links: Vec::new(),
             root,
             authority,
             host: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)),
@@ -142,7 +154,12 @@ impl TestCluster {
 
     pub fn start_node(&mut self, index: usize) {
         self.configs[index].exclusion_delay = self.exclusion_delay;
-        self.nodes[index] = Some(Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap());
+        let (node, hook) =
+            (Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap(), self.hook.clone());
+        self.nodes[index] = Some(node.clone());
+        self.blocked_links.iter().for_each(|&(source, destination)| self.block_link(source, destination));
+        let runtime = node.runtime.clone();
+        runtime.spawn(async move { node.maintain_archive(&*hook).await });
     }
 
     pub fn start_stopped_nodes(&mut self) {

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::cluster::TestCluster;
 use super::recovery::ELECTION_DURATION;
-use crate::{Phase, apply_archived_log, create_epoch, download_ledger, open_ledger_file};
+use crate::{Phase, apply_stored_log, create_epoch, download_ledger, open_ledger_file};
 
 async fn assert_epoch_everywhere(cluster: &TestCluster, epoch: u64) {
     for index in cluster.list_running_indexes() {
@@ -51,7 +51,7 @@ async fn copy_state(cluster: &TestCluster, index: usize, name: &str) -> PathBuf 
     let (directory, path) =
         (cluster.configs[index].data_directory.join(name), cluster.directory.path().join("copy.redb"));
     std::fs::copy(directory.join("ledger.redb"), &path).unwrap();
-    tokio::task::spawn_blocking(move || apply_archived_log(&directory, &path).map(|()| path)).await.unwrap().unwrap()
+    tokio::task::spawn_blocking(move || apply_stored_log(&directory, &path).map(|()| path)).await.unwrap().unwrap()
 }
 
 async fn copy_survivor(cluster: &TestCluster, index: usize) -> PathBuf {

@@ -1,5 +1,6 @@
 //! Clusters of real nodes in one process, with real TLS and disks, and simulated partitions.
 
+mod archive;
 mod cluster;
 mod copies;
 mod epochs;

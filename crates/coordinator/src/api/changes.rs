@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use pessimist_ledger::{Change, Command, CommandError, NodeRequest, OperatorRequest, Queries, Response, Subject};
+use pessimist_ledger::{Change, Command, CommandError, NodeRequest, OperatorRequest, Queries, Response};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
 use utoipa_axum::routes;
@@ -42,8 +42,8 @@ impl Coordinator {
         change: impl Future<Output = Result<(), pessimist_consensus::Error>>,
     ) -> Result<()> {
         let command = Command::RecordNodeRequest { request, node: node.to_owned() };
+        let subject = command.get_subject().expect("a request has a subject");
         let sequence = propose_for!(Accepted, self.with_operator(caller), command);
-        let subject = Subject::Node(node.to_owned());
         tokio::select! {
             biased;
             () = self.wait_for_ledger(|ledger| ledger.is_operator_revoked(&caller.name)) => {

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod archive;
 mod certificates;
 mod changes;
 mod cluster;
@@ -39,6 +40,7 @@ type Routes = OpenApiRouter<Arc<Coordinator>>;
 
 fn create_public_routes() -> Routes {
     [
+        archive::create_routes(),
         certificates::create_routes(),
         changes::create_routes(),
         cluster::create_routes(),

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use pessimist_consensus::apply_archived_log;
+use pessimist_consensus::apply_stored_log;
 use pessimist_files::{PRIVATE_MODE, copy_atomically, read_versioned, write_atomically, write_versioned};
 use pessimist_ledger::{ChainHead, Hash};
 use pessimist_protocol::pki::{BackupKey, BackupRecipient};
@@ -148,7 +148,7 @@ impl BackupDirectory {
                 format!("{} is neither a backup nor a replica's data directory: it has no ledger", self.path.display())
             })?;
         io::copy(&mut File::open(directory.join(LEDGER_FILE))?, copy.as_file_mut())?;
-        apply_archived_log(directory, copy.path())?;
+        apply_stored_log(directory, copy.path())?;
         Ok(copy)
     }
 }

@@ -1,17 +1,19 @@
-//! What a recovery starts from. Nothing here opens a socket, or writes to the source.
+//! What a recovery starts from. Only an archive needs a socket, and only its seal changes the source.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_consensus::{LedgerView, Peer, create_epoch, open_ledger_file};
+use bytes::Bytes;
+use pessimist_archive::Location;
+use pessimist_consensus::{ArchiveError, ArchiveSource, LedgerView, Peer, create_epoch, open_ledger_file};
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
-use pessimist_ledger::{Command, NodeRole, Queries, RecoveryCommand, TaskQueries, list_ledger_violations};
+use pessimist_ledger::{Command, Hash, NodeRole, Queries, RecoveryCommand, TaskQueries, list_ledger_violations};
 use pessimist_protocol::pki::{Authority, BackupKey};
 use pessimist_protocol::runtime::get_now_ms;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
-use super::layout::{AUTHORITY_DIRECTORY, BackupDirectory, TASK_DIRECTORIES};
+use super::layout::{AUTHORITY_DIRECTORY, BackupDirectory, LEDGER_FILE, TASK_DIRECTORIES};
 use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
@@ -27,13 +29,15 @@ pub fn record_cluster_id(data_directory: &Path, cluster_id: &str) {
     }
 }
 
-/// A backup, a replica's data directory, or a state that a replica has replaced.
+/// An archive, a backup, a replica's data directory, or a state that a replica has replaced.
 pub struct RecoverySource {
     directory: BackupDirectory,
     key: Option<BackupKey>,
     pub ledger: LedgerView,
     _ledger_file: NamedTempFile,
     _lock: FileLock,
+    /// With the directory that holds the downloaded ledger.
+    archive: Option<(ArchiveSource, TempDir)>,
 }
 
 impl RecoverySource {
@@ -47,7 +51,43 @@ impl RecoverySource {
         let key = key.context("the backup is encrypted; set --directory to a cluster directory with its `root`")?;
         let ledger_file = directory.copy_ledger(key.as_ref())?;
         let ledger = open_ledger_file(ledger_file.path()).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { directory, key, ledger, _ledger_file: ledger_file, _lock: lock })
+        Ok(Self { directory, key, ledger, _ledger_file: ledger_file, _lock: lock, archive: None })
+    }
+
+    pub async fn open_archive(location: &Location, root_directory: &Path) -> anyhow::Result<Self> {
+        let key = BackupKey::load_directory(root_directory)
+            .context("the archive is encrypted; set --directory to a cluster directory with its `root`")?;
+        let directory = tempfile::tempdir()?;
+        let download_ledger = async {
+            let archive = ArchiveSource::open_location(location, &key).await?;
+            archive.download_ledger(&directory.path().join(LEDGER_FILE)).await.map(|()| archive)
+        };
+        let archive = download_ledger.await.with_context(|| format!("cannot read the archive {location}"))?;
+        record_cluster_id(directory.path(), &archive.cluster_id);
+        let source = Self::open_path(directory.path(), root_directory)?;
+        Ok(Self { key: Some(key), archive: Some((archive, directory)), ..source })
+    }
+
+    /// Keeps replicas that still run from extending an archive. Returns whether it then has every confirmed change.
+    pub async fn seal_archive(&self) -> anyhow::Result<bool> {
+        let Some((archive, _)) = &self.archive else { return Ok(false) };
+        match archive.seal_history().await {
+            Err(ArchiveError::Store(error)) => {
+                tracing::warn!(%error, "cannot seal the archive, so it counts as a backup")
+            }
+            Ok(()) if !archive.is_active() => {
+                tracing::warn!("the archive was behind or detached, so it counts as a backup")
+            }
+            result => return result.map(|()| true).context("cannot seal the archive"),
+        }
+        Ok(false)
+    }
+
+    async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {
+        match &self.archive {
+            Some((archive, _)) => archive.read_blob(hash).await.context("cannot read the archive"),
+            None => Ok(self.directory.read_blob(hash, self.key.as_ref())),
+        }
     }
 
     /// Only the backups of a cluster without a root have one, and not those of release 0.2.0.
@@ -91,8 +131,7 @@ impl RecoverySource {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
         create_epoch(&self.ledger, epoch + 1, &create_start(epoch + 1, 0), &replicas)?;
-        let summary =
-            copy_blobs(&self.ledger, async |hash| Ok(self.directory.read_blob(hash, self.key.as_ref()).is_some()));
+        let summary = copy_blobs(&self.ledger, async |hash| Ok(self.read_blob(hash).await?.is_some()));
         Ok((
             BackupSummary { is_encrypted: self.key.is_some(), ..summary.await? },
             list_ledger_violations(&self.ledger)?,
@@ -111,8 +150,16 @@ impl RecoverySource {
         create_epoch(&self.ledger, epoch, &create_start(epoch, wait_ms).with_operator(operator, get_now_ms()), &peers)?;
         let directories: Vec<_> =
             replicas.iter().map(|(_, path)| BackupDirectory::open_path(path)).collect::<Result<_, _>>()?;
+        // The replicas fetch these themselves, the needed ones first, so a long history does not delay the recovery.
+        let archived_models = match &self.archive {
+            Some((archive, _)) if archive.is_at_attached_location() => archive.list_models().await?,
+            _ => Vec::new(),
+        };
         let copy_blob = async |hash| {
-            let Some(bytes) = self.directory.read_blob(hash, self.key.as_ref()) else { return Ok(false) };
+            if archived_models.binary_search(&hash).is_ok() {
+                return Ok(true);
+            }
+            let Some(bytes) = self.read_blob(hash).await? else { return Ok(false) };
             directories.iter().try_for_each(|directory| directory.write_blob(hash, &bytes, None)).map(|()| true)
         };
         Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..copy_blobs(&self.ledger, copy_blob).await? })

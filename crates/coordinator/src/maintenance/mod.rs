@@ -1,5 +1,6 @@
 //! Background work that keeps a node's files, certificate and leadership in order.
 
+mod archive;
 mod credentials;
 mod leadership;
 mod membership;
@@ -10,6 +11,7 @@ mod retention;
 mod slow_disk;
 mod standby;
 
+pub use archive::maintain_archive;
 pub use credentials::{get_joined_marker_path, maintain_credentials, write_joined_marker};
 pub use leadership::step_down_while_impaired;
 pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requests};

@@ -178,12 +178,13 @@ impl Coordinator {
         Ok(Box::pin(replies).await.is_ok())
     }
 
-    /// Downloads a blob from another node, after reading this node's copy failed with `own_error`.
+    /// Downloads a blob from another node or the archive, after reading this node's copy failed with `own_error`.
     ///
     /// The error is `not_found` only if every node says that it has no copy. For a pending upload, the failure of a node
     /// that the ledger does not name as a holder is ignored.
     pub async fn fetch_blob(&self, key: BlobKey, own_error: BlobError) -> Result<Bytes> {
         let (mut nodes, blob) = self.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(key.hash)?)))?;
+        let required_count = count_required_copies(&nodes);
         nodes.retain(|node| node.name != self.config.name);
         let has_known_holders = key.round.is_some() && blob.is_some();
         let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
@@ -203,13 +204,24 @@ impl Coordinator {
         let peers = self.rank_peers(&nodes, key.hash, &holders);
         let attempts = peers.into_iter().map(|peer| (peer.health.clone(), move || download_copy(peer.clone())));
         let transfers = Box::pin(collect_successes(attempts.collect(), 1, compute_hedge_delay(size_bytes)));
-        self.run_while_in_quorum(transfers).await?.map(|mut copies| copies.remove(0)).map_err(|mut causes| {
-            causes.push(own_error.into());
-            if causes.iter().all(|cause| cause.get_code() == ErrorCode::NotFound) {
-                Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
-            } else {
-                Error::from_causes(ErrorCode::Unavailable, &format!("{BLOB_FETCH_FAILURE} {}", key.hash), &causes)
+        let mut causes = match self.run_while_in_quorum(transfers).await? {
+            Ok(mut copies) => return Ok(copies.remove(0)),
+            Err(causes) => causes,
+        };
+        if key.round.is_none() {
+            match Box::pin(self.consensus.read_archived_blob(key.hash)).await {
+                Ok(Some(bytes)) => return Ok(bytes),
+                result => causes.extend(result.err().map(Error::from)),
             }
+        }
+        causes.push(own_error.into());
+        let failure_count = causes.iter().filter(|cause| cause.get_code() != ErrorCode::NotFound).count();
+        // With an archive, an old disk can continue beside a silent replica, and a round must not wait for that one.
+        let is_expendable = has_known_holders && self.consensus.get_archive_status().is_some();
+        Err(if failure_count == 0 || is_expendable && failure_count < required_count {
+            Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
+        } else {
+            Error::from_causes(ErrorCode::Unavailable, &format!("{BLOB_FETCH_FAILURE} {}", key.hash), &causes)
         })
     }
 

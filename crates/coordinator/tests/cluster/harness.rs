@@ -121,6 +121,7 @@ impl Cluster {
         let create_config = |node: &NodeConfig| {
             issue_credentials(Role::Node, &node.name);
             let mut config = CoordinatorConfig {
+                initial_archive: None,
                 name: node.name.clone(),
                 zone: None,
                 data_directory: directory.path().join(&node.name).join("data"),

@@ -75,6 +75,8 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
         (Command::RecordNodeRequest { request, node }, _) => match request {
             NodeRequest::Add => (ChangeKind::AddNode, Change::describe_node_addition(node)),
             NodeRequest::Remove => (ChangeKind::RemoveNode, format!("asked to remove node {node}")),
+            NodeRequest::AttachArchive => (ChangeKind::AttachArchive, format!("asked to attach the archive {node}")),
+            NodeRequest::DetachArchive => (ChangeKind::DetachArchive, "asked to detach the archive".into()),
             NodeRequest::ResumeWithout => {
                 (ChangeKind::ResumeWithoutNode, format!("asked to resume without node {node}"))
             }

@@ -34,6 +34,8 @@ pub enum ChangeKind {
     FinishRestore,
     ProposeTask,
     ActivateTask,
+    AttachArchive,
+    DetachArchive,
 }
 
 /// One change by an operator. A request that changed nothing, such as a retry, has no record.
@@ -84,10 +86,13 @@ impl FromStr for Revision {
     }
 }
 
-/// A request about a node. The consensus layer carries it out, so the ledger records it beforehand.
+/// A request about a node or the archive. The consensus layer carries it out, so the ledger records it beforehand.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeRequest {
     Add,
     Remove,
     ResumeWithout,
+    /// `node` is the archive's URL.
+    AttachArchive,
+    DetachArchive,
 }

@@ -107,6 +107,7 @@ impl LayoutWriter<'_> {
     fn write_replica(&self, node: &NodeConfig) -> Result<ProcessSpec> {
         let directory = self.state_directory.join(&node.name);
         let config = CoordinatorConfig {
+            initial_archive: None,
             name: node.name.clone(),
             data_directory: directory.join(DATA_DIRECTORY),
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),

@@ -1,5 +1,6 @@
 //! Commands that set up and operate a cluster.
 
+mod archive;
 mod audit;
 mod changes;
 mod keys;
@@ -37,6 +38,8 @@ pub enum Command {
     Status(Session),
     /// List, add and remove replicas and workers
     Nodes(Group<nodes::Command>),
+    /// Attach or detach the archive, which survives the loss of every replica
+    Archive(Group<archive::Command>),
     /// Revoke the key of an operator, a monitor or a node
     Keys(Group<keys::Command>),
     /// Invite, list, suspend, resume and revoke sites
@@ -142,6 +145,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(arguments) => setup::run_command(arguments),
         Command::Status(session) => session.run_with_client(status::print_status),
         Command::Nodes(group) => group.run_subcommand(nodes::run_command),
+        Command::Archive(group) => group.run_subcommand(archive::run_command),
         Command::Keys(group) => group.run_subcommand(keys::run_command),
         Command::Sites(group) => group.run_subcommand(sites::run_command),
         Command::Tasks(group) => group.run_subcommand(tasks::run_command),

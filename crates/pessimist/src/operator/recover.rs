@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
+use pessimist_archive::Location;
 use pessimist_coordinator::{BackupSummary, NodeConfig, RecoverySource};
 use pessimist_ledger::{MAX_EPOCH, Queries};
 use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role, Root};
@@ -21,17 +22,17 @@ use super::values::{NodeAddress, parse_duration};
 use super::{Connection, run_to_completion};
 use crate::local::read_local_replicas;
 use crate::output::Output;
-use crate::recovery::{describe_versions, parse_local_path};
+use crate::recovery::describe_versions;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A backup, a copy of a stopped replica's data directory, or its `consensus.replaced-*`
-    #[arg(required_unless_present = "force", value_parser = parse_local_path)]
-    source: Option<PathBuf>,
+    /// An archive's URL, a backup, a copy of a stopped replica's data directory, or its `consensus.replaced-*`
+    #[arg(required_unless_present = "force", value_parser = parse_source)]
+    source: Option<Source>,
     /// The replicas, which must all start. The default is those of SOURCE. Sites dial the earlier addresses
     #[arg(value_name = "NAME=HOST:PORT")]
     replicas: Vec<NodeAddress>,
-    /// Only rehearse the recovery and audit SOURCE; this opens no socket and needs only root/backup-key.txt
+    /// Only rehearse the recovery and audit SOURCE; this contacts no node and needs only root/backup-key.txt
     #[arg(long, conflicts_with_all = ["replicas", "epoch"])]
     verify: bool,
     /// End the running cluster's recovery now; without over half of the sites, an earlier cluster may continue
@@ -58,15 +59,29 @@ pub struct Arguments {
     output: Output,
 }
 
+#[derive(Clone)]
+enum Source {
+    Archive(Location),
+    Directory(PathBuf),
+}
+
+fn parse_source(text: &str) -> Result<Source, String> {
+    if text.contains("://") { text.parse().map(Source::Archive) } else { Ok(Source::Directory(text.into())) }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     run_to_completion(async {
-        let Some(path) = &arguments.source else {
+        let Some(source) = &arguments.source else {
             arguments.connection.create_client().await?.finish_restore(true).await?;
             return arguments
                 .output
                 .print_result(&json!({"is_restoring": false}), || "No recovery is in progress now.".into());
         };
-        let source = RecoverySource::open_path(path, &arguments.directory.join("root"))?;
+        let root_directory = arguments.directory.join("root");
+        let source = match source {
+            Source::Archive(location) => RecoverySource::open_archive(location, &root_directory).await?,
+            Source::Directory(path) => RecoverySource::open_path(path, &root_directory)?,
+        };
         if arguments.verify {
             verify_source(&source, arguments.output).await
         } else {
@@ -124,6 +139,7 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
         .iter()
         .map(|node| (node.clone(), staging.get_path().join(get_directory(&node.name)).join("data")))
         .collect();
+    source.seal_archive().await?;
     let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
     cluster.install_staging(staging)?;
     if previous.is_some_and(|previous| !previous.has_root()) {
@@ -223,7 +239,7 @@ fn stage_credentials(
     let task_archive = read_task_archive(arguments.task.clone().or(source.find_task_directory()?))?;
     for replica in replicas {
         let directory = staging.get_path().join("nodes").join(&replica.name);
-        cluster.write_node(&directory, replica, &nodes, task_archive.as_deref())?;
+        cluster.write_node(&directory, replica, &nodes, task_archive.as_deref(), None)?;
         pessimist_coordinator::write_joined_marker(&directory.join("credentials"))?;
         // The node's own list may name a replica, which must take part until the sites have returned its revocation.
         Credentials::write_revoked_identities(&directory.join("credentials"), &revoked_identities)?;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use pessimist_archive::Location;
 use pessimist_check::TaskBundle;
 use pessimist_coordinator::NodeConfig;
 use pessimist_files::{copy_directory, inherit_owner, sync_directory};
@@ -50,6 +51,9 @@ enum Command {
         /// The directory with task.toml and the reference files, which become the cluster's first task
         #[arg(long, value_name = "DIRECTORY")]
         task: Option<PathBuf>,
+        /// The archive: s3://BUCKET/PREFIX?endpoint=URL&region=REGION, or file:///DIRECTORY that every node has mounted
+        #[arg(long, value_name = "URL")]
+        archive: Option<Location>,
     },
     /// Create the directory of one more node, to start before `pessimist nodes add`
     CreateNode {
@@ -108,10 +112,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
         })
     };
-    if let Command::Create { replicas, task } = command {
+    if let Command::Create { replicas, task, archive } = command {
         let (root, authority) = Root::generate_cluster()?;
         let cluster = ClusterDirectory { path, authority, certificate_lifetime };
-        return print_directories(cluster.create_cluster(&root, &replicas, read_task_archive(task)?.as_deref())?);
+        let task_archive = read_task_archive(task)?;
+        return print_directories(cluster.create_cluster(
+            &root,
+            &replicas,
+            task_archive.as_deref(),
+            archive.as_ref(),
+        )?);
     }
     let _lock = lock_cluster_directory(&path)?;
     let authority =
@@ -131,7 +141,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             nodes.retain(|other| other.name != node.name);
             nodes.push(node.to_config(worker));
             check_distinct(&nodes)?;
-            vec![cluster.create_node(&node, &nodes, task_archive.as_deref())?]
+            vec![cluster.create_node(&node, &nodes, task_archive.as_deref(), None)?]
         }
         Command::RotateAuthority => cluster.rotate_authority()?,
         Command::Issue { name, credentials, node, monitor } => {
@@ -209,6 +219,7 @@ impl ClusterDirectory {
         root: &Root,
         replicas: &[NodeAddress],
         task_archive: Option<&[u8]>,
+        archive: Option<&Location>,
     ) -> anyhow::Result<Vec<PathBuf>> {
         let nodes: Vec<_> = replicas.iter().map(|replica| replica.to_config(false)).collect();
         check_distinct(&nodes)?;
@@ -224,13 +235,15 @@ impl ClusterDirectory {
             self.issue_credentials(directory, &Identity::new(role, role.as_str()), &addresses)?;
         }
         for replica in replicas {
-            directories.push(self.create_node(replica, &nodes, task_archive)?);
+            directories.push(self.create_node(replica, &nodes, task_archive, archive)?);
         }
         directories.insert(0, self.path.join("root"));
         root.save_files(&directories[0])?;
         advise_on_root(&self.path);
-        if replicas.len() == 1 {
-            eprintln!("One replica tolerates no fault, and needs `coordinator --sole-replica` after each reboot.");
+        if replicas.len() == 1 && archive.is_none() {
+            eprintln!(
+                "Without --archive, one replica tolerates no fault, and needs `coordinator --sole-replica` after each reboot."
+            );
         }
         Ok(directories)
     }
@@ -240,11 +253,13 @@ impl ClusterDirectory {
         node: &NodeAddress,
         nodes: &[NodeConfig],
         task_archive: Option<&[u8]>,
+        archive: Option<&Location>,
     ) -> anyhow::Result<PathBuf> {
         let directory = self.path.join("nodes").join(&node.name);
         ensure!(!directory.exists(), "{} exists; choose another name", directory.display());
         // An incomplete directory would block the name.
-        self.write_node(&directory, node, nodes, task_archive).inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
+        self.write_node(&directory, node, nodes, task_archive, archive)
+            .inspect_err(|_| _ = fs::remove_dir_all(&directory))?;
         Ok(directory)
     }
 
@@ -254,6 +269,7 @@ impl ClusterDirectory {
         node: &NodeAddress,
         nodes: &[NodeConfig],
         task_archive: Option<&[u8]>,
+        archive: Option<&Location>,
     ) -> anyhow::Result<()> {
         let (credentials_directory, identity) = (directory.join("credentials"), Identity::new(Role::Node, &node.name));
         self.issue_credentials(&credentials_directory, &identity, &list_api_addresses(nodes))?;
@@ -271,6 +287,9 @@ impl ClusterDirectory {
         });
         if let Some(zone) = &node.zone {
             config["zone"] = zone.as_str().into();
+        }
+        if let Some(location) = archive {
+            config["initial_archive"] = json!(location);
         }
         if let Some(archive) = task_archive {
             fs::write(directory.join(INITIAL_TASK_FILE), archive)?;

@@ -4,11 +4,12 @@ use std::fmt::Write;
 
 use pessimist_ledger::{Change, SiteId};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ClusterStatus, PageQuery};
+use pessimist_protocol::wire::{ArchiveHealth, ClusterStatus, PageQuery};
 use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
 use serde::Serialize;
 use serde_json::json;
 
+use super::archive::{describe_archive, find_archive};
 use super::changes::format_change;
 use super::nodes::format_nodes;
 use super::released_scores::fetch_released_scores;
@@ -23,6 +24,7 @@ struct Report {
     released_score: Option<f64>,
     /// Absent if the release before has no score that is comparable with `released_score`.
     previous_released_score: Option<f64>,
+    archive: Option<ArchiveHealth>,
     node_health: Vec<NodeReport>,
     site_problems: Vec<SiteProblem>,
     last_change: Option<Change>,
@@ -49,6 +51,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
     let report = Report {
         released_score,
         previous_released_score,
+        archive: find_archive(&node_health),
         node_health,
         site_problems: site_problems.collect(),
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
@@ -84,7 +87,8 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     if let Some(change) = &report.last_change {
         write!(text, "Last change, {}", format_change(change))?;
     }
-    writeln!(text, "{}\n\n{}", describe_schedule(status.schedule.as_ref()), format_nodes(&report.node_health))?;
+    writeln!(text, "{}", describe_schedule(status.schedule.as_ref()))?;
+    writeln!(text, "{}\n\n{}", describe_archive(report.archive.as_ref()), format_nodes(&report.node_health))?;
     let (roster_size, problem_count) = (status.state.roster_size, report.site_problems.len());
     writeln!(text, "Active sites: {roster_size}. Sites that need attention: {problem_count}.")?;
     if problem_count > 0 {

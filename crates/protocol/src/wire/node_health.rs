@@ -36,6 +36,8 @@ pub struct NodeHealth {
     pub certificate_expires_at_ms: u64,
     /// Present on the leader.
     pub driver_phase: Option<DriverPhase>,
+    /// Present while an archive is attached.
+    pub archive: Option<ArchiveHealth>,
     /// The value of the header `Pessimist-Revision` for a waiver, which then cannot end a later wait.
     pub wait_revision: Option<String>,
 }
@@ -44,6 +46,13 @@ impl NodeHealth {
     pub fn has_problem(&self, kind: NodeProblemKind) -> bool {
         self.problems.iter().any(|problem| problem.kind == kind)
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ArchiveHealth {
+    pub url: String,
+    /// True if nothing is confirmed before it is archived. False until a new or failed archive has caught up.
+    pub is_current: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -69,6 +78,10 @@ pub enum NodeProblemKind {
     TooFewDisks,
     UnreachablePeers,
     WrongClock,
+    /// The archive lacks confirmed changes.
+    ArchiveBehind,
+    /// The node cannot use the archive.
+    ArchiveFailing,
     /// A kind that a newer node sent.
     #[serde(other)]
     Unknown,

@@ -11,19 +11,19 @@ use super::{
     DataDirectory, Database, FaultLatch, LOG_FILE, LogStore, StateMachine, StorageResult, sync_parent_directory,
 };
 
-const ARCHIVE_PREFIX: &str = "consensus.replaced-";
+const REPLACED_PREFIX: &str = "consensus.replaced-";
 /// The blob store deletes the models that the new history does not name.
 const MODEL_DIRECTORY: &str = "blobs/versions";
 
 impl DataDirectory {
-    pub(super) fn has_archive(&self) -> StorageResult<bool> {
+    pub(super) fn has_replaced_state(&self) -> StorageResult<bool> {
         Ok(fs::read_dir(&self.path)?
             .flatten()
-            .any(|entry| entry.file_name().to_string_lossy().starts_with(ARCHIVE_PREFIX)))
+            .any(|entry| entry.file_name().to_string_lossy().starts_with(REPLACED_PREFIX)))
     }
 
     /// Moves the Raft state to a new directory, with hard links to the models.
-    pub fn archive_storage(&self) -> StorageResult<()> {
+    pub fn set_storage_aside(&self) -> StorageResult<()> {
         let state_path = self.get_state_path();
         if !state_path.try_exists()? {
             return Ok(());
@@ -31,7 +31,7 @@ impl DataDirectory {
         if let Err(error) = link_files(&self.path.join(MODEL_DIRECTORY), &state_path.join(MODEL_DIRECTORY)) {
             tracing::warn!(%error, "cannot link the models of the replaced Raft state");
         }
-        let create_path = |number: u64| self.path.join(format!("{ARCHIVE_PREFIX}{number}"));
+        let create_path = |number: u64| self.path.join(format!("{REPLACED_PREFIX}{number}"));
         let path: PathBuf =
             (get_system_time_ms()..).map(create_path).find(|path| !path.exists()).expect("endless range");
         fs::rename(state_path, &path)?;
@@ -62,10 +62,10 @@ fn link_files(source: &Path, destination: &Path) -> std::io::Result<()> {
     pessimist_files::sync_directory(destination)
 }
 
-/// If `directory` is an archive, applies the rest of its log to `ledger_path`, which is a copy of its ledger.
+/// If `directory` has a log, applies the rest of its log to `ledger_path`, which is a copy of its ledger.
 ///
 /// It must run on a thread of a Tokio runtime.
-pub fn apply_archived_log(directory: &Path, ledger_path: &Path) -> Result<(), crate::Error> {
+pub fn apply_stored_log(directory: &Path, ledger_path: &Path) -> Result<(), crate::Error> {
     let log_path = directory.join(LOG_FILE);
     if !log_path.exists() {
         return Ok(());

@@ -1,0 +1,105 @@
+//! Reads an archive with the root's key, for a recovery.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use bytes::Bytes;
+use pessimist_archive::{Error as StoreError, Key, Location, Store};
+use pessimist_ledger::{BlobKind, Hash};
+use pessimist_protocol::pki::BackupKey;
+use pessimist_protocol::runtime::run_blocking;
+
+use super::history::{CLUSTER_ID_OBJECT, EPOCH_PREFIX, Head, History, KEY_OBJECT, Segment};
+use super::state::{Attachment, Mode};
+use super::{ArchiveError, ArchiveResult};
+
+/// The most recent history at a location.
+pub struct ArchiveSource {
+    pub cluster_id: String,
+    location: Location,
+    history: History,
+    head: Head,
+}
+
+impl ArchiveSource {
+    pub async fn open_location(location: &Location, backup_key: &BackupKey) -> ArchiveResult<Self> {
+        let store = Store::open_location(location).await?;
+        let cluster_id = match store.read_object(CLUSTER_ID_OBJECT).await {
+            Err(StoreError::NotFound(_)) => return Err(ArchiveError::Other("no cluster has written to it".into())),
+            result => String::from_utf8_lossy(&result?).into_owned(),
+        };
+        let mut sources = Vec::new();
+        for name in store.list_directories().await? {
+            let directory = store.open_directory(&name);
+            let parse_epoch = |name: &String| name.strip_prefix(EPOCH_PREFIX)?.parse::<u64>().ok();
+            let epochs: BTreeSet<_> = directory.list_directories().await?.iter().filter_map(parse_epoch).collect();
+            if epochs.is_empty() {
+                continue;
+            }
+            let mut key = Key([0; 32]);
+            backup_key.decrypt_stream(&directory.read_object(KEY_OBJECT).await?[..], &mut key.0[..]).map_err(
+                |error| {
+                    ArchiveError::Other(format!("cannot decrypt the key of cluster {cluster_id} in {name}: {error}"))
+                },
+            )?;
+            let attachment = Attachment { location: location.clone(), name, key };
+            for epoch in epochs.into_iter().rev() {
+                let history = History::open_epoch(&attachment, epoch).await?;
+                let listing = history.list_segments().await?;
+                if listing.next_number > 0 {
+                    let damage =
+                        StoreError::Damaged(format!("of segment {} in {}", listing.next_number - 1, attachment.name));
+                    sources.push(Self {
+                        cluster_id: cluster_id.clone(),
+                        location: location.clone(),
+                        history,
+                        head: listing.head.ok_or(damage)?,
+                    });
+                    break;
+                }
+            }
+        }
+        let latest =
+            sources.into_iter().max_by_key(|source| (source.head.cluster.epoch, source.head.state.get_index()));
+        latest.ok_or_else(|| ArchiveError::Other("the cluster has not completed its first copy".into()))
+    }
+
+    /// Whether the cluster's nodes use the URL at which this was opened.
+    pub fn is_at_attached_location(&self) -> bool {
+        self.head.state.attachment.location == self.location
+    }
+
+    /// Whether the cluster applied nothing before it was archived, as far as the archive knows.
+    pub fn is_active(&self) -> bool {
+        self.head.state.mode == Mode::Active
+    }
+
+    pub async fn download_ledger(&self, path: &Path) -> ArchiveResult<()> {
+        let (ledger, path) = (self.history.download_ledger(&self.head, path).await?, path.to_owned());
+        Ok(run_blocking(move || ledger.persist_database(&path).map(drop)).await?)
+    }
+
+    /// Returns the sorted hashes.
+    pub async fn list_models(&self) -> ArchiveResult<Vec<Hash>> {
+        self.history.list_blobs(BlobKind::Model).await
+    }
+
+    /// Returns `None` if there is no valid copy.
+    pub async fn read_blob(&self, hash: Hash) -> ArchiveResult<Option<Bytes>> {
+        self.history.read_blob(hash).await
+    }
+
+    /// Takes the next segment, so that replicas which still run can apply nothing more.
+    pub async fn seal_history(&self) -> ArchiveResult<()> {
+        if self.head.is_sealed {
+            return Ok(());
+        }
+        let head = Head { number: self.head.number + 1, is_sealed: true, ..self.head.clone() };
+        match self.history.create_segment(&Segment { previous: head.state.position, head, entries: Vec::new() }).await {
+            Err(ArchiveError::Store(StoreError::AlreadyExists(_))) => {
+                Err(ArchiveError::Other("a running cluster still writes to it; stop all replicas".into()))
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! On the leader, appends the committed entries to the archive, after the blobs that they name.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use futures::future::{BoxFuture, pending};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, ReadPolicy};
+use pessimist_ledger::{BlobKind, Command, Hash, Queries};
+use pessimist_protocol::runtime::run_blocking;
+use tokio::time::sleep;
+
+use super::control::Leadership;
+use super::history::{Head, History, Listing, Segment, Snapshot, prepare_attachment};
+use super::state::{ArchiveState, Mode};
+use super::{ArchiveError, ArchiveResult};
+use crate::storage::LedgerView;
+use crate::types::Entry;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const BLOB_CONCURRENCY: usize = 4;
+const MAX_SEGMENT_ENTRIES: u64 = 1024;
+/// Reading a small segment takes about as long as reading this much of a snapshot.
+const SEGMENT_COST_BYTES: u64 = 32 << 10;
+/// A snapshot is due when replaying its segments costs more than this, and more than reading the snapshot.
+const MIN_REPLAY_BYTES: u64 = if cfg!(test) { 20 * SEGMENT_COST_BYTES } else { 32 << 20 };
+
+fn list_named_blobs(entries: &[Entry]) -> Vec<(BlobKind, Hash)> {
+    let commands = entries.iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(proposal) => pessimist_ledger::decode_value::<Command>(&proposal.command).ok(),
+        _ => None,
+    });
+    commands.flat_map(|command| command.list_version_blobs()).collect()
+}
+
+/// The step of a compaction that runs beside the appends.
+type Compaction<'a> = BoxFuture<'a, ArchiveResult<Option<Snapshot>>>;
+
+impl Leadership<'_> {
+    /// Returns at the first failure. The next call reads the archive's head again.
+    pub(super) async fn write_archive(&self) -> ArchiveResult<Infallible> {
+        let view = self.session.storage.state_machine.create_view()?;
+        let state = view.get_archive_state()?.expect("the writer runs only with an archive");
+        let history = &History::open_epoch(&state.attachment, self.session.storage.identity.cluster.epoch).await?;
+        let listing = history.list_segments().await?;
+        if listing.head.as_ref().is_some_and(|head| head.is_sealed) {
+            return Err(ArchiveError::Sealed);
+        }
+        // Only a suspension proves that this ledger is complete, and may thus replace what the archive has.
+        let (mut head, mut compaction): (_, Option<Compaction>) = if state.mode == Mode::Suspended {
+            let obsolete_number = listing.head.as_ref().map_or(0, |head| head.snapshot.first_segment);
+            let head = self.begin_history(history, listing, view, state).await?;
+            (head, Some(self.delete_obsolete_objects(history, obsolete_number).boxed()))
+        } else {
+            drop(view);
+            (self.verify_head(listing, state).await?, None)
+        };
+        let (gate, mut probed_at) = (self.session.storage.get_gate(), Instant::now());
+        loop {
+            self.record_progress(&head);
+            if compaction.is_none() && head.replay_bytes > MIN_REPLAY_BYTES.max(head.snapshot.size_bytes) {
+                compaction = Some(self.compact_history(history, head.clone()).boxed());
+            }
+            let append_or_confirm = async {
+                let mut metrics = self.session.raft.metrics();
+                let index = Some(head.state.get_index());
+                let commit = metrics.wait_until(|metrics| metrics.local_committed.map(|id| id.index) > index);
+                tokio::select! {
+                    _ = commit => {}
+                    () = gate.wait_for_read() => {}
+                    () = sleep(PROBE_INTERVAL.saturating_sub(probed_at.elapsed())) => {}
+                }
+                self.record_attempt();
+                if self.get_committed_index() > head.state.get_index() {
+                    return gate.confirm_reads_with(self.append_segment(history, &head, head.number + 1)).await;
+                }
+                gate.confirm_reads_with(history.confirm_head(&head)).await?;
+                if probed_at.elapsed() >= PROBE_INTERVAL {
+                    history.require_segment(head.number).await?;
+                    probed_at = Instant::now();
+                }
+                Ok(head.clone())
+            };
+            let (mut new_head, step) = run_beside(append_or_confirm, &mut compaction).await?;
+            if let Some(snapshot) = step {
+                let obsolete_number = std::mem::replace(&mut new_head.snapshot, snapshot).first_segment;
+                new_head.replay_bytes = 0;
+                self.record_attempt();
+                new_head = self.append_segment(history, &new_head, new_head.number + 1).await?;
+                // The previous snapshot stays for readers that have begun with it.
+                compaction = Some(self.delete_obsolete_objects(history, obsolete_number).boxed());
+            }
+            head = new_head;
+        }
+    }
+
+    /// Returns the archive's head, which must be in the committed log, at or after `applied`.
+    async fn verify_head(&self, listing: Listing, applied: ArchiveState) -> ArchiveResult<Head> {
+        let head = listing.head.filter(|head| head.state.get_index() >= applied.get_index());
+        let head = head.ok_or(ArchiveError::Incomplete)?;
+        let last_index = head.state.get_index().min(self.get_committed_index());
+        let entries = self.session.storage.log.list_entries(applied.get_index() + 1..=last_index);
+        if applied.with_entries(&entries) != head.state {
+            return Err(self.confirm_divergence().await);
+        }
+        if listing.is_complete { Ok(head) } else { Err(ArchiveError::Incomplete) }
+    }
+
+    /// A later leader of the same cluster also writes segments that this node lacks.
+    async fn confirm_divergence(&self) -> ArchiveError {
+        match self.session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await {
+            Ok(_) => ArchiveError::Diverged,
+            Err(_) => ArchiveError::Other("this node no longer leads".into()),
+        }
+    }
+
+    /// Writes a snapshot of `view`, and the first segment that names it.
+    async fn begin_history(
+        &self,
+        history: &History,
+        listing: Listing,
+        view: LedgerView,
+        state: ArchiveState,
+    ) -> ArchiveResult<Head> {
+        if let Some(Head { state: archived, .. }) = &listing.head {
+            let (committed, log_id) = (self.compute_committed_state(state.clone()), archived.position.log_id);
+            let entries = self.session.storage.log.list_entries(log_id.index..=log_id.index);
+            if log_id.index > committed.get_index()
+                || archived.changed_index > committed.changed_index
+                || entries.iter().any(|entry| entry.log_id != log_id)
+            {
+                return Err(self.confirm_divergence().await);
+            }
+        }
+        prepare_attachment(&state.attachment, &self.node.config.credentials).await?;
+        let (number, membership) = (listing.next_number, view.get_applied_state()?.last_membership);
+        let snapshot = self.write_snapshot(history, view, number).await?;
+        let (cluster, membership) = (self.session.storage.identity.cluster, membership.membership().clone());
+        let start = Head { number, cluster, state, membership, snapshot, replay_bytes: 0, is_sealed: false };
+        self.append_segment(history, &start, number).await
+    }
+
+    /// Writes the committed entries after `previous` as segment `number`.
+    async fn append_segment(&self, history: &History, previous: &Head, number: u64) -> ArchiveResult<Head> {
+        let (storage, first_index) = (&self.session.storage, previous.state.get_index() + 1);
+        let last_index = self.get_committed_index().min(first_index + MAX_SEGMENT_ENTRIES - 1);
+        let entries = storage.log.list_entries(first_index..=last_index);
+        if first_index + (entries.len() as u64) <= last_index {
+            return Err(ArchiveError::Other("it is further behind than the log reaches".into()));
+        }
+        let blob_bytes = self.write_blobs(history, list_named_blobs(&entries)).await?;
+        let mut head = Head { number, cluster: storage.identity.cluster, ..previous.clone() };
+        let mut entry_bytes = 0;
+        for entry in &entries {
+            head.state.apply_entry(entry);
+            match &entry.payload {
+                EntryPayload::Membership(membership) => head.membership = membership.clone(),
+                EntryPayload::Normal(proposal) => entry_bytes += proposal.command.len() as u64,
+                EntryPayload::Blank => {}
+            }
+        }
+        // No reader needs a replaced merge state, but only a compaction deletes it.
+        head.replay_bytes += SEGMENT_COST_BYTES.max(entry_bytes + blob_bytes / 8);
+        let segment = Segment { head, previous: previous.state.position, entries };
+        history.create_segment(&segment).await?;
+        Ok(segment.head)
+    }
+
+    /// Returns the number of bytes written.
+    async fn write_blobs(&self, history: &History, blobs: Vec<(BlobKind, Hash)>) -> ArchiveResult<u64> {
+        let write_blob = |(kind, hash)| async move {
+            let Some(bytes) = self.blob_source.load_blob(hash).await.map_err(ArchiveError::Other)? else {
+                tracing::warn!(%hash, "the archive omits a blob that the replicas have lost");
+                return Ok(0);
+            };
+            let size_bytes = bytes.len() as u64;
+            history.write_blob(kind, hash, bytes).await.map(|()| size_bytes)
+        };
+        let sizes = stream::iter(blobs).map(write_blob).buffer_unordered(BLOB_CONCURRENCY);
+        sizes.try_fold(0, |total, size_bytes| async move { Ok(total + size_bytes) }).await
+    }
+
+    async fn write_snapshot(&self, history: &History, view: LedgerView, first_segment: u64) -> ArchiveResult<Snapshot> {
+        let archived: HashSet<_> = history.list_blobs(BlobKind::Model).await?.into_iter().collect();
+        let (view, blobs) = run_blocking(move || {
+            let models = view.list_blobs(BlobKind::Model, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
+            let models = models.filter(|hash| !archived.contains(hash)).map(|hash| (BlobKind::Model, hash));
+            let merge_state = view.get_state()?.merge_state.map(|hash| (BlobKind::MergeState, hash));
+            ArchiveResult::Ok((view, merge_state.into_iter().chain(models).collect()))
+        })
+        .await?;
+        self.write_blobs(history, blobs).await?;
+        history.write_snapshot(view, first_segment).await
+    }
+
+    async fn compact_history(&self, history: &History, head: Head) -> ArchiveResult<Option<Snapshot>> {
+        let index = head.state.get_index();
+        self.node.status.subscribe().wait_for(|status| status.applied_index >= index).await.ok();
+        let view = self.session.storage.state_machine.create_view()?;
+        self.write_snapshot(history, view, head.number + 1).await.map(Some)
+    }
+
+    async fn delete_obsolete_objects(&self, history: &History, first_segment: u64) -> ArchiveResult<Option<Snapshot>> {
+        // The listing comes first, so that the ledger or the log names each listed merge state that is still needed.
+        let mut merge_states = history.list_blobs(BlobKind::MergeState).await?;
+        let (storage, view) = (&self.session.storage, self.session.storage.state_machine.create_view()?);
+        let first_index = view.get_applied_state()?.last_log_id.map_or(0, |log_id| log_id.index);
+        let named = list_named_blobs(&storage.log.list_entries(first_index..=u64::MAX));
+        let current = view.get_state()?.merge_state;
+        drop(view);
+        merge_states.retain(|&hash| Some(hash) != current && !named.contains(&(BlobKind::MergeState, hash)));
+        history.delete_objects(first_segment, merge_states).await.map(|()| None)
+    }
+}
+
+/// Runs `append` to its end, and `compaction` meanwhile. Returns the snapshot too, if that step has ended.
+async fn run_beside(
+    append: impl Future<Output = ArchiveResult<Head>>,
+    compaction: &mut Option<Compaction<'_>>,
+) -> ArchiveResult<(Head, Option<Snapshot>)> {
+    let mut snapshot = None;
+    let run_step = async {
+        while let Some(step) = compaction {
+            match step.await {
+                Ok(result) => (snapshot, *compaction) = (result, None),
+                // Appends need no compaction, and the next one is due at once.
+                Err(error) => {
+                    tracing::warn!(%error, "cannot compact the archive");
+                    *compaction = Some(sleep(12 * PROBE_INTERVAL).map(|()| Ok(None)).boxed());
+                }
+            }
+        }
+        pending::<Infallible>().await
+    };
+    let head = tokio::select! {
+        result = append => result?,
+        never = run_step => match never {},
+    };
+    Ok((head, snapshot))
+}

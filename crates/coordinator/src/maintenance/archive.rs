@@ -1,0 +1,57 @@
+//! Runs the archive's writer, and gives it the blobs that log entries name.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use pessimist_consensus::BlobSource;
+use pessimist_ledger::Hash;
+use pessimist_protocol::wire::ErrorCode;
+
+use crate::blob::BlobKey;
+use crate::error::Error;
+use crate::state::Coordinator;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl BlobSource for Coordinator {
+    /// A blob counts as lost if a majority of the voters has no copy, since a majority has stored it.
+    fn load_blob(&self, hash: Hash) -> BoxFuture<'_, Result<Option<Bytes>, String>> {
+        let key = BlobKey::for_version(hash);
+        async move {
+            if let Ok(blob) = self.blobs.read_blob(key, &self.read_buffers).await {
+                return Ok(Some(blob.bytes));
+            }
+            // A new leader cannot read its ledger before it has archived its predecessor's last entries.
+            let voters = self.consensus.get_status().get_voters();
+            let download_blob = |peer: Arc<crate::peers::Peer>| async move { peer.download_blob(key).await };
+            let mut replies: FuturesUnordered<_> =
+                voters.iter().map(|voter| download_blob(self.peers.get_member_peer(voter))).collect();
+            let mut causes = Vec::new();
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(bytes) if Hash::digest_bytes(&bytes) == hash => return Ok(Some(bytes)),
+                    reply => causes.extend(reply.err()),
+                }
+            }
+            if 2 * causes.iter().filter(|cause| cause.get_code() == ErrorCode::NotFound).count() > voters.len() {
+                return Ok(None);
+            }
+            Err(Error::from_causes(ErrorCode::Unavailable, &format!("cannot get blob {hash}"), &causes).to_string())
+        }
+        .boxed()
+    }
+}
+
+pub async fn maintain_archive(coordinator: Arc<Coordinator>) {
+    let attach_first_archive = async {
+        let Some(location) = &coordinator.config.initial_archive else { return };
+        while coordinator.consensus.attach_first_archive(location).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    };
+    tokio::join!(attach_first_archive, coordinator.consensus.maintain_archive(&*coordinator));
+}

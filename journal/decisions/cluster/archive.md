@@ -1,0 +1,46 @@
+# An archive decides what the history is
+
+## Problem
+
+Three replicas cannot tolerate both a silent replica and an old disk. A rebooted replica cannot know that its disk is current, so it waited for all others.
+Exclusions and waivers ended that wait by guessing, and five open bugs lost data through the guesses. Backups were manual.
+
+## Decision
+
+- **The gate is at `apply`.** No node applies an entry before it is in segment n, which can be created only once. Every ledger is then a prefix of one history,
+  whatever Raft forgets. The leader sends the archived position with each append, and a follower verifies it by a hash over the entries: a leader that
+  resumes from a memory snapshot can give two entries one log ID.
+- **A blocked majority rebuilds.** Each node brings its ledger to the archive's head, and joins a Raft cluster whose ID is a hash of that head. The first cluster to
+  create the next segment wins. Members of any other see it commit, and join as after a disk loss. Node IDs stay, so the holders of pending uploads do too.
+- **Suspension has two entries.** `Suspending` forbids rebuilds at each node that stores it. `Suspended` is proposed when every voter has the first, so each
+  majority with at most f bad disks has a witness. The leader then writes a new snapshot, follows the log, and proposes `Active`.
+- **A read asks whether segment n+1 exists.** Otherwise a resumed leader and a lagging follower would answer from their own history.
+- **Compaction needs no tombstones.** It deletes a snapshot before its segments, and each write checks that its snapshot exists.
+- **The key is in the replicated state,** since replicas must read the archive. The archive has it encrypted for the root.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Gate the acknowledgement, not `apply` | Long polls read the ledger without a barrier, and a forked ledger could not be repaired from segments. |
+| Gate the leader's log write, in parallel with replication | Two followers commit without it, and the archive would hold uncommitted entries. |
+| A seal as the first step of a rebuild, as in the first design | A seal and a suspension that begin together deadlock a connected cluster. Without it, the new cluster's first segment is the seal. |
+| Use the archive as a fence in the same Raft cluster | An old disk without the suspension would vote in a cluster that Raft alone protects. |
+| One entry for a suspension | A late segment can archive it before all voters have it, and a new leader cannot tell whether they had. |
+| Suspend with a majority | That majority and one that rebuilds can share only an old disk. |
+| One `head` object with `If-Match` | `object_store` does not implement it for directories. |
+| Resume from the log after a short outage | A second path beside the snapshot, which also repairs an emptied or outdated archive. |
+
+## What went wrong
+
+- The first run with real agents stalled after a rebuild: an upload was only on the old disk and on the dead replica, and the round waited for it. With an archive,
+  such an upload is now rejected as `bytes_lost`.
+- A write to a directory archive would have created its missing root, and so filled the disk below a missing mount.
+- A rebuilt sole replica still waited for the removed replicas in its configuration.
+
+## Limits
+
+- With the archive and one replica both silent, the others wait. In one history both are dead. In the other, they have continued with an old disk of a running
+  replica, from a memory snapshot or a second copy.
+- While suspended, the cluster has the guarantees of one without an archive, for the smallest membership since the archive was last written.
+- An archive that failed cannot know it. If all replicas are lost then, a recovery continues the numbers unless a reporting site has seen later ones.
