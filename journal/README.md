@@ -51,6 +51,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [log-import](decisions/import/log-import.md): Log import
 - [resampler](decisions/import/resampler.md): One resampler on a fixed grid
 - [signal-contracts](decisions/import/signal-contracts.md): Contracts instead of run-time guesses
+- [sources-and-units](decisions/import/sources-and-units.md): Sources and units come from a file's structure
 
 ## Decisions: supervisor
 
@@ -129,8 +130,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
-- [jitter-loses-transitions](bugs/open/bug-jitter-loses-transitions.md): A fine log with jitter loses transitions (open)
-- [legend-unit-ignored](bugs/open/bug-legend-unit-ignored.md): A unit in some legends is ignored (open)
 - [lost-task-files-are-not-reported](bugs/open/bug-lost-task-files-are-not-reported.md): Nothing reports the task files that a recovery lost (open)
 - [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
@@ -153,7 +152,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
 - [recovery-with-only-the-root](bugs/open/bug-recovery-with-only-the-root.md): `recover` with only `root` does not refuse a working cluster (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
-- [repeated-meter-failures-count-as-rests](bugs/open/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures count as rests (open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
@@ -164,7 +162,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [rotation-hides-reverted-disks](bugs/open/bug-rotation-hides-reverted-disks.md): A rotation hides reverted disks (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
-- [short-gaps-end-held-setpoints](bugs/open/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour end held setpoints (open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
@@ -172,8 +169,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
-- [two-meters-merge-under-unknown-column](bugs/open/bug-two-meters-merge-under-unknown-column.md): Two meters are merged if their column has an unknown name (open)
-- [unused-column-refuses-log](bugs/open/bug-unused-column-refuses-log.md): A column that the task does not use refuses a log (partly open)
 - [upgraded-fleet-keeps-old-policy](bugs/open/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet keeps its old release, and saves less (open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
@@ -469,6 +464,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [init-header-offset](bugs/fixed/import/bug-init-header-offset.md): `init` refused a time column whose name has an offset
 - [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
 - [irregular-summed-feed-hides-loss](bugs/fixed/import/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss
+- [jitter-loses-transitions](bugs/fixed/import/bug-jitter-loses-transitions.md): A fine log with jitter lost transitions
+- [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
 - [local-aborts-on-one-site-config](bugs/fixed/import/bug-local-aborts-on-one-site-config.md): One site's missing constant stopped a local night
@@ -493,6 +490,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
 - [relative-seconds-read-as-days](bugs/fixed/import/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days
 - [renamed-series-column-breaks-derivation](bugs/fixed/import/bug-renamed-series-column-breaks-derivation.md): A renamed series column stops the derivation
+- [repeated-meter-failures-count-as-rests](bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md): Repeated meter failures counted as rests
 - [repeated-row-in-autumn-hour-misdated](bugs/fixed/import/bug-repeated-row-in-autumn-hour-misdated.md): Resent rows in the first autumn hour were dated an hour late
 - [restart-widens-shared-columns](bugs/fixed/import/bug-restart-widens-shared-columns.md): The agent's own restart on a partly written site.toml widened `shared_columns`
 - [resting-constraint-declined](bugs/fixed/import/bug-resting-constraint-declined.md): A working constraint that stays at 0 is declined as frozen
@@ -505,6 +503,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-setpoint-tag](bugs/fixed/import/bug-shared-setpoint-tag.md): A setpoint that was also a sensor was recorded one step late (shared-setpoint-tag-records-previous-action)
 - [shared-tag](bugs/fixed/import/bug-shared-tag.md): A sensor that also gives the reward was recorded one step early (shared-tag-records-next-reading)
 - [short-gap-shifts-import-grid](bugs/fixed/import/bug-short-gap-shifts-import-grid.md): One missing row moved all later rows of a fine export off the multiples of the step
+- [short-gaps-end-held-setpoints](bugs/fixed/import/bug-short-gaps-end-held-setpoints.md): Gaps of half an hour ended held setpoints
 - [signed-sensor-dead-at-zero-kept](bugs/fixed/import/bug-signed-sensor-dead-at-zero-kept.md): A signed sensor that is dead at 0 is kept
 - [site-backup-cannot-be-restored](bugs/fixed/import/bug-site-backup-cannot-be-restored.md): `restore` refused a site's archive that `backup` had written
 - [slow-import-delays-its-retry](bugs/fixed/import/bug-slow-import-delays-its-retry.md): One slow import delayed the next beyond a test's timeout
@@ -517,8 +516,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [swapped-dates-in-daily-workbooks](bugs/fixed/import/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day
 - [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)
 - [trial-continues-on-zero-reward](bugs/fixed/import/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0
+- [two-meters-merge-under-unknown-column](bugs/fixed/import/bug-two-meters-merge-under-unknown-column.md): Two meters were merged if their column had an unknown name
 - [two-minute-feed-hides-metered-loss](bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured
 - [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent
+- [unused-column-refuses-log](bugs/fixed/import/bug-unused-column-refuses-log.md): A column that the task does not use refused a log
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
 - [wrong-column](bugs/fixed/import/bug-wrong-column.md): A value came from another tag's column, or from a cut row
 - [zone-label-read-as-fixed-offset](bugs/fixed/import/bug-zone-label-read-as-fixed-offset.md): A zone's label in the time column's name was read as a fixed offset

@@ -7,11 +7,11 @@ Only the first row's old check was run on the new code. The commit is e27f795 un
 
 | Test | Old | New | State |
 |---|---|---|---|
-| `jitter_of_over_half_the_row_interval_is_no_missing_row` | 90 transitions without a key | 75; 90 with twice the tolerance | Restored as an expected failure; [open](../bugs/open/bug-jitter-loses-transitions.md) |
-| `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions` | At least 195 | 181 | The same bug |
-| The property test of `row_agreement.rs`, and `rows_have_the_same_derived_observations_as_import_in_every_layout` | Local times cross the repeated autumn hour | They start a day later or earlier | Open. The new autumn tests check times, but not lags, rewards or restarts in that hour |
-| `a_live_feed_tells_the_two_autumn_hours_apart` | Wide and long layouts, at three step lengths | Only the wide one | Open. The long layout is tested only at 300 s |
-| `a_live_feed_whose_interval_does_not_divide_the_step_has_rewards` | Each reward within 0.01 of -20, also at a reset | The mean within 0.6, and each one negative | Open. No single reward is bounded |
+| `jitter_of_over_half_the_row_interval_is_no_missing_row` | 90 transitions without a key | 75; 90 with twice the tolerance | Restored; [fixed](../bugs/fixed/import/bug-jitter-loses-transitions.md) |
+| `a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions` | At least 195 | 181 | Restored; the same bug |
+| The property test of `row_agreement.rs`, and `rows_have_the_same_derived_observations_as_import_in_every_layout` | Local times cross the repeated autumn hour | They start a day later or earlier | Restored. A restarted feed now resends from two lines before that hour, where it was one, since a feed that starts in it is declined |
+| `a_live_feed_tells_the_two_autumn_hours_apart` | Wide and long layouts, at three step lengths | Only the wide one | Restored. It found a bug: a constant tag's line in the second hour passed for a resend. Such a line now waits for the other tags |
+| `a_live_feed_whose_interval_does_not_divide_the_step_has_rewards` | Each reward within 0.01 of -20, also at a reset | The mean within 0.6, and each one negative | Replaced. `each_reward_of_such_a_feed_is_that_of_its_own_interval` bounds each within 0.01 of its real interval's cost, also at a reset. A slow meter is still bounded only in the mean |
 | `retry_only_under_the_fleet_check_resets_an_optional_sensor…` (abb287a) | Two rounds; the sensor still has an effect | One round; a weight is not 0 | Open. The workload and the assertion both changed |
 | `a_policys_rows_do_not_lower_the_constant` (27077da) | A policy's rows leave a soft sensor's calibration unchanged | Deleted | Open. aa630c7 restored the behavior without a test |
 

@@ -8,7 +8,7 @@ use crate::contracts::{propose_amount_interval, propose_grid_offset};
 use crate::diagnosis::{find_fine_reward_interval, is_finer_than_step};
 use crate::format::Duplicates;
 use crate::read::ambiguity::{check_daylight_saving, check_year_order};
-use crate::read::sources::check_interleaved_readings;
+use crate::read::sources::check_sources;
 use crate::read::{LostUpdate, MAX_ROW_COUNT, Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
 use crate::resample::{Convention, Grid, HeldValues, Resampler, append_step};
@@ -69,6 +69,7 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
         mut policy_times,
         lost_updates,
         has_empty_file,
+        label_columns,
         undecodable_files,
         local_period,
         zoned_period,
@@ -80,6 +81,8 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
     policy_times.sort_unstable();
     let (order, mut all_series) = sort_rows(&table, series_indexes, &series_names);
     table.permute_rows(&order);
+    check_sources((&table, &all_series), (&order, &origins), &label_columns, settings, &mut report);
+    drop(label_columns);
     let get_file_index = |row: usize| origins.get_file_index(order[row]);
     let fine_reward_interval_seconds = find_fine_reward_interval(&table, &all_series, settings, get_file_index);
     let coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
@@ -90,7 +93,6 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
             ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
         })?;
     drop(order);
-    check_interleaved_readings(&table, &all_series, &is_exported, settings, &mut report);
     if let Some(file_name) = two_digit_year_file {
         for series in &all_series {
             check_year_order(&table.timestamps[series.rows.clone()], &file_name, settings, &mut report);

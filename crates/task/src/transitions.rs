@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crate::align::AlignedRows;
 use crate::constraint_formulas::find_constraint_formulas;
+use crate::diagnosis::is_finer_than_step;
 use crate::report::convert_timestamp;
 use crate::safe_ranges::find_safe_ranges;
 use crate::schema::{INVALID, OUT_OF_RANGE, Schema, Slot};
@@ -16,7 +17,8 @@ use crate::{ActionLimits, Bounds, ImportReport, Log, LoggedConstraint, OmittedSt
 const MAX_OUT_OF_RANGE_MICROSECONDS: i64 = 86_400_000_000;
 
 pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {
-    let mut omitted_steps = list_omitted_steps(&rows, settings);
+    let tolerance = compute_step_tolerance(&rows, settings);
+    let mut omitted_steps = list_omitted_steps(&rows, tolerance, settings);
     let AlignedRows { mut table, chains, series_names, policy_times, mut report, is_absent, proposal, .. } = rows;
     let schema = &settings.schema;
     let history_step_count = settings.schema.count_history_steps().into_iter().max().unwrap_or(0);
@@ -27,7 +29,7 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
         let mut is_segment_open = false;
         for row in chain.rows.clone() {
             let is_terminal = table.is_terminal(row);
-            let has_successor = has_successor(&table, row, &chain.rows, settings);
+            let has_successor = has_successor(&table, row, &chain.rows, tolerance, settings);
             let marker = (is_terminal || has_successor).then(|| find_marker(&table, row, is_terminal, schema));
             match marker {
                 None => {
@@ -151,14 +153,22 @@ pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportR
     (log, report)
 }
 
+/// Returns the largest error of a step's length, in microseconds. Rows that are finer than the step seldom lie exactly one
+/// step apart, so the error may reach 5% of a step, but not the interval of a missing row.
+fn compute_step_tolerance(rows: &AlignedRows, settings: &Settings) -> i64 {
+    let interval = rows.row_interval_seconds.filter(|&seconds| is_finer_than_step(seconds, settings.task.step_seconds));
+    let jitter = interval.map_or(0, |seconds| (0.75e6 * seconds) as i64);
+    jitter.min(settings.step_microseconds / 20).max(settings.tolerance_microseconds)
+}
+
 /// Returns true if the next step of `chain` starts one step after `row`. A longer or shorter one is not trained on.
-fn has_successor(table: &Table, row: usize, chain: &Range<usize>, settings: &Settings) -> bool {
+fn has_successor(table: &Table, row: usize, chain: &Range<usize>, tolerance: i64, settings: &Settings) -> bool {
     let get_error = || table.timestamps[row + 1] - table.timestamps[row] - settings.step_microseconds;
-    row + 1 < chain.end && get_error().abs() <= settings.tolerance_microseconds
+    row + 1 < chain.end && get_error().abs() <= tolerance
 }
 
 /// The steps' series indexes are those of `rows`.
-fn list_omitted_steps(rows: &AlignedRows, settings: &Settings) -> Vec<OmittedStep> {
+fn list_omitted_steps(rows: &AlignedRows, tolerance: i64, settings: &Settings) -> Vec<OmittedStep> {
     let (table, schema) = (&rows.table, &settings.schema);
     let constraints = schema.constraint_slots.iter().zip(&settings.constraint_bounds);
     let constraints: Vec<_> =
@@ -173,7 +183,7 @@ fn list_omitted_steps(rows: &AlignedRows, settings: &Settings) -> Vec<OmittedSte
                 *run = row..row + (row..chain.rows.end).take_while(is_out_of_range).count();
             }
             let is_terminal = table.is_terminal(row);
-            let marker = (is_terminal || has_successor(table, row, &chain.rows, settings))
+            let marker = (is_terminal || has_successor(table, row, &chain.rows, tolerance, settings))
                 .then(|| find_marker(table, row, is_terminal, schema));
             let running = schema.running_slot.map_or(1.0, |slot| table.get_value(row, slot));
             let is_affected = marker == Some(Some(OUT_OF_RANGE as f32)) || runs.iter().any(|run| run.contains(&row));

@@ -21,8 +21,8 @@ interpolated between updates in one place, and a row lists the earlier steps who
 
 | Log | Before | Now |
 |---|---|---|
-| A row every 10 s, stamped 0 to 6 s late, 100 steps | At least 90 | 75, or 91 with `timestamp_tolerance_seconds = 6` |
-| A row every minute, with jitter beyond the tolerance, 200 steps | At least 195 | 181 |
+| A row every 10 s, stamped 0 to 6 s late, 100 steps | At least 90 | 75 at first; [at least 90 again](../../bugs/fixed/import/bug-jitter-loses-transitions.md) |
+| A row every minute, with jitter beyond the tolerance, 200 steps | At least 195 | 181 at first; at least 195 again |
 | A slow counter that restarts daily, 2,880 steps | 2,500 | About 1,800 |
 
 The steps before a slow counter's first update and after its last have no reward. In a feed whose interval does not divide the step,

@@ -20,14 +20,15 @@ input is refused with the key that settles it.
 
 - A stored contract does not learn a new kind of rest, such as a boiler's first summer. Its rows are dropped and declined, with the
   key to set. Deleting `signals.json` proposes again.
-- A gap of over four steps ends every hold. That limit was an hour, which kept a setpoint of 70 for 90 after 30 lost minutes.
+- A gap of over four steps ends every hold, unless [the logger often pauses](../../bugs/fixed/import/bug-short-gaps-end-held-setpoints.md). That limit was an hour, which kept a setpoint of 70 for 90 after 30 lost minutes.
 - An export of changes that has files only on weekdays needs `export_period = "none"`.
 - A live feed with unevenly spaced amounts needs `interval_seconds`. Without it, its rewards are unknown.
 - A site policy from before the contracts has none, so until the next night only the supervisor checks single sensors.
 - A sensor that jumps to 0 and stays there to the end of its first log counts as frozen, since no run has ended.
 - A feed that breaks its contract is declined until that is declared: a meter that turns hourly gets 8% of its advice.
-- Five rows of `crates/advice/src/sensors/max_errors.txt` rose, and 15 fell. A sensor that is fine in the log and has 0.5 K live is wrongly declined in 335 of 4,032
-  steps, against 152. One that is logged every 12 steps and is fine live is found frozen after 224 steps, against 70.
+- Five rows of `crates/advice/src/sensors/max_errors.txt` rose at first, and are back at the limits of 0.3.0. A sensor that is fine in the log and has 0.5 K live was wrongly
+  declined in 335 of 4,032 steps, against 152. So a proposed limit is at least 288 steps while the feed is evidently coarse, and its freeze is found after 99 steps instead of 59.
+  A fine sensor that is logged every 12 steps gets the limit of 72 steps.
 
 **Not built.**
 

@@ -17,6 +17,9 @@ use crate::{ImportReport, SignalContract, Signals, WarningKind};
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 /// Without `max_gap_seconds`, this is the longest gap that ends no hold, such as a logger's restart.
 const MAX_GAP_STEP_COUNT: i64 = 4;
+/// A logger that pauses this often within its files has lost no export. Its pauses may last up to an hour.
+const MIN_PAUSE_COUNT: usize = 3;
+const MAX_PAUSE_MICROSECONDS: i64 = 3_600_000_000;
 /// An export that starts each file with the current values may stamp them this late.
 const MAX_START_DELAY_MICROSECONDS: i64 = 60_000_000;
 
@@ -126,16 +129,29 @@ impl Coverage {
     pub fn propose_contracts(&self, has_empty_file: bool, settings: &Settings, proposal: &mut Signals) {
         let files = self.gap_fields.first().map_or(Vec::new(), |&index| self.list_export_files(index));
         let file_duration = files.iter().map(|file| file.period.1 - file.period.0).min().unwrap_or(0);
+        let is_inside_file =
+            |(start, end): Period| files.iter().any(|file| file.period.0 <= start && end <= file.period.1);
         // A gap between two files that could hold a third is a lost export, even if that recurs.
         let is_stop = |&&(start, end): &&Period| {
-            let is_inside_file = files.iter().any(|file| file.period.0 <= start && end <= file.period.1);
             let is_long = end - start > MAX_GAP_STEP_COUNT * settings.step_microseconds;
-            is_long && (is_inside_file || end - start < file_duration) && is_recurring((start, end), &self.gaps)
+            is_long
+                && (is_inside_file((start, end)) || end - start < file_duration)
+                && is_recurring((start, end), &self.gaps)
         };
         let stop_seconds = self.gaps.iter().filter(is_stop).map(|(start, end)| (end - start) as f64 / 1e6);
         let range = stop_seconds.clone().reduce(f64::min).zip(stop_seconds.reduce(f64::max));
         let range = range.map(|(shortest, longest)| [(0.9 * shortest).floor(), (1.1 * longest).ceil()]);
         proposal.stop_seconds = proposal.stop_seconds.or(range);
+        let step = settings.step_microseconds;
+        let is_pause = |&&(start, end): &&Period| {
+            (MAX_GAP_STEP_COUNT * step + settings.tolerance_microseconds + 1..=MAX_PAUSE_MICROSECONDS + step)
+                .contains(&(end - start))
+                && is_inside_file((start, end))
+        };
+        let pause_seconds = self.gaps.iter().filter(is_pause).map(|(start, end)| ((end - start) as f64 / 1e6).ceil());
+        if pause_seconds.clone().count() >= MIN_PAUSE_COUNT {
+            proposal.max_gap_seconds = pause_seconds.chain(proposal.max_gap_seconds).reduce(f64::max);
+        }
 
         for index in list_held_fields(settings).filter(|_| !has_empty_file) {
             let name = &settings.schema.fields[index].name;

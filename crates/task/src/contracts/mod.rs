@@ -22,6 +22,8 @@ use crate::{SignalKind, Signals, Task};
 
 /// Six hours of five-minute steps.
 pub(crate) const FROZEN_STEP_COUNT: usize = 72;
+/// A constraint's sensor that is coarse, or rarely changes, may exceed its longest logged run by this many steps.
+const COARSE_CONSTRAINT_STEP_COUNT: usize = 4 * FROZEN_STEP_COUNT;
 /// Without `max_constant_seconds`, a counter is frozen after this many of its intervals.
 const COUNTER_TIMEOUT_FACTOR: i64 = 4;
 
@@ -39,6 +41,8 @@ pub(crate) struct Contract {
     pub is_known: bool,
     /// `i64::MAX` if there is no limit.
     pub max_constant_microseconds: i64,
+    /// If that limit is only proposed: the resolution from which a feed is too coarse for it.
+    min_coarse_change: Option<f64>,
     pub rests_at: Vec<f32>,
     rests_when: Option<Field>,
     pub counter: Option<Counter>,
@@ -86,10 +90,18 @@ pub(crate) fn find_unconfirmed_key(proposal: &Signals, settings: &Settings) -> O
         let [declared, contract] = [&settings.declared_signals, &signals].map(|signals| signals.get_contract(name));
         let is_slow = contract.kind == Some(SignalKind::Counter)
             && contract.interval_seconds.is_some_and(|seconds| seconds > settings.task.step_seconds);
+        let interval = contract.interval_seconds.unwrap_or(settings.task.step_seconds);
+        let has_long_rests = contract.kind == Some(SignalKind::Counter)
+            && contract.max_constant_seconds.is_some_and(|seconds| {
+                seconds
+                    > (COUNTER_TIMEOUT_FACTOR as f64 * interval)
+                        .max(FROZEN_STEP_COUNT as f64 * settings.task.step_seconds)
+            });
         let key = match () {
             () if settings.fields[index].keeps_suspect_values => return None,
             () if contract.rests_at != declared.rests_at => "rests_at",
             () if contract.rests_when != declared.rests_when => "rests_when",
+            () if has_long_rests && declared.max_constant_seconds.is_none() => "max_constant_seconds",
             () if is_slow && declared.interval_seconds.is_none() => "interval_seconds",
             () => return None,
         };
@@ -121,7 +133,9 @@ impl Contracts {
             let timeout = counter.map(|counter| counter.interval_microseconds.saturating_mul(COUNTER_TIMEOUT_FACTOR));
             let limit = entry.max_constant_seconds.map(convert_seconds).or(timeout);
             let rests_when = entry.rests_when.as_ref();
+            let is_proposed = settings.declared_signals.get_contract(&field.name).max_constant_seconds.is_none();
             Contract {
+                min_coarse_change: (is_proposed && counter.is_none()).then_some(0.002 * (field.max - field.min)),
                 field_index,
                 slot: field.slot,
                 is_known: signals.columns.contains_key(&field.name) || is_exempt,

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Contract, Contracts, Counter, FROZEN_STEP_COUNT};
+use super::{COARSE_CONSTRAINT_STEP_COUNT, Contract, Contracts, Counter, FROZEN_STEP_COUNT};
 use crate::schema::{Field, INVALID, Slot};
 use crate::settings::Settings;
 use crate::table::Table;
 
 /// A counter is stuck behind a noisy transmitter after this many decreases near one reading.
 const NOISE_DECREASE_COUNT: usize = 8;
+/// A feed is coarser than its log after this many runs that end in a large change, unless a fine change lies between.
+const MIN_COARSE_CHANGE_COUNT: usize = 6;
 /// The limit for a feed whose sensors may each be constant for any time.
 const COARSE_FEED_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
 
@@ -57,6 +59,9 @@ pub(crate) struct SignalState {
     noise_origin: f64,
     /// The remaining steps in which a difference reaches back to a counter's discontinuity.
     discontinuity_step_count: usize,
+    /// The size of the latest change, and the count for [`MIN_COARSE_CHANGE_COUNT`].
+    latest_change: f32,
+    coarse_change_count: usize,
 }
 
 pub(crate) fn is_switched_off(setpoint: &Field, steps: &Table, row: usize) -> bool {
@@ -72,7 +77,10 @@ impl SignalState {
     /// Returns true if the run of equal readings has exceeded its limit. A counter's first reading is still an update.
     fn is_frozen(&self, contract: &Contract, settings: &Settings) -> bool {
         let step_count = self.row_count.saturating_sub(contract.counter.is_some().into());
-        step_count as i64 * settings.step_microseconds >= contract.max_constant_microseconds
+        let is_coarse = self.coarse_change_count >= MIN_COARSE_CHANGE_COUNT;
+        let min_step_count = if is_coarse { COARSE_CONSTRAINT_STEP_COUNT } else { 0 };
+        step_count >= min_step_count
+            && step_count as i64 * settings.step_microseconds >= contract.max_constant_microseconds
             || self.noise_count >= NOISE_DECREASE_COUNT
     }
 
@@ -98,6 +106,13 @@ impl SignalState {
         (self.value_bits, self.newest_microseconds) = (Some(value.to_bits()), Some(time));
         if let Some(counter) = contract.counter {
             self.check_change(counter, [previous, value], elapsed, contract.slot, settings);
+        }
+        let change = (value - previous).abs() as f32;
+        if let Some(min_change) = contract.min_coarse_change.filter(|_| change > 0.0) {
+            let has_same_size = (change - std::mem::replace(&mut self.latest_change, change)).abs() < 0.01 * change;
+            let is_coarse = f64::from(change) >= min_change && (has_same_size || self.row_count > 1);
+            self.coarse_change_count =
+                if is_coarse { self.coarse_change_count + usize::from(self.row_count > 1) } else { 0 };
         }
         if value != previous || self.is_resting(contract, steps, (first_row, row), settings) {
             self.row_count = 0;

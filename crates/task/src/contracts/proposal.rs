@@ -5,7 +5,7 @@ use std::ops::Range;
 use pessimist_stats::{compute_correlation, compute_mean, compute_quantile};
 
 use super::monitor::is_restart;
-use super::{COUNTER_TIMEOUT_FACTOR, FROZEN_STEP_COUNT};
+use super::{COARSE_CONSTRAINT_STEP_COUNT, COUNTER_TIMEOUT_FACTOR, FROZEN_STEP_COUNT};
 use crate::align::AlignedRows;
 use crate::constants::round_estimate;
 use crate::derive::derive_fields;
@@ -19,10 +19,12 @@ use crate::{Role, SignalContract, SignalKind, Signals};
 
 /// The weather changes within this many steps, even by a coarse reading.
 const COARSE_WEATHER_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
-/// A constraint's sensor that is coarse, or rarely changes, may exceed its longest logged run by this many steps.
-const COARSE_CONSTRAINT_STEP_COUNT: usize = 4 * FROZEN_STEP_COUNT;
 /// A counter's `max_increase` is this many of its largest sustained increases, which covers another season.
 pub(super) const MAX_INCREASE_FACTOR: f64 = 20.0;
+/// Fewer constant periods than this may be repeated failures.
+const MIN_REST_COUNT: usize = 10;
+/// A counter with less of the cost must not delay the measurement of the other costs until its next update.
+const MIN_MAJOR_COST_FRACTION: f64 = 0.1;
 /// The rows from which the grid's offset and a counter's share of the cost are measured.
 const SAMPLE_ROW_COUNT: usize = 10_000;
 
@@ -176,7 +178,7 @@ fn propose_sample(
         } else if is_extreme {
             2
         } else {
-            10
+            MIN_REST_COUNT
         };
         !is_weather && ended_count >= required_count && !(statistics.is_zero(value) && has_outages)
     };
@@ -193,8 +195,12 @@ fn propose_sample(
 
     let longest_count = runs.iter().map(|run| run.reading_count).max().unwrap_or(0);
     let step_count = match () {
-        () if runs.len() >= 10.max(rows.table.count_rows() / 1000) && statistics.is_measurement() => 2 * longest_count,
+        () if runs.len() >= MIN_REST_COUNT.max(rows.table.count_rows() / 1000) && statistics.is_measurement() => {
+            2 * longest_count
+        }
         () if statistics.is_measurement() && !statistics.is_coarse(field) => FROZEN_STEP_COUNT,
+        // A fine sensor that is updated rarely still changes at each update.
+        () if is_in_constraint && runs.is_empty() && statistics.is_slow_measurement(field) => FROZEN_STEP_COUNT,
         () if is_weather && 10 * statistics.change_count >= FROZEN_STEP_COUNT => COARSE_WEATHER_STEP_COUNT,
         () if is_in_constraint && statistics.change_count > 0 => COARSE_CONSTRAINT_STEP_COUNT + longest_count,
         // A flag, a tariff or a coarse reading of a controlled value can be constant for a season.
@@ -267,9 +273,11 @@ fn list_updates(rows: &AlignedRows, slot: Slot, settings: &Settings) -> Vec<Upda
 fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settings: &Settings) -> SignalContract {
     let updates = list_updates(rows, field.slot, settings);
     let declared_seconds = settings.declared_signals.get_contract(&field.name).interval_seconds;
+    let cost_fraction = measure_cost_fraction(rows, field, &updates, settings);
     let interval = match declared_seconds {
         Some(seconds) => ((seconds / settings.task.step_seconds).ceil() as usize).max(1),
-        None => propose_interval(rows, field, &updates, settings),
+        None if cost_fraction > MIN_MAJOR_COST_FRACTION => propose_interval(rows, field, &updates, settings),
+        None => 1,
     };
     // A jump is over after one update, whereas equipment that starts keeps consuming.
     let sustained_increase = updates.windows(2).map(|pair| pair[0].increase.min(pair[1].increase)).fold(0.0, f64::max);
@@ -278,28 +286,46 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
     // A counter that catches up was stalled. One that continues as before was resting, or frozen.
     let (stalls, rests): (Vec<_>, Vec<_>) = (updates.iter().filter(|update| update.rows.len() > timeout))
         .partition(|update| update.increase >= 0.5 * usual_rate * update.rows.len() as f64);
-    // Twice the length that three such periods reach is normal. Longer ones are faults, and must not set their own limit.
-    let find_limit = |updates: &[&Update], is_regular: bool| {
+    // Twice the length that `count` such periods reach is normal. Longer ones are faults, and must not set their own limit.
+    let find_limit = |updates: &[&Update], count: usize| {
         let mut lengths: Vec<_> = updates.iter().map(|update| update.rows.len()).collect();
         lengths.sort_unstable();
-        lengths.iter().nth_back(if is_regular { 0 } else { 2 }).map_or(timeout, |count| 2 * count)
+        lengths.iter().nth_back(count - 1).map_or(timeout, |count| 2 * count)
     };
-    let stall_limit = find_limit(&stalls, false);
+    let stall_limit = find_limit(&stalls, 3);
     // Regular short stalls must be interpolated over, and not be taken for rests.
     let is_stalling = declared_seconds.is_none()
         && (timeout + 1..=FROZEN_STEP_COUNT).contains(&stall_limit)
         && 5 * updates.iter().filter(|update| update.rows.len() > 1).count() < updates.len()
-        && is_major_cost(rows, field, settings);
+        && cost_fraction > MIN_MAJOR_COST_FRACTION;
     let interval = if is_stalling { stall_limit.div_ceil(COUNTER_TIMEOUT_FACTOR as usize) } else { interval };
+    let min_count = if cost_fraction > MIN_MAJOR_COST_FRACTION { MIN_REST_COUNT } else { 3 };
+    let stall_limit = if is_stalling { stall_limit } else { find_limit(&stalls, min_count) };
     let last_rows = updates.last().map_or(0, |update| update.rows.end)..rows.table.count_rows() - 1;
     let mut rest_rows: Vec<_> = rests.iter().map(|update| update.rows.clone()).chain([last_rows]).collect();
     rest_rows.retain(|rows| rows.len() > stall_limit);
     let others = counters.iter().map(|&index| &settings.schema.fields[index]).filter(|other| other.slot != field.slot);
-    let rests_when =
-        others.filter(|_| !rest_rows.is_empty()).find_map(|other| propose_standby(rows, other, &rest_rows, settings));
-    // Equipment that is off when the log starts has not frozen.
+    let rests_when = others
+        .clone()
+        .filter(|_| !rest_rows.is_empty())
+        .find_map(|other| propose_standby(rows, other, &rest_rows, settings));
+    // A peak boiler may be off when the log starts, and a season starts slowly. A repaired meter resumes at full rate.
     let starts_late = rests.first().zip(updates.first()).is_some_and(|(rest, first)| rest.rows == first.rows);
-    let limit = if rests_when.is_some() { stall_limit } else { stall_limit.max(find_limit(&rests, starts_late)) };
+    let measure_rate = |updates: &[Update]| {
+        updates.iter().map(|update| update.increase).sum::<f64>()
+            / updates.iter().map(|update| update.rows.len()).sum::<usize>() as f64
+    };
+    let replaces_counter = |other: &Field| {
+        let other_updates = list_updates(rows, other.slot, settings);
+        other_updates.first().is_some_and(|first| first.rows.end < updates[0].rows.end / 2)
+            && measure_cost_fraction(rows, other, &other_updates, settings) > MIN_MAJOR_COST_FRACTION
+    };
+    let is_off_at_start = starts_late
+        && (cost_fraction < 0.5
+            || others.clone().any(replaces_counter)
+            || 4.0 * measure_rate(&updates[1..updates.len().min(MIN_REST_COUNT)]) < measure_rate(&updates[1..]));
+    let rest_limit = find_limit(&rests, if is_off_at_start { 1 } else { min_count });
+    let limit = if rests_when.is_some() { stall_limit } else { stall_limit.max(rest_limit) };
     SignalContract {
         kind: Some(SignalKind::Counter),
         interval_seconds: convert_to_seconds(interval, settings),
@@ -329,7 +355,7 @@ fn propose_interval(rows: &AlignedRows, field: &Field, updates: &[Update], setti
         }
         () => 1.0,
     };
-    if interval <= 1.0 || !is_major_cost(rows, field, settings) {
+    if interval <= 1.0 {
         return 1;
     }
     // Updates that follow an action are its effect, as with a dosing pump.
@@ -343,9 +369,11 @@ fn propose_interval(rows: &AlignedRows, field: &Field, updates: &[Update], setti
     if settings.list_setpoint_fields().any(follows_setpoint) { 1 } else { interval as usize }
 }
 
-/// A small counter must not delay the measurement of the other costs until its next update.
-fn is_major_cost(rows: &AlignedRows, field: &Field, settings: &Settings) -> bool {
-    let Some(chain) = rows.chains.iter().map(|chain| chain.rows.clone()).max_by_key(Range::len) else { return false };
+/// Returns the fraction of the cost that the counter measures, from its first update in the longest chain on.
+fn measure_cost_fraction(rows: &AlignedRows, field: &Field, updates: &[Update], settings: &Settings) -> f64 {
+    let chain = rows.chains.iter().map(|chain| chain.rows.clone()).max_by_key(Range::len).unwrap_or_default();
+    let first_row = updates.iter().map(|update| update.rows.end - 1).find(|row| chain.contains(row));
+    let chain = first_row.unwrap_or(chain.start)..chain.end;
     let [real_rewards, constant_rewards] = [false, true].map(|is_constant| {
         let mut sample = Table::new(&settings.schema);
         for row in chain.clone().take(SAMPLE_ROW_COUNT) {
@@ -360,7 +388,7 @@ fn is_major_cost(rows: &AlignedRows, field: &Field, settings: &Settings) -> bool
     });
     let pairs = real_rewards.iter().zip(&constant_rewards).filter(|(real, constant)| (*real - *constant).is_finite());
     let cost = compute_mean(pairs.clone().map(|(real, constant)| (constant - real).abs()));
-    cost > 0.1 * compute_mean(pairs.map(|(real, _)| real.abs()))
+    f64::from(cost / compute_mean(pairs.map(|(real, _)| real.abs())))
 }
 
 /// Returns the condition that `other` has taken over, if it consumes far more during the `rests` than between them.

@@ -1,11 +1,13 @@
 //! Finds an export's header and the role of each column without a task, by the names that historians use.
 
+use super::matching::split_words;
 use crate::read::csv::MAX_DATED_LINE_COUNT;
 use crate::read::layout::{TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, normalize_name};
-use crate::read::legend::{find_file_unit, read_legend, rename_value_column, strip_date_suffix};
+use crate::read::legend::{
+    find_file_unit, find_legend_units, read_legend_tags, rename_value_column, strip_date_suffix,
+};
 use crate::read::neighbors::{Neighbors, add_renamed_copies};
 use crate::read::number::is_number;
-use crate::read::sources::is_identity_name;
 use crate::read::timestamp::{has_clock_time, resembles_timestamp};
 use crate::read::unit_rows::find_unit_row_above;
 use crate::rows::normalize_column_name;
@@ -18,6 +20,10 @@ const VALUE_NAMES: &str = "value varvalue floatvalue val wert værdi reading sta
 const SERIES_NAMES: &str = "series episode loop";
 const QUALITY_NAMES: &str =
     "quality dataquality opcquality validity qualitycode dataintegrity good isgood status questionable";
+
+/// The last word in the name of a column whose sources the draft asks about. Import finds those of any other column.
+const IDENTITY_WORDS: &str = "id name serial identification address device meter sensor entity tag point station host \
+                              topic field location building site source channel zähler seriennummer måler";
 
 /// A wide layout can name a tag's quality column by the tag and one of these.
 const QUALITY_SUFFIXES: [&str; 2] = ["quality", "dataquality"];
@@ -54,6 +60,11 @@ pub(super) struct ExportHeader {
     pub values: Vec<TagColumns>,
 }
 
+fn is_identity_name(name: &str) -> bool {
+    let word = split_words(name).into_iter().rfind(|word| !["number", "no", "nr"].contains(&word.as_str()));
+    word.is_some_and(|word| IDENTITY_WORDS.split_whitespace().any(|known| known == word))
+}
+
 fn is_data_row(row: &[String]) -> bool {
     row.iter().any(|cell| is_number(cell) || has_clock_time(cell))
 }
@@ -84,9 +95,11 @@ impl ExportHeader {
             (unit_index.map(|index| rows[index].clone()).unwrap_or_default(), rows[row_index].clone());
         units.resize(names.len(), String::new());
         let mut legend_names = Vec::new();
-        for (column, entry) in read_legend(&rows[..row_index], &rows[row_index]).into_iter().enumerate() {
-            entry.unit.into_iter().for_each(|unit| units[column] = unit);
-            legend_names.extend(entry.tag.map(|tag| (tag.clone(), std::mem::replace(&mut names[column], tag))));
+        for (cell, legend_units) in units.iter_mut().zip(find_legend_units(&rows[..row_index], &names, names.len())) {
+            legend_units.into_iter().filter(|unit| unit.is_certain).take(1).for_each(|unit| *cell = unit.symbol);
+        }
+        for (name, tag) in names.iter_mut().zip(read_legend_tags(&rows[..row_index], &rows[row_index])) {
+            legend_names.extend(tag.map(|tag| (tag.clone(), std::mem::replace(name, tag))));
         }
         let has_tag_column =
             names.iter().any(|name| TAG_NAMES.split_whitespace().any(|tag| tag == normalize_column_name(name)));

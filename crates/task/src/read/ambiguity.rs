@@ -6,6 +6,7 @@ use super::RawRows;
 use super::cells::CellDecoder;
 use super::dialect::Dialect;
 use super::source::FileLabel;
+use super::sources::SOURCE_REMEDY;
 use super::year_order::report_leading_year;
 use crate::align::find_nearest_index;
 use crate::error::quote_cell;
@@ -127,6 +128,13 @@ pub(crate) fn check_ambiguities(rows: &mut RawRows, settings: &Settings, purpose
         let name = &settings.schema.fields[tag.field_index].name;
         rows.report.add_error(ImportErrorKind::MissingColumn, Some(name), || {
             format!("the tags {first} and {second} both match {name}; give one as format.columns.{name}")
+        });
+    }
+    for (tags, tag) in rows.attribute_tags.iter().zip(&settings.tags) {
+        let Some([first, second]) = tags.find_rival_names().map(|names| names.map(quote_cell)) else { continue };
+        let name = &settings.schema.fields[tag.field_index].name;
+        rows.report.add_error(ImportErrorKind::ConflictingRows, None, || {
+            format!("{name} has readings of two series, with the tags {first} and {second}. {SOURCE_REMEDY}")
         });
     }
     for (usage, tag) in rows.unit_usages.iter().zip(&settings.tags) {

@@ -9,11 +9,12 @@ use arrow_array::builder::StringBuilder;
 
 use super::container::DocumentName;
 use super::layout::{ColumnName, Layout, LayoutError, normalize_name};
-use super::legend::{find_file_unit, read_legend};
+use super::legend::{find_file_unit, read_legend_tags};
 use super::lost_updates::DamagedRow;
 use super::number::is_number;
 use super::row_lengths::{RowLength, RowLengths};
 use super::source::{BATCH_ROW_COUNT, Batch, FileLabel, SkipCause, Source, trim_cell};
+use super::sources::is_fraction;
 use super::text::{DELIMITERS, LineReader, MAX_LINE_BYTES, Record, TextEncoding};
 use super::timestamp::{has_clock_time, resembles_timestamp};
 use super::unit_rows::{fill_missing_units, find_short_unit_row, find_unit_row_above};
@@ -163,14 +164,28 @@ impl<'a> CsvSource<'a> {
         self.record.delimiter
     }
 
+    /// Adds the units in the preamble to the layout, and returns the cells of its lines.
+    fn read_legend(&mut self, precedes_header: bool) -> Vec<Vec<String>> {
+        if self.preamble.is_empty() {
+            return Vec::new();
+        }
+        let mut record = Record::new(self.record.delimiter);
+        let split_line = |text: &String| {
+            record.split_text(text);
+            record.list_cells().map(String::from).collect()
+        };
+        let rows: Vec<_> = self.preamble.iter().map(split_line).collect();
+        let mut layout = Layout::clone(&self.layout);
+        layout.add_legend_units(&rows, precedes_header, self.settings);
+        if layout.legend_units != self.layout.legend_units {
+            self.layout = Arc::new(layout);
+        }
+        rows
+    }
+
     /// Returns the cells of the preamble's lines.
     fn read_preamble_units(&mut self) -> Vec<Vec<String>> {
-        let preamble = std::mem::take(&mut self.preamble);
-        let split_line = |text: &String| {
-            self.record.split_text(text);
-            self.record.list_cells().map(String::from).collect()
-        };
-        let rows: Vec<_> = preamble.iter().map(split_line).collect();
+        let (rows, preamble) = (self.read_legend(true), std::mem::take(&mut self.preamble));
         if let Some(index) = find_unit_row_above(&rows, self.layout.names.len(), self.kind == TextKind::Sheet) {
             self.record.split_text(&preamble[index]);
             self.has_preamble_units = self.read_unit_row();
@@ -245,6 +260,7 @@ impl<'a> CsvSource<'a> {
     fn read_layout_change(&mut self) -> bool {
         let cell = trim_cell(self.record.get_cell(self.layout.groups[0].timestamp));
         if resembles_timestamp(cell) || cell.is_empty() && self.record.list_cells().any(has_clock_time) {
+            self.read_legend(false);
             self.preamble.clear();
             return false;
         }
@@ -255,10 +271,12 @@ impl<'a> CsvSource<'a> {
         }
         if self.record.list_cells().eq(self.layout.names.iter()) && self.layout.legend_tags.is_empty() {
             (self.unusable_header_line, self.has_rows) = (None, false);
+            self.read_legend(true);
+            self.preamble.clear();
             return true;
         }
         let header = parse_header(&self.lines, (&self.stem, &self.preamble), self.settings, self.format);
-        if header.is_err() && self.has_rows && self.preamble.len() < MAX_HEADER_LINE as usize {
+        if header.is_err() && self.preamble.len() < MAX_HEADER_LINE as usize {
             self.preamble.push(self.lines.text.clone());
         }
         match header {
@@ -266,6 +284,7 @@ impl<'a> CsvSource<'a> {
                 // A header that is repeated on each page need not repeat the units.
                 if layout.names == self.layout.names && layout.units.is_empty() {
                     layout.units.clone_from(&self.layout.units);
+                    layout.legend_units.clone_from(&self.layout.legend_units);
                 }
                 (self.layout, self.record, self.row_lengths) = (Arc::new(layout), record, RowLengths::default());
                 (self.unusable_header_line, self.has_rows) = (None, false);
@@ -361,11 +380,19 @@ impl<'a> CsvSource<'a> {
         if layout.list_value_columns().into_iter().any(|column| is_number(get_cell(column)))
             || resembles_timestamp(get_cell(layout.groups[0].timestamp))
         {
-            layout.add_unit_candidates(|column| !is_number(get_cell(column)) && !has_clock_time(get_cell(column)));
+            let is_label = |column: &usize| !is_fraction(get_cell(*column)) && !has_clock_time(get_cell(*column));
+            let mut columns: Vec<_> = (0..layout.names.len()).filter(is_label).collect();
+            // Flags and qualities have the same cell in many columns.
+            let count_copies =
+                |column| self.record.list_cells().filter(|&cell| trim_cell(cell) == get_cell(column)).count();
+            columns.sort_by_cached_key(|&column| (count_copies(column), is_number(get_cell(column))));
+            layout.select_extra_columns(|column| is_label(&column) && !is_number(get_cell(column)), columns);
         } else {
             layout.select_labelled_columns(get_cell, self.settings)?;
         }
-        let has_changed = layout.unit_candidates != self.layout.unit_candidates || layout.names != self.layout.names;
+        let has_changed = layout.list_read_columns() != self.layout.list_read_columns()
+            || layout.unit_candidates != self.layout.unit_candidates
+            || layout.names != self.layout.names;
         Ok(has_changed.then_some(layout))
     }
 
@@ -393,6 +420,8 @@ impl<'a> CsvSource<'a> {
         while batch.count_rows() < max_row_count && byte_count < 16 * MAX_LINE_BYTES {
             if !self.lines.read_line()? {
                 self.has_ended = true;
+                self.read_legend(false);
+                batch.layout = self.layout.clone();
                 // A truncated file lacks its last terminator, so these are a footer, such as a row count.
                 let is_footer = |row: &mut DamagedRow| {
                     row.cells.len() == 1
@@ -448,6 +477,10 @@ impl<'a> CsvSource<'a> {
                     builder.append_value(self.record.get_cell(*column));
                 }
                 batch.lines.push(line);
+                if !Arc::ptr_eq(&batch.layout, &self.layout) {
+                    // Only uncertain units were added, which convert no value.
+                    batch.layout = self.layout.clone();
+                }
                 (self.has_rows, self.has_preamble_units) = (true, false);
             }
         }
@@ -484,20 +517,14 @@ fn parse_header(
         let mut legend_record = Record::new(record.delimiter);
         let split_line =
             |text: &String| if legend_record.split_text(text) { legend_record.list_names() } else { Vec::new() };
-        let legend =
-            read_legend(&preamble.iter().filter(|_| has_timestamp).map(split_line).collect::<Vec<_>>(), &names);
-        for (name, entry) in names.iter_mut().zip(&legend) {
+        let rows: Vec<_> = preamble.iter().filter(|_| has_timestamp).map(split_line).collect();
+        let legend_tags = read_legend_tags(&rows, &names);
+        for (name, tag) in names.iter_mut().zip(&legend_tags) {
             let is_configured = |tag: &&String| settings.tags.iter().any(|other| is_named(tag, &other.tag));
-            name.clone_from(entry.tag.as_ref().filter(is_configured).unwrap_or(&name.clone()));
+            tag.iter().filter(is_configured).for_each(|tag| name.clone_from(tag));
         }
         match Layout::from_file_header(names, lines.line, stem, settings, format) {
-            Ok(mut layout) => {
-                if legend.iter().any(|entry| entry.unit.is_some()) {
-                    layout.units = legend.iter().map(|entry| entry.unit.clone().unwrap_or_default()).collect();
-                }
-                layout.legend_tags = legend.into_iter().map(|entry| entry.tag).collect();
-                return Ok((layout, record));
-            }
+            Ok(layout) => return Ok((Layout { legend_tags, ..layout }, record)),
             Err(error) => best_error = Some(error.select_closer(best_error)),
         }
     }

@@ -1,7 +1,7 @@
 //! Appends the batches of one file to the table.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use super::dialect::{Dialect, list_numeric_timestamps};
 use super::layout::{
     ColumnGroup, ColumnName, Layout, ValueColumn, describe_names, have_conflicting_separators, normalize_name,
 };
+use super::legend::is_reworded;
 use super::lost_updates::{DamagedRow, LostUpdateTracker};
 use super::numeric_time::StreamSample;
 use super::source::{Batch, FileLabel, SkipCause, get_cell};
@@ -22,20 +23,19 @@ use super::swapped_dates::{MIN_DAY_MICROSECONDS, report_swapped_date};
 use super::tag_spellings::{is_certain_match, is_setpoint_of_tag};
 use super::text::has_invalid_bytes;
 use super::timestamp::{Instant, TimestampError, TimestampParser};
+use super::unit_columns::{UncertainUnits, UnitColumn};
 use super::year_order::list_outer_dates;
 use super::{RawRows, SKIPPED_SERIES};
 use crate::error::quote_cell;
+use crate::format::Duplicates;
 use crate::schema::{INVALID, MISSING, Slot};
 use crate::settings::Settings;
 use crate::table::check_working_memory;
-use crate::units::{Conversion, StatedUnit, is_known_unit};
+use crate::units::{Conversion, StatedUnit, find_conversion, is_known_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, WarningKind};
 
 /// An index into [`Settings::tags`], and the conversion from the unit that this file states for the tag.
 type FileTag = (usize, Option<Conversion>);
-
-/// A column of text, and the unit that each of its cells states, if any.
-type UnitColumn<'a> = (&'a arrow_array::StringArray, HashMap<&'a str, StatedUnit<'a>>);
 
 /// The configured tag that a name in a long layout matches.
 #[derive(Clone, Copy)]
@@ -79,6 +79,9 @@ pub(crate) struct FileReader<'a> {
     /// the table, since a copy would be as large as a sparse row.
     pub rows_by_time: HashTable<u32>,
     hasher: RandomState,
+    uncertain_units: UncertainUnits,
+    /// For each table row of the current batch and column group, its index in the batch.
+    new_row_indexes: Vec<usize>,
 }
 
 impl<'a> FileReader<'a> {
@@ -110,6 +113,8 @@ impl<'a> FileReader<'a> {
             file_tags: HashMap::new(),
             rows_by_time: HashTable::new(),
             hasher: RandomState::new(),
+            uncertain_units: UncertainUnits::default(),
+            new_row_indexes: Vec::new(),
         }
     }
 
@@ -138,18 +143,23 @@ impl<'a> FileReader<'a> {
         }
         self.layout = Some(layout.clone());
         // The new header can state another unit.
-        self.file_tags.retain(|_, tag| tag.is_none());
+        let earlier_tags: Vec<_> = self.file_tags.extract_if(|_, tag| tag.is_some()).collect();
+        // A footer's unit has no later row.
+        for (name, tag) in earlier_tags.iter().filter(|_| layout.groups[0].tag.is_some()) {
+            let is_in_legend =
+                |tag: &TagMatch| layout.legend_units.get(tag.tag_index).is_some_and(|units| !units.is_empty());
+            if let Some(tag) = tag.filter(|tag| tag.conversion.is_some() && is_in_legend(tag)) {
+                self.register_tag(tag.tag_index, (name, layout.find_value_unit()), layout, layout.line, rows);
+            }
+        }
         for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
             if let Some(tag_index) = tag_index {
                 let unit = layout.units.get(column).map_or("", String::as_str);
                 self.conversions[tag_index] =
-                    self.register_tag(tag_index, &layout.names[column], unit, layout.line, rows);
-                layout
-                    .legend_tags
-                    .get(column)
-                    .into_iter()
-                    .flatten()
-                    .for_each(|tag| self.check_legend(tag_index, tag, layout.line, rows));
+                    self.register_tag(tag_index, (&layout.names[column], unit), layout, layout.line, rows);
+                if let Some(Some(legend_tag)) = layout.legend_tags.get(column) {
+                    self.check_legend(tag_index, legend_tag, layout, rows);
+                }
             }
         }
         // A tag that is not ASCII cannot match a name that was decoded wrongly.
@@ -167,11 +177,14 @@ impl<'a> FileReader<'a> {
     }
 
     /// A column's number must stand for the same `legend_tag` in every file.
-    fn check_legend(&self, tag_index: usize, legend_tag: &str, line: u64, rows: &mut RawRows) {
-        let (tag, location) = (&self.settings.tags[tag_index], self.label.describe_line(line));
+    fn check_legend(&self, tag_index: usize, legend_tag: &str, layout: &Layout, rows: &mut RawRows) {
+        let (tag, location) = (&self.settings.tags[tag_index], self.label.describe_line(layout.line));
         let (first_tag, first_location) =
             rows.legend_tags[tag_index].get_or_insert_with(|| (legend_tag.into(), location.clone()));
-        if normalize_name(first_tag) != normalize_name(legend_tag) {
+        let has_moved = || layout.legend_tags.contains(&Some(first_tag.clone()));
+        if normalize_name(first_tag) != normalize_name(legend_tag)
+            && (has_moved() || !is_reworded([first_tag, legend_tag], &layout.names))
+        {
             let name = &self.settings.schema.fields[tag.field_index].name;
             let [legend_tag, first_tag] = [legend_tag, first_tag].map(quote_cell);
             rows.report.add_error(ImportErrorKind::MissingColumn, Some(name), || {
@@ -188,14 +201,33 @@ impl<'a> FileReader<'a> {
     fn register_tag(
         &mut self,
         tag_index: usize,
-        name: &str,
-        unit: &str,
+        (name, unit): (&str, &str),
+        layout: &Layout,
         line: u64,
         rows: &mut RawRows,
     ) -> Option<Conversion> {
         let tag = &self.settings.tags[tag_index];
         (self.is_present[tag.field_index], rows.is_present[tag.field_index]) = (true, true);
-        self.create_decoder((tag_index, None)).resolve_header_unit(name, unit, line, rows)
+        let decoder = self.create_decoder((tag_index, None));
+        let legend_units = layout.legend_units.get(tag_index).map_or(&[][..], Vec::as_slice);
+        let legend_unit = legend_units.iter().find(|unit| unit.is_certain).map(|unit| unit.symbol.as_str());
+        let unit = legend_unit.filter(|_| StatedUnit::from_cell(unit).is_none()).unwrap_or(unit);
+        let conversion = decoder.resolve_header_unit(name, unit, line, rows);
+        if conversion.is_none() && layout.groups[0].values[0].unit.is_none() {
+            for unit in legend_units {
+                decoder.resolve_unit(Some(StatedUnit { symbol: &unit.symbol, is_certain: false }), line, rows);
+            }
+        }
+        conversion
+    }
+
+    /// Call it after the last row. Reports each text that would change a value if it were a unit.
+    pub fn question_uncertain_units(&mut self, rows: &mut RawRows) {
+        for ((column, tag_index, symbol), line) in std::mem::take(&mut self.uncertain_units.lines) {
+            let is_flag = symbol.len() == 1 && self.uncertain_units.flag_columns.contains(&column);
+            let unit = (!is_flag).then_some(StatedUnit { symbol: &symbol, is_certain: false });
+            self.create_decoder((tag_index, None)).resolve_unit(unit, line, rows);
+        }
     }
 
     /// Notes the fields that the rows under the current header lack, and forgets that header's tags.
@@ -277,29 +309,28 @@ impl<'a> FileReader<'a> {
         Ok(())
     }
 
+    /// Records which source each of the table's newest rows is from.
     fn record_sources(
-        &self,
+        &mut self,
         batch: &Batch,
         group: &ColumnGroup,
         records: &[Record],
         rows: &mut RawRows,
     ) -> Result<(), ImportError> {
-        for &column in batch.layout.identity_columns.iter().filter(|&&column| Some(column) != group.tag) {
-            let sources = batch.cast_to_text(column, &self.label)?;
-            for value in &group.values {
-                let cells = Cells::new(batch, value.column, &self.label)?;
-                let mut readings = HashMap::<_, Vec<_>>::new();
-                for record in records.iter().filter(|record| cells.is_number(record.index)) {
-                    let tag_index =
-                        record.tag.map(|tag| tag.0).or(value.tag_index).expect("the header or the row names the tag");
-                    let reading =
-                        record.instant.find_earliest_time().map(|time| (get_cell(&sources, record.index), time));
-                    readings.entry((record.series_index, tag_index)).or_default().extend(reading);
-                }
-                for ((series_index, tag_index), readings) in readings {
-                    let key = (batch.layout.names[column].clone(), series_index, tag_index);
-                    rows.source_steps.record_readings(key, readings.into_iter(), self.settings);
-                }
+        let indexes = std::mem::take(&mut self.new_row_indexes);
+        for &column in &batch.layout.label_columns {
+            let Ok(cells) = Cells::new(batch, column, &self.label) else { continue };
+            let labels = rows.label_columns.entry(batch.layout.names[column].clone()).or_default();
+            labels.record_cells(rows.table.count_rows() - indexes.len(), &cells, &indexes);
+        }
+        let is_checked = group.tag.is_none() && self.format.duplicates == Duplicates::Error;
+        let Some(tag_column) = batch.layout.groups[0].tag.filter(|_| is_checked) else { return Ok(()) };
+        let names = batch.cast_to_text(tag_column, &self.label)?;
+        for (column, tag_index) in group.values.iter().filter_map(|value| Some((value.column, value.tag_index?))) {
+            let (cells, tags) = (Cells::new(batch, column, &self.label)?, &mut rows.attribute_tags[tag_index]);
+            for record in records.iter().filter(|record| cells.is_number(record.index)) {
+                let index = tags.add_name(get_cell(&names, record.index), false);
+                record.instant.find_earliest_time().map(|time| tags.record_reading(index, time));
             }
         }
         Ok(())
@@ -515,7 +546,8 @@ impl<'a> FileReader<'a> {
         let tag = tag_match.as_mut().and_then(|TagMatch { tag_index, spelling_index, conversion }| {
             time.is_none_or(|time| rows.tag_spellings[*tag_index].record_reading(*spelling_index, time)).then(|| {
                 is_new |= conversion.is_none();
-                let register_tag = || self.register_tag(*tag_index, name, layout.find_value_unit(), line, rows);
+                let register_tag =
+                    || self.register_tag(*tag_index, (name, layout.find_value_unit()), layout, line, rows);
                 (*tag_index, *conversion.get_or_insert_with(register_tag))
             })
         });
@@ -611,6 +643,7 @@ impl<'a> FileReader<'a> {
         let Record { line, series_index, .. } = *record;
         rows.series_indexes.push(series_index);
         rows.origins.push_row(row as u32, line);
+        self.new_row_indexes.push(record.index);
         rows.table.timestamps[row] = match record.instant {
             Instant::Unique(timestamp) => timestamp,
             Instant::Repeated { earlier, later } => {
@@ -619,33 +652,6 @@ impl<'a> FileReader<'a> {
             }
             Instant::Nonexistent => unreachable!("list_records skips nonexistent times"),
         };
-    }
-
-    /// Returns each column of text that states units for the column `value_column`, with the unit of each such cell.
-    /// In a long layout, a description such as `Outdoor (°F)` states one too.
-    fn find_stated_units<'b>(&self, batch: &'b Batch, value_column: usize, is_long: bool) -> Vec<UnitColumn<'b>> {
-        /// A column with more distinct cells in a batch holds no units.
-        const MAX_DISTINCT_COUNT: usize = 256;
-        let candidates = batch.layout.unit_candidates.iter().filter(|pair| pair[0] == value_column);
-        let find_units = |&[_, column]: &[usize; 2]| {
-            let (cells, mut distinct_cells, mut previous) = (batch.find_text(column)?, HashSet::new(), "");
-            for cell in (0..batch.lines.len()).map(|index| get_cell(cells, index)) {
-                if std::mem::replace(&mut previous, cell) != cell && distinct_cells.len() < MAX_DISTINCT_COUNT {
-                    distinct_cells.insert(cell);
-                }
-            }
-            let find_unit = |cell: &'b str| {
-                let is_known = |unit: &StatedUnit| unit.is_certain && is_known_unit(unit.symbol);
-                let in_brackets =
-                    || StatedUnit::from_name(cell, None).filter(|_| is_long && cell.ends_with([']', ')']));
-                let unit = StatedUnit::from_cell(cell).filter(is_known).or_else(in_brackets).filter(is_known)?;
-                // A single letter may be a status or a zone.
-                Some((cell, StatedUnit { is_certain: unit.symbol.len() > 1 || unit.symbol == "%", ..unit }))
-            };
-            let units: HashMap<_, _> = distinct_cells.into_iter().filter_map(find_unit).collect();
-            (!units.is_empty()).then_some((cells, units))
-        };
-        candidates.filter_map(find_units).collect()
     }
 
     fn append_records(
@@ -666,9 +672,12 @@ impl<'a> FileReader<'a> {
             let column_tag = value_column.tag_index.map(|index| (index, self.conversions[index]));
             let get_tag = |record: &Record| record.tag.or(column_tag).expect("the header or the row names the tag");
             let Some(first_record) = records.first() else { break };
+            let settings = self.settings;
+            let get_task_unit = |tag: FileTag| settings.schema.fields[settings.tags[tag.0].field_index].unit.as_deref();
+            let quantity = (group.tag.is_some(), get_task_unit(get_tag(first_record)));
+            let stated_units = self.uncertain_units.find_unit_columns(batch, value_column.column, quantity);
             let decoder = self.create_decoder(get_tag(first_record));
             let slot = decoder.field.slot;
-            let stated_units = self.find_stated_units(batch, value_column.column, group.tag.is_some());
             let is_uniform = group.tag.is_none()
                 && group.quality.is_none()
                 && value_column.unit.is_none()
@@ -684,7 +693,7 @@ impl<'a> FileReader<'a> {
                 &decoded_values
             } else {
                 let units = value_column.unit.map(|column| batch.cast_to_text(column, &self.label)).transpose()?;
-                let mut conversions = HashMap::new();
+                let (mut conversions, mut uncertain_lines) = (HashMap::new(), HashMap::new());
                 for record @ &Record { index, line, .. } in records {
                     let mut tag = get_tag(record);
                     if let Some(unit) = units.as_ref().map(|units| get_cell(units, index))
@@ -693,14 +702,24 @@ impl<'a> FileReader<'a> {
                         let resolve_unit = || self.create_decoder(tag).resolve_header_unit("", unit, line, rows);
                         tag.1 = *conversions.entry((tag.0, unit)).or_insert_with(resolve_unit);
                     }
-                    for (cells, units) in &stated_units {
-                        if let Some(unit) = units.get(get_cell(cells, index)) {
-                            let resolve_unit = || self.create_decoder(tag).resolve_unit(Some(*unit), line, rows);
+                    for UnitColumn { column, cells, units } in &stated_units {
+                        let Some(&unit) = units.get(get_cell(cells, index)) else { continue };
+                        if unit.is_certain {
+                            let resolve_unit = || self.create_decoder(tag).resolve_unit(Some(unit), line, rows);
                             tag.1 = conversions.entry((tag.0, unit.symbol)).or_insert_with(resolve_unit).or(tag.1);
+                        } else if tag.1.is_none() {
+                            uncertain_lines.entry((*column, tag.0, unit.symbol)).or_insert(line);
                         }
                     }
                     let decode_cell = || self.create_decoder(tag).decode_cell(&cells, index, line, rows);
                     decoded_values.push(record.has_good_quality.then(decode_cell).unwrap_or(INVALID));
+                }
+                for ((column, tag_index, symbol), line) in uncertain_lines {
+                    let task_unit = get_task_unit((tag_index, None)).filter(|unit| is_known_unit(unit));
+                    if group.tag.is_some() && task_unit.is_some_and(|unit| find_conversion(symbol, unit).is_err()) {
+                        self.uncertain_units.flag_columns.insert(column);
+                    }
+                    self.uncertain_units.lines.entry((column, tag_index, symbol.into())).or_insert(line);
                 }
                 &decoded_values
             };

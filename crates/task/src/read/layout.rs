@@ -3,13 +3,13 @@
 use unicode_normalization::UnicodeNormalization;
 
 use super::control_status::ControlColumns;
-use super::legend::{rename_value_column, strip_date_suffix};
+use super::legend::{LegendUnit, find_legend_units, rename_value_column, strip_date_suffix};
 use super::neighbors::{Neighbors, add_renamed_copies};
 use super::source::FileLabel;
-use super::sources::is_identity_name;
 use super::statistic_labels::is_reading_first;
 use super::tag_spellings::is_setpoint_of_tag;
 use super::text::has_invalid_bytes;
+use super::unit_columns::{UnitCandidate, list_unit_candidates};
 use crate::error::quote_cell;
 use crate::format::Marker;
 use crate::schema::Slot;
@@ -25,10 +25,10 @@ pub(crate) const TREND_TIME_SUFFIXES: [&str; 2] = ["time", "timestamp"];
 pub(crate) const TREND_VALUE_SUFFIXES: [&str; 2] = ["valuey", "value"];
 
 /// Bounds the columns that are read only to check the rows' sources, or to find their units.
-const MAX_EXTRA_COLUMN_COUNT: usize = 8;
+pub(super) const MAX_EXTRA_COLUMN_COUNT: usize = 8;
 
 /// Indexes of a file's columns.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Layout {
     pub names: Vec<String>,
     /// For each column, its cell in the row of units. Empty without such a row.
@@ -39,10 +39,11 @@ pub(crate) struct Layout {
     pub control: Option<ControlColumns>,
     /// For each column, the tag that a legend gives it. Empty without a legend.
     pub legend_tags: Vec<Option<String>>,
-    /// The other columns that may say which source a row is from.
-    pub identity_columns: Vec<usize>,
-    /// The other columns of text that may state the unit of a value, each after that value's column.
-    pub unit_candidates: Vec<[usize; 2]>,
+    /// For each of [`Settings::tags`], the units that lines outside the table state. Empty without such lines.
+    pub legend_units: Vec<Vec<LegendUnit>>,
+    /// The unused columns that may say which source a row is from.
+    pub label_columns: Vec<usize>,
+    pub unit_candidates: Vec<UnitCandidate>,
     /// One group, unless the tags have their own time or quality columns.
     pub groups: Vec<ColumnGroup>,
 }
@@ -243,28 +244,7 @@ impl Layout {
         }
         if header.problems.is_empty() && !groups.is_empty() {
             let control = ControlColumns::from_header(&names, &values, settings);
-            let (legend_tags, identity_columns, unit_candidates) = Default::default();
-            let mut layout = Self {
-                names,
-                units: Vec::new(),
-                line,
-                series,
-                control,
-                legend_tags,
-                identity_columns,
-                unit_candidates,
-                groups,
-            };
-            let used_columns = layout.list_used_columns();
-            let is_identity =
-                |column: &usize| !used_columns.contains(column) && is_identity_name(&layout.names[*column]);
-            let attribute_tags = tag_column.filter(|_| layout.groups.len() > 1);
-            layout.identity_columns = (0..layout.names.len())
-                .filter(is_identity)
-                .take(MAX_EXTRA_COLUMN_COUNT)
-                .chain(attribute_tags)
-                .collect();
-            return Ok(layout);
+            return Ok(Self { names, line, series, control, groups, ..Self::default() });
         }
         let found_fields: Vec<_> =
             values.iter().filter_map(|value| Some(settings.tags[value.tag_index?].field_index)).collect();
@@ -324,17 +304,33 @@ impl Layout {
         Ok(())
     }
 
-    /// Notes the unused columns that `is_text` selects, if they follow a value, or if the rows have only one.
-    pub fn add_unit_candidates(&mut self, is_text: impl Fn(usize) -> bool) {
-        self.unit_candidates.clear();
+    /// Selects the unused columns that may state units, among those that `is_text` selects, and the first that may
+    /// name sources among `label_columns`.
+    pub fn select_extra_columns(&mut self, is_text: impl Fn(usize) -> bool, label_columns: Vec<usize>) {
         let used_columns = self.list_used_columns();
-        let values: Vec<_> = self.groups.iter().flat_map(|group| &group.values).collect();
-        for value in values.iter().filter(|value| value.unit.is_none()) {
-            let is_alone = value.tag_index.is_none() || values.len() == 1 && self.names.len() <= MAX_EXTRA_COLUMN_COUNT;
-            let columns =
-                if is_alone { 0..self.names.len() } else { value.column + 1..self.names.len().min(value.column + 2) };
-            let columns = columns.filter(|column| !used_columns.contains(column) && is_text(*column));
-            self.unit_candidates.extend(columns.take(MAX_EXTRA_COLUMN_COUNT).map(|column| [value.column, column]));
+        let label_columns = label_columns.into_iter().filter(|column| !used_columns.contains(column));
+        self.label_columns = label_columns.take(MAX_EXTRA_COLUMN_COUNT).collect();
+        self.unit_candidates = list_unit_candidates(self, is_text);
+    }
+
+    /// Adds the units that `rows` state. They replace earlier ones if the rows precede a header, and otherwise may
+    /// apply to the rows before or after them.
+    pub fn add_legend_units(&mut self, rows: &[Vec<String>], precedes_header: bool, settings: &Settings) {
+        let mut names: Vec<_> = self.names.iter().chain(settings.tags.iter().map(|tag| &tag.tag)).cloned().collect();
+        // In `Tag,load`, the first word is no column of a long layout.
+        self.groups[0].tag.into_iter().for_each(|column| names[column].clear());
+        let units = find_legend_units(rows, &names, self.names.len());
+        self.legend_units.resize(settings.tags.len(), Vec::new());
+        for (tag_index, earlier_units) in self.legend_units.iter_mut().enumerate() {
+            let mut values = self.groups.iter().flat_map(|group| &group.values);
+            let column = values.find(|value| value.tag_index == Some(tag_index)).map(|value| value.column);
+            let own_units = column.into_iter().chain([self.names.len() + tag_index]).flat_map(|index| &units[index]);
+            let copy_unit =
+                |unit: &LegendUnit| LegendUnit { is_certain: unit.is_certain && precedes_header, ..unit.clone() };
+            let own_units: Vec<_> = own_units.map(copy_unit).collect();
+            if !own_units.is_empty() && (precedes_header || earlier_units.is_empty()) {
+                *earlier_units = own_units;
+            }
         }
     }
 
@@ -344,8 +340,8 @@ impl Layout {
 
     /// Returns every column that import reads, in ascending order.
     pub fn list_read_columns(&self) -> Vec<usize> {
-        let mut columns =
-            [self.list_used_columns(), self.identity_columns.clone(), self.unit_candidates.concat()].concat();
+        let mut columns = [self.list_used_columns(), self.label_columns.clone()].concat();
+        columns.extend(self.unit_candidates.iter().map(|candidate| candidate.column));
         columns.sort_unstable();
         columns.dedup();
         columns

@@ -1,32 +1,166 @@
-//! Names a file's columns by what stands outside its header: a legend above it, or the name of a file with one tag.
+//! Reads what stands outside a file's table: the tags and units in a legend, and the name of a file with one tag.
+
+use std::collections::HashMap;
 
 use super::layout::{ColumnName, UNIT_COLUMN_NAMES, normalize_name};
 use super::number::is_number;
 use super::source::trim_cell;
-use crate::units::{StatedUnit, is_known_unit, is_unit_cell, strip_unit};
+use super::unit_rows::{has_unit_label, measure_row_width};
+use crate::draft::matching::split_words;
+use crate::units::{StatedUnit, find_quantity, is_known_unit, is_unit_cell, strip_unit};
 
-/// What a line such as `Point_1:,HX1.OUTDOOR,°C` above the header says about the column `Point_1`.
-#[derive(Clone, Default, PartialEq)]
-pub(crate) struct LegendEntry {
-    pub tag: Option<String>,
-    pub unit: Option<String>,
+/// These characters separate the phrases of a cell.
+const PUNCTUATION: [char; 14] = [',', ';', ':', '=', '|', '\t', '#', '"', '(', ')', '[', ']', '{', '}'];
+/// The longest name that is found within a sentence.
+const MAX_NAME_WORD_COUNT: usize = 4;
+
+/// Returns for each of `names` the tag that a line such as `Point_1:,HX1.OUTDOOR` gives it, or nothing if none has one.
+pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Option<String>> {
+    let mut tags = vec![None; names.len()];
+    for row in rows.iter().filter(|row| row.len() > 1) {
+        let (key, tag) = (trim_cell(&row[0]).trim_end_matches(':'), trim_cell(&row[1]));
+        // Only a numbered column stands for another tag. Any other may have a description, or a date.
+        if key.ends_with(|character: char| character.is_ascii_digit())
+            && !(tag.is_empty() || is_unit_cell(tag) || is_number(tag))
+            && let Some(column) = names.iter().position(|name| name == key)
+        {
+            tags[column] = Some(tag.into());
+        }
+    }
+    if tags.iter().any(Option::is_some) { tags } else { Vec::new() }
 }
 
-/// Returns an entry for each of `names`, or nothing if none of the `rows` above the header describes a column.
-pub(crate) fn read_legend(rows: &[Vec<String>], names: &[String]) -> Vec<LegendEntry> {
-    let columns: std::collections::HashMap<_, _> =
-        names.iter().zip(0..).map(|(name, column)| (name.as_str(), column)).collect();
-    let mut legend = vec![LegendEntry::default(); names.len()];
-    for row in rows.iter().filter(|row| row.len() > 1) {
-        let (key, cells) = (trim_cell(&row[0]), || row[1..].iter().map(|cell| trim_cell(cell)));
-        let Some(&column) = columns.get(key.trim_end_matches(':')).filter(|_| !key.is_empty()) else { continue };
-        // Only a numbered column stands for another tag. Any other may have a description, or a date.
-        let is_numbered = key.trim_end_matches(':').ends_with(|character: char| character.is_ascii_digit());
-        let is_tag = |cell: &&str| is_numbered && !cell.is_empty() && !is_unit_cell(cell) && !is_number(cell);
-        let unit = cells().find(|cell| is_unit_cell(cell)).map(String::from);
-        legend[column] = LegendEntry { tag: cells().next().filter(is_tag).map(String::from), unit };
+/// Returns true if two legends' `entries` for one column, among the `names` of a header, describe the same tag.
+pub(super) fn is_reworded(entries: [&str; 2], names: &[String]) -> bool {
+    // A report that numbers its columns from 1 reuses each number, whereas `TE101` is a tag by itself.
+    let numbers = names.iter().filter_map(|name| split_words(name).pop()?.parse::<usize>().ok());
+    let is_positional = numbers.zip(1..).all(|(number, position)| number == position || number + 1 == position);
+    let [first, second] = entries.map(split_words);
+    let abbreviates = |words: &[String], others: &[String]| {
+        let is_start = |word: &String, other: &String| word == other || !is_number(word) && other.starts_with(word);
+        words.iter().all(|word| others.iter().any(|other| is_start(word, other)))
+    };
+    entries.iter().any(|entry| entry.contains(' '))
+        && (!is_positional || abbreviates(&first, &second) || abbreviates(&second, &first))
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct LegendUnit {
+    pub symbol: String,
+    /// False if it is in a sentence or is one letter, or if it may belong to another column.
+    pub is_certain: bool,
+}
+
+/// A column's name or a unit in a line. It is certain if it is a whole phrase.
+enum Token<'a> {
+    Name(&'a [usize], bool),
+    Unit(LegendUnit),
+}
+
+fn normalize_phrase(text: &str) -> String {
+    normalize_name(&text.replace(PUNCTUATION, ""))
+}
+
+/// `columns` has the indexes of each normalized name.
+fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> Vec<Token<'a>> {
+    let find_name = |text: &str| columns.get(&normalize_phrase(text));
+    let split_cell =
+        |cell| if find_name(cell).is_some() { vec![cell] } else { str::split(cell, PUNCTUATION).collect() };
+    let mut tokens = Vec::new();
+    for phrase in row.iter().map(|cell| trim_cell(cell)).flat_map(split_cell) {
+        let words: Vec<_> = phrase.split_whitespace().map(|word| word.trim_end_matches('.')).collect();
+        let mut start = 0;
+        while start < words.len() {
+            let find_token = |end: usize| {
+                let (text, is_whole) = (words[start..end].join(" "), end - start == words.len());
+                let is_letter = text.len() == 1 && text != "%";
+                // In `45 MW`, the unit belongs to the number.
+                let is_unit = (is_whole || !is_letter) && !(start > 0 && is_number(words[start - 1]));
+                let token = match find_name(&text) {
+                    Some(columns) => Token::Name(columns, is_whole),
+                    None if is_unit && is_known_unit(&text) => {
+                        Token::Unit(LegendUnit { symbol: text, is_certain: is_whole && !is_letter })
+                    }
+                    None => return None,
+                };
+                Some((token, end))
+            };
+            let ends =
+                [words.len()].into_iter().chain((start + 1..words.len().min(start + MAX_NAME_WORD_COUNT + 1)).rev());
+            let (token, end) =
+                ends.filter(|&end| start == 0 || end <= start + MAX_NAME_WORD_COUNT).find_map(find_token).unzip();
+            tokens.extend(token);
+            start = end.unwrap_or(start + 1);
+        }
     }
-    if legend.iter().any(|entry| *entry != LegendEntry::default()) { legend } else { Vec::new() }
+    // A description may mention other columns.
+    if tokens.iter().any(|token| matches!(token, Token::Name(_, true))) {
+        tokens.retain(|token| !matches!(token, Token::Name(_, false)));
+    }
+    tokens
+}
+
+/// Returns the index of the line such as `Unit,MW` in the block of lines in which `rows[index]` has the tag.
+fn find_block_unit_row(rows: &[Vec<String>], index: usize) -> Option<usize> {
+    let is_tag_row = |other: &usize| rows[*other].first() == rows[index].first();
+    let is_unit_row = |other: &usize| has_unit_label(&rows[*other]);
+    let is_either = |other: &usize| is_tag_row(other) || is_unit_row(other);
+    let starts_with_tag = is_tag_row(&(0..rows.len()).find(is_either)?);
+    if starts_with_tag { (index + 1..rows.len()).find(is_either) } else { (0..index).rfind(is_either) }
+        .filter(is_unit_row)
+}
+
+/// Returns the units that `rows` outside the table state for each of `names`, which start with the header's
+/// `column_count` names. A unit belongs to the names before it in its line, or else to those after it.
+pub(crate) fn find_legend_units(rows: &[Vec<String>], names: &[String], column_count: usize) -> Vec<Vec<LegendUnit>> {
+    let (mut columns, mut units) = (HashMap::<_, Vec<_>>::new(), vec![Vec::new(); names.len()]);
+    names.iter().zip(0..).for_each(|(name, column)| columns.entry(normalize_phrase(name)).or_default().push(column));
+    columns.remove("");
+    let has_blocks = rows.iter().any(|row| has_unit_label(row));
+    for (index, row) in rows.iter().enumerate() {
+        let mut tokens = list_tokens(row, &columns);
+        if let [Token::Name(_, true)] = tokens[..]
+            && let Some(unit_index) =
+                (has_blocks && measure_row_width(row) == 2).then(|| find_block_unit_row(rows, index))
+        {
+            let unit_row = unit_index.map(|index| &rows[index]).filter(|row| measure_row_width(row) <= 2);
+            tokens.extend(unit_row.into_iter().flat_map(|row| list_tokens(row, &columns)));
+        }
+        let is_name = |token: &Token| matches!(token, Token::Name(..));
+        if tokens.first().is_some_and(|token| !is_name(token)) && tokens.last().is_some_and(is_name) {
+            tokens.reverse();
+        }
+        for group in tokens.chunk_by(|first, second| is_name(first) || !is_name(second)) {
+            let (name_tokens, unit_tokens) = group.split_at(group.iter().filter(|token| is_name(token)).count());
+            for unit in
+                unit_tokens.iter().filter_map(|token| if let Token::Unit(unit) = token { Some(unit) } else { None })
+            {
+                let is_certain = unit.is_certain && matches!(name_tokens, [Token::Name(_, true)]);
+                let get_columns =
+                    |token: &Token| if let Token::Name(columns, _) = token { columns.to_vec() } else { Vec::new() };
+                let owners = match name_tokens {
+                    [] if names_quantity(row, &unit.symbol) => (0..names.len()).collect(),
+                    _ => name_tokens.iter().flat_map(get_columns).collect::<Vec<_>>(),
+                };
+                owners.into_iter().for_each(|owner| units[owner].push(LegendUnit { is_certain, ..unit.clone() }));
+            }
+        }
+        // A row of descriptions, such as `Heat output [MW]`, follows the columns.
+        let is_aligned = (column_count.saturating_sub(1)..=column_count).contains(&measure_row_width(row));
+        for (cell, units) in row.iter().zip(&mut units).filter(|(cell, _)| is_aligned && cell.ends_with([']', ')'])) {
+            let unit = StatedUnit::from_name(cell, None).filter(|unit| is_known_unit(unit.symbol));
+            units.extend(unit.map(|unit| LegendUnit { symbol: unit.symbol.into(), is_certain: false }));
+        }
+    }
+    units
+}
+
+/// Returns true for a line such as `Temperatures in °F`, whose unit may apply to every column of that quantity.
+fn names_quantity(row: &[String], symbol: &str) -> bool {
+    let (line, quantity) =
+        (row.join(" ").to_lowercase(), find_quantity(symbol).and_then(|name| name.rsplit(' ').next()));
+    let words = || line.split(PUNCTUATION).flat_map(str::split_whitespace);
+    quantity.is_some_and(|quantity| words().any(|word| word.starts_with(quantity))) && !words().any(is_number)
 }
 
 /// Returns the unit that the only line such as `Unit: °F` or `Units,kW` among `rows` gives a file with one tag.
@@ -42,14 +176,16 @@ pub(crate) fn find_file_unit(rows: &[Vec<String>]) -> Option<String> {
     units.next().filter(|_| units.next().is_none())
 }
 
-/// Returns the tag of a file with one tag: its name without a trailing date, as in `outdoor_2026-01`.
+/// Returns the tag of a file with one tag: its name without a trailing date, as in `outdoor_2026-01`. Other digits, such
+/// as a serial number, are part of the tag.
 pub(crate) fn strip_date_suffix(stem: &str) -> &str {
     let is_date_start = |&(index, _): &(usize, &str)| {
         let rest = &stem[index + 1..];
-        let is_date = rest.bytes().all(|byte| byte.is_ascii_digit() || b"_-. T".contains(&byte));
-        is_date
-            && (rest.starts_with("19") || rest.starts_with("20"))
-            && rest.bytes().filter(u8::is_ascii_digit).count() >= 6
+        let digits = rest.replace(['_', '-', '.', ' ', 'T'], "");
+        let parse_digits = |range| digits.get(range).and_then(|text: &str| text.parse::<u32>().ok());
+        digits.bytes().all(|byte| byte.is_ascii_digit())
+            && digits.len().is_multiple_of(2)
+            && matches!([0..4, 4..6, 6..8].map(parse_digits), [Some(1990..2100), Some(1..=12), None | Some(1..=31)])
     };
     stem.match_indices(['_', '-', ' ', '.']).find(is_date_start).map_or(stem, |(index, _)| &stem[..index])
 }

@@ -34,6 +34,7 @@ pub(crate) mod tag_spellings;
 pub(crate) mod text;
 pub(crate) mod time_spelling;
 pub(crate) mod timestamp;
+mod unit_columns;
 pub(crate) mod unit_rows;
 mod workbook;
 mod year_order;
@@ -139,7 +140,6 @@ pub(crate) fn read_files(
     if settings.task.step_seconds <= 86_400.0 {
         rows.year_evidence.check_period(&mut rows.report);
     }
-    rows.source_steps.check_sources(settings, &mut rows.report);
     rows.join_live_series(settings);
     rows.summarize_problems();
     check_ambiguities(&mut rows, settings, purpose);
@@ -199,6 +199,7 @@ fn read_source(
     reader.check_swapped_dates(source.is_sheet, start_row, rows);
     reader.record_year_evidence(start_row, rows);
     reader.resolve_daylight_saving(start_row, rows);
+    reader.question_uncertain_units(rows);
     reader.note_lacking_columns(rows);
     reader.note_setpoint_names(rows);
     rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().collect_updates(settings));

@@ -50,8 +50,9 @@ impl ParquetFile {
         let columns = self.builder.parquet_schema().root_schema().get_fields();
         let has_type =
             |column: usize, kind| columns[column].is_primitive() && columns[column].get_physical_type() == kind;
-        layout.add_unit_candidates(|column| has_type(column, Type::BYTE_ARRAY));
-        layout.identity_columns.retain(|&column| columns[column].is_primitive());
+        let list_columns = |kind| (0..columns.len()).filter(move |&column| has_type(column, kind));
+        let label_columns = [Type::BYTE_ARRAY, Type::INT64, Type::INT32].into_iter().flat_map(list_columns);
+        layout.select_extra_columns(|column| has_type(column, Type::BYTE_ARRAY), label_columns.collect());
         let has_int96_times = layout.groups.iter().any(|group| has_type(group.timestamp, Type::INT96));
         self.is_int96_utc = settings.format.int96_is_utc.filter(|_| has_int96_times);
         if has_int96_times

@@ -1,6 +1,6 @@
 //! The rows that have been read so far, where each came from, and the checks that span files.
 
-use std::collections::{HashMap, TryReserveError};
+use std::collections::{BTreeMap, HashMap, TryReserveError};
 
 use unicode_normalization::UnicodeNormalization;
 
@@ -8,7 +8,7 @@ use super::ambiguity::{FilePeriod, UnitUsage};
 use super::layout::describe_missing_column;
 use super::lost_updates::LostUpdate;
 use super::source::{FileLabel, SkipCause};
-use super::sources::SourceSteps;
+use super::sources::LabelColumn;
 use super::swapped_dates::SwapEvidence;
 use super::tag_spellings::TagSpellings;
 use super::year_order::YearEvidence;
@@ -68,6 +68,10 @@ impl Origins {
         self.find_run(row).file_index
     }
 
+    pub(super) fn get_file_name(&self, file_index: u32) -> &str {
+        &self.files[file_index as usize].0.name
+    }
+
     pub fn is_recorded(&self, row: u32) -> bool {
         self.files[self.find_run(row).file_index as usize].1
     }
@@ -100,7 +104,10 @@ pub(crate) struct RawRows {
     pub has_empty_file: bool,
     /// The corrupt files of which no row can be decoded.
     pub undecodable_files: Vec<String>,
-    pub(super) source_steps: SourceSteps,
+    /// By their names.
+    pub label_columns: BTreeMap<String, LabelColumn>,
+    /// For each of [`Settings::tags`] that has its own column in a long layout, the tags of the rows that fill it.
+    pub(super) attribute_tags: Vec<TagSpellings>,
     /// For each of [`Settings::tags`], the tag that a legend gives its column, and where.
     pub(super) legend_tags: Vec<Option<(String, String)>>,
     /// That of the sheets which show no swap by themselves.
@@ -141,7 +148,8 @@ impl RawRows {
             lost_updates: Vec::new(),
             has_empty_file: false,
             undecodable_files: Vec::new(),
-            source_steps: SourceSteps::default(),
+            label_columns: BTreeMap::new(),
+            attribute_tags: vec![TagSpellings::default(); settings.tags.len()],
             legend_tags: vec![None; settings.tags.len()],
             swap_evidence: SwapEvidence::default(),
             year_evidence: YearEvidence::default(),
@@ -223,12 +231,14 @@ impl RawRows {
     pub(super) fn reserve_rows(&mut self, row_count: usize, value_count: usize) -> Result<(), TryReserveError> {
         self.table.reserve_rows(row_count, value_count)?;
         self.series_indexes.try_reserve(row_count)?;
+        self.label_columns.values_mut().try_for_each(|column| column.labels.try_reserve(row_count))?;
         self.origins.runs.try_reserve(row_count)
     }
 
     pub(super) fn truncate_rows(&mut self, row_count: usize) {
         self.table.set_row_count(row_count);
         self.series_indexes.truncate(row_count);
+        self.label_columns.values_mut().for_each(|column| column.labels.truncate(row_count));
         self.origins.runs.retain(|run| (run.start_row as usize) < row_count);
     }
 

@@ -1,149 +1,259 @@
 //! Refuses a log in which the readings of two sources, such as two meters, would form one signal.
+//!
+//! A label is a row's cell in an unused column, or its file. A label is a source if its readings alternate with the
+//! others, on their own clock or at their own level. A label that lasts for several rows, or recurs irregularly in a
+//! regular log, is a state of one source, such as that of a burner.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 
 use pessimist_stats::compute_quantile;
 
-use crate::draft::matching::split_words;
+use super::Origins;
+use super::cells::Cells;
+use super::source::get_cell;
 use crate::error::quote_cell;
 use crate::format::Duplicates;
 use crate::resample::Grid;
+use crate::schema::Slot;
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table};
 use crate::{ImportErrorKind, ImportReport};
 
-/// The last word in the name of a column that says which device or field a row is from.
-const IDENTITY_WORDS: &str = "id name serial identification address device meter sensor entity tag point station host \
-                              topic field location building site source channel zähler seriennummer måler";
-/// The sources of a column, and the steps of a source, that are compared.
-const MAX_SOURCE_COUNT: usize = 64;
-const MAX_STEP_COUNT: usize = 256;
-const MIN_SHARED_STEP_COUNT: usize = 4;
-const REMEDY: &str = "Keep one with format.select, such as { name = \"east\" }, or give the task a series column. If \
-                      they are one signal, set format.duplicates to \"first\" or \"last\"";
+/// A column with more distinct cells is a measurement or a row number.
+const MAX_LABEL_COUNT: usize = 128;
+/// Up to `MAX_WINDOW_COUNT` evenly spaced windows of at least `WINDOW_ROW_COUNT` rows are checked.
+const WINDOW_ROW_COUNT: usize = 2048;
+const MAX_WINDOW_COUNT: usize = 16;
+const MIN_ALTERNATION_COUNT: usize = 12;
+const HOUR_MICROSECONDS: i64 = 3_600_000_000;
+pub(super) const SOURCE_REMEDY: &str = "Keep one with format.select, such as { name = \"east\" }, or give the task a \
+    series column. If they are one signal, set format.duplicates to \"first\" or \"last\"";
 
-pub(crate) fn is_identity_name(name: &str) -> bool {
-    let words = split_words(name);
-    let word = words.iter().rfind(|word| !["number", "no", "nr"].contains(&word.as_str()));
-    word.is_some_and(|word| IDENTITY_WORDS.split_whitespace().any(|known| known == word))
-}
-
-/// A bitmap of step indexes, as its nonzero words by their indexes.
+/// An unused column that may say which source a row is from.
 #[derive(Default)]
-struct StepSet(BTreeMap<i64, u64>);
-
-impl StepSet {
-    fn list_steps(&self, start: i64) -> impl Iterator<Item = i64> {
-        let words = self.0.range(start.div_euclid(64)..);
-        let steps = words
-            .flat_map(|(index, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| 64 * index + bit));
-        steps.filter(move |&step| step >= start).take(MAX_STEP_COUNT)
-    }
+pub(crate) struct LabelColumn {
+    /// The hash and the text of each distinct cell.
+    cells: Vec<(u64, String)>,
+    /// For each table row before sorting, an index into `cells`, or `u8::MAX`.
+    pub labels: Vec<u8>,
+    is_measurement: bool,
 }
 
-/// A replaced meter follows its predecessor, whereas two sources share most steps from the later one's start.
-fn are_concurrent(sources: [&StepSet; 2]) -> bool {
-    let start = sources.iter().filter_map(|steps| steps.list_steps(i64::MIN).next()).max().unwrap_or(0);
-    let [first, second] = sources.map(|steps| steps.list_steps(start).collect::<BTreeSet<_>>());
-    let [first_count, second_count] = sources.map(|steps| steps.list_steps(i64::MIN).count());
-    let shared_count = first.intersection(&second).count();
-    shared_count >= MIN_SHARED_STEP_COUNT && 2 * shared_count >= first_count.min(second_count)
-}
-
-/// A number with a fraction shows that a column such as `dew point` is a measurement, and no identifier.
-fn is_fraction(cell: &str) -> bool {
-    cell.replace(',', ".").parse::<f64>().is_ok_and(|number| number.is_finite() && number.fract() != 0.0)
-        && cell.contains(['.', ','])
-}
-
-/// The steps of each source, by the name of the column that identifies it, the series and the tag's index.
-#[derive(Default)]
-pub(crate) struct SourceSteps(HashMap<(String, u32, usize), BTreeMap<String, StepSet>>);
-
-impl SourceSteps {
-    /// `readings` has the source and the time of one tag's readings in one series.
-    pub fn record_readings<'a>(
-        &mut self,
-        key: (String, u32, usize),
-        readings: impl Iterator<Item = (&'a str, i64)>,
-        settings: &Settings,
-    ) {
-        let (sources, grid) = (self.0.entry(key).or_default(), Grid::new(settings, None));
-        let mut steps = readings.map(|(source, time)| (source, grid.find_index(time))).peekable();
-        while let Some((source, step)) = steps.next() {
-            let (index, mut word) = (step.div_euclid(64), 1 << step.rem_euclid(64));
-            while let Some((_, step)) = steps.next_if(|next| next.0 == source && next.1.div_euclid(64) == index) {
-                word |= 1 << step.rem_euclid(64);
-            }
-            if !source.is_empty() && sources.len() < MAX_SOURCE_COUNT && !sources.contains_key(source) {
-                sources.insert(source.into(), StepSet::default());
-            }
-            if let Some(steps) = sources.get_mut(source) {
-                *steps.0.entry(index).or_default() |= word;
-            }
+impl LabelColumn {
+    /// Gives the table rows from `start_row` on the labels of `cells` at `indexes`.
+    pub(super) fn record_cells(&mut self, start_row: usize, cells: &Cells, indexes: &[usize]) {
+        if self.is_measurement {
+            return;
         }
-    }
-
-    pub fn check_sources(&self, settings: &Settings, report: &mut ImportReport) {
-        let mut entries: Vec<_> = self.0.iter().filter(|_| settings.format.duplicates == Duplicates::Error).collect();
-        entries.retain(|(_, sources)| !sources.keys().any(|cell| is_fraction(cell)));
-        entries.sort_by_key(|(key, _)| *key);
-        for ((column, _, tag_index), sources) in entries {
-            let pairs = sources.iter().flat_map(|first| sources.iter().map(move |second| (first, second)));
-            let mut pairs = pairs.filter(|(first, second)| first.0 < second.0);
-            let Some((first, second)) = pairs.find(|(first, second)| are_concurrent([first.1, second.1])) else {
-                continue;
+        self.labels.resize(start_row, u8::MAX);
+        for &index in indexes {
+            let add_byte = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+            let hash = match cells {
+                Cells::Text(cells) => get_cell(cells, index).bytes().fold(1, add_byte),
+                Cells::Numbers(numbers) => numbers.value(index).to_bits(),
             };
-            let name = &settings.schema.fields[settings.tags[*tag_index].field_index].name;
-            let [column, first, second] = [column, first.0, second.0].map(|text| quote_cell(text));
-            report.add_error(ImportErrorKind::ConflictingRows, None, || {
-                format!("{name} has readings of two series, {first} and {second} in the column {column}. {REMEDY}")
-            });
+            let label = self.cells.iter().position(|cell| cell.0 == hash).unwrap_or(self.cells.len());
+            if label == self.cells.len() {
+                let text = match cells {
+                    Cells::Text(cells) => get_cell(cells, index).into(),
+                    Cells::Numbers(numbers) => numbers.value(index).to_string(),
+                };
+                if label == MAX_LABEL_COUNT || is_fraction(&text) {
+                    *self = Self { is_measurement: true, ..Self::default() };
+                    return;
+                }
+                self.cells.push((hash, text));
+            }
+            self.labels.push(label as u8);
         }
     }
 }
 
-/// Finds two sources that no column names: most steps have two or three readings of a sensor, which come in a burst, or
-/// lie at two levels. `is_exported` is false for the rows that `control` recorded.
-pub(crate) fn check_interleaved_readings(
-    samples: &Table,
-    all_series: &[SeriesRows],
-    is_exported: &[bool],
+pub(super) fn is_fraction(cell: &str) -> bool {
+    cell.contains(['.', ',']) && cell.replace(',', ".").parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
+}
+
+#[derive(Clone, Copy)]
+enum LabelKind<'a> {
+    Column(&'a str, &'a LabelColumn),
+    /// Two exports of one tag have their own clocks too, so only their levels count.
+    File,
+    /// Whether a reading is in the upper half of its step's range. That separates any signal, so it needs wide levels.
+    Level,
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    time: i64,
+    value: f64,
+    label: u32,
+}
+
+/// A reading that follows one with another label.
+struct Alternation {
+    time: i64,
+    other_label: u32,
+    /// The changes from the previous reading with the same label, from the previous one of all, and to the next.
+    own_change: f64,
+    entry_change: f64,
+    exit_change: f64,
+}
+
+#[derive(Default)]
+struct LabelReadings {
+    latest: Option<Reading>,
+    intervals: Vec<f64>,
+    alternations: Vec<Alternation>,
+}
+
+/// Returns true if `min_fraction` of `intervals` are within 10% of their median.
+fn is_regular(intervals: &[f64], min_fraction: f64) -> bool {
+    let median = compute_quantile(intervals.iter().copied(), 0.5);
+    let count = intervals.iter().filter(|&interval| 10.0 * (interval - median).abs() <= median).count();
+    count as f64 >= min_fraction * intervals.len() as f64
+}
+
+impl LabelReadings {
+    fn count_alternations(&self, is_counted: impl Fn(&Alternation) -> bool) -> usize {
+        self.alternations.iter().filter(|alternation| is_counted(alternation)).count()
+    }
+
+    /// Returns true if the changes from the other labels are typically `factor` times those within this one.
+    fn exceeds_own_change(&self, factor: f64) -> bool {
+        let own_change = compute_quantile(self.alternations.iter().map(|entry| entry.own_change.abs()), 0.5);
+        let entry_change = compute_quantile(self.alternations.iter().map(|entry| entry.entry_change.abs()), 0.5);
+        own_change > 0.0 && entry_change > factor * own_change
+    }
+
+    /// In one signal, the more recent reading is the closer one at least half of the time. This is a sign test at five
+    /// standard deviations.
+    fn is_closer_to_itself(&self) -> bool {
+        let closer_count = self.count_alternations(|entry| entry.own_change.abs() < entry.entry_change.abs());
+        let farther_count = self.count_alternations(|entry| entry.own_change.abs() > entry.entry_change.abs());
+        closer_count > 2 * farther_count && (closer_count - farther_count).pow(2) > 25 * (closer_count + farther_count)
+    }
+
+    /// Returns true if the readings are nearly always on one side of the others. A counter continues in that direction.
+    fn has_offset(&self) -> bool {
+        [1.0, -1.0].into_iter().any(|sign| {
+            10 * self.count_alternations(|entry| sign * entry.entry_change > 0.0) >= 9 * self.alternations.len()
+                && 4 * self.count_alternations(|entry| sign * entry.exit_change < 0.0) >= self.alternations.len()
+        })
+    }
+}
+
+/// Returns the labels of two sources among `readings`, which have distinct and ascending times. A source has a reading
+/// at least every `max_interval` microseconds.
+fn find_sources(readings: &[Reading], kind: LabelKind, max_interval: i64) -> Option<[u32; 2]> {
+    let mut labels = BTreeMap::<u32, LabelReadings>::new();
+    for triple in readings.windows(3) {
+        let [previous, reading @ Reading { time, value, label }, next] = *triple else { continue };
+        let own = labels.entry(label).or_default();
+        let Some(latest) = own.latest.replace(reading) else { continue };
+        own.intervals.push((time - latest.time) as f64);
+        own.alternations.extend((previous.label != label).then_some(Alternation {
+            time,
+            other_label: previous.label,
+            own_change: value - latest.value,
+            entry_change: value - previous.value,
+            exit_change: next.value - value,
+        }));
+    }
+    // A meter that replaces another overlaps it only briefly.
+    let duration = readings.last()?.time - readings[0].time;
+    labels.retain(|_, LabelReadings { intervals, alternations, .. }| {
+        alternations.len() >= MIN_ALTERNATION_COUNT.max(intervals.len() / 2)
+            && 4 * (alternations[alternations.len() - 1].time - alternations[0].time) >= duration
+            && compute_quantile(intervals.iter().copied(), 0.5) <= max_interval as f64
+    });
+    let intervals: Vec<_> = readings.windows(2).map(|pair| (pair[1].time - pair[0].time) as f64).collect();
+    let has_one_clock = labels.is_empty() || is_regular(&intervals, 0.8);
+    let has_clock = |own: &LabelReadings| is_regular(&own.intervals, 0.6);
+    // Readings that are seconds apart must agree better than those of a whole interval, or else may be of two sensors.
+    let has_two_clocks = !has_one_clock
+        && matches!(kind, LabelKind::Column(..))
+        && labels.len() > 1
+        && labels.values().all(|own| is_regular(&own.intervals, 0.8) && own.exceeds_own_change(0.9));
+    let is_source = |own: &LabelReadings| match kind {
+        LabelKind::Level => has_clock(own) && own.exceeds_own_change(4.0),
+        _ if has_clock(own) => has_two_clocks || own.is_closer_to_itself() || own.has_offset(),
+        _ => !has_one_clock && own.exceeds_own_change(4.0),
+    };
+    labels.iter().find(|(_, own)| is_source(own)).map(|(&label, own)| [label, own.alternations[0].other_label])
+}
+
+/// `samples` is sorted, and `order` has each row's index before that. `columns` are by their names.
+pub(crate) fn check_sources(
+    (samples, all_series): (&Table, &[SeriesRows]),
+    (order, origins): (&[u32], &Origins),
+    columns: &BTreeMap<String, LabelColumn>,
     settings: &Settings,
     report: &mut ImportReport,
 ) {
     let grid = Grid::new(settings, None);
-    let Some(series) = all_series.iter().max_by_key(|series| series.rows.len()) else { return };
-    let fields = settings.schema.get_logged_fields().filter(|_| settings.format.duplicates == Duplicates::Error);
-    // Amounts of a reward, and values that are stored on change, can come in bursts.
-    for (_, field) in fields.filter(|&(index, field)| {
-        settings.is_sensor(field)
-            && field.slot != crate::schema::Slot::Reward
-            && settings.fields[index].hold_microseconds <= 2 * grid.step
-    }) {
-        let rows = series.rows.clone().take(64 * MAX_STEP_COUNT).filter(|&row| is_exported[row]);
-        let readings = rows.map(|row| (samples.timestamps[row], samples.get_value(row, field.slot)));
-        let readings: Vec<_> = readings.filter(|(_, value)| value.is_finite()).take(3 * MAX_STEP_COUNT).collect();
-        let cells: Vec<_> = readings
-            .chunk_by(|first, second| grid.find_step_index(first.0) == grid.find_step_index(second.0))
-            .collect();
-        let summarize_cell = |cell: &&[(i64, f64)]| {
-            let [min, max] =
-                [f64::min, f64::max].map(|select| cell.iter().map(|reading| reading.1).fold(f64::NAN, select));
-            (min, max, (cell[cell.len() - 1].0 - cell[0].0) as f64)
+    let list_windows = |SeriesRows { rows, .. }: &SeriesRows| {
+        let (start, row_count, count) = (rows.start, rows.len(), (rows.len() / WINDOW_ROW_COUNT).max(1));
+        (0..count).map(move |index| start + index * row_count / count..start + (index + 1) * row_count / count)
+    };
+    let windows: Vec<_> = all_series.iter().flat_map(list_windows).collect();
+    let kinds = columns.iter().map(|(name, column)| LabelKind::Column(name, column));
+    let kinds = kinds.chain([LabelKind::File, LabelKind::Level]);
+    let get_label = |kind, row: usize| match kind {
+        LabelKind::Column(_, column) => column.labels.get(order[row] as usize).map_or(u8::MAX, |&label| label).into(),
+        LabelKind::File => origins.get_file_index(order[row]),
+        LabelKind::Level => 0,
+    };
+    let checks = kinds.filter(|_| settings.format.duplicates == Duplicates::Error).flat_map(|kind| {
+        windows.iter().step_by(windows.len().div_ceil(MAX_WINDOW_COUNT).max(1)).map(move |rows| (kind, rows.clone()))
+    });
+    for (kind, rows) in checks {
+        let alternates = |&row: &usize| match kind {
+            LabelKind::Level => 4 * (samples.timestamps[row] - samples.timestamps[row - 1]) < 3 * grid.step,
+            _ => get_label(kind, row) != get_label(kind, row - 1),
         };
-        let ranges: Vec<_> = cells.iter().filter(|cell| (2..=3).contains(&cell.len())).map(summarize_cell).collect();
-        let spread = compute_quantile(ranges.iter().map(|(min, max, _)| max - min), 0.5);
-        let changes = ranges.windows(2).map(|pair| (pair[1].0 - pair[0].0).abs().max((pair[1].1 - pair[0].1).abs()));
-        let is_burst = 10.0 * compute_quantile(ranges.iter().map(|range| range.2), 0.5) < grid.step as f64;
-        let has_two_levels = spread > 4.0 * compute_quantile(changes, 0.5);
-        if ranges.len() >= 12 && 2 * ranges.len() > cells.len() && spread > 0.0 && (is_burst || has_two_levels) {
-            report.add_error(ImportErrorKind::ConflictingRows, None, || {
-                format!(
-                    "most steps have two readings of {} that differ by about {}, as if the rows were from two series. {REMEDY}",
-                    field.name, spread as f32
-                )
+        if rows.clone().skip(1).filter(alternates).count() < MIN_ALTERNATION_COUNT {
+            continue;
+        }
+        let exported_rows = rows.filter(|&row| !origins.is_recorded(order[row]));
+        let exported_rows: Vec<_> = exported_rows.map(|row| (row, get_label(kind, row))).collect();
+        for (index, field) in settings.schema.get_logged_fields() {
+            // Amounts of a reward may be of several kinds.
+            if field.slot == Slot::Terminal || field.slot == Slot::Reward && settings.format.is_reward_summed() {
+                continue;
+            }
+            let create_reading = |&(row, label): &(usize, u32)| {
+                let value = samples.get_value(row, field.slot);
+                value.is_finite().then_some(Reading { time: samples.timestamps[row], value, label })
+            };
+            let mut readings: Vec<_> = exported_rows.iter().filter_map(create_reading).collect();
+            readings.dedup_by_key(|reading| reading.time);
+            if let LabelKind::Level = kind {
+                assign_levels(&mut readings, grid);
+            }
+            let hold = settings.fields[index].hold_microseconds.min(HOUR_MICROSECONDS + grid.step);
+            let Some(mut labels) = find_sources(&readings, kind, hold.max(2 * grid.step)) else { continue };
+            labels.sort_unstable();
+            let sources = match kind {
+                LabelKind::Column(name, column) => {
+                    let get_text = |label: u32| column.cells.get(label as usize).map_or("", |cell| cell.1.as_str());
+                    let [first, second] = labels.map(get_text).map(quote_cell);
+                    format!("{first} and {second} in the column {}", quote_cell(name))
+                }
+                LabelKind::File => labels.map(|index| origins.get_file_name(index)).join(" and "),
+                LabelKind::Level => "which alternate between two levels".into(),
+            };
+            return report.add_error(ImportErrorKind::ConflictingRows, None, || {
+                format!("{} has readings of two series, {sources}. {SOURCE_REMEDY}", field.name)
             });
         }
+    }
+}
+
+fn assign_levels(readings: &mut [Reading], grid: Grid) {
+    let is_same_step =
+        |first: &Reading, second: &Reading| grid.find_step_index(first.time) == grid.find_step_index(second.time);
+    for cell in readings.chunk_by_mut(is_same_step) {
+        let [min, max] = [f64::min, f64::max].map(|select| cell.iter().map(|entry| entry.value).fold(f64::NAN, select));
+        cell.iter_mut().for_each(|reading| reading.label = u32::from(2.0 * reading.value > min + max));
     }
 }

@@ -12,11 +12,11 @@ fn get_row_label(row: &[String]) -> String {
     normalize_name(row.first().map_or("", |cell| trim_cell(cell))).replace(['.', ':', '#'], "")
 }
 
-fn has_unit_label(row: &[String]) -> bool {
+pub(super) fn has_unit_label(row: &[String]) -> bool {
     UNIT_COLUMN_NAMES.contains(&get_row_label(row).as_str())
 }
 
-fn measure_row_width(row: &[String]) -> usize {
+pub(super) fn measure_row_width(row: &[String]) -> usize {
     row.iter().rposition(|cell| !trim_cell(cell).is_empty()).map_or(0, |column| column + 1)
 }
 

@@ -15,15 +15,21 @@ struct SeriesTimes {
     field_times: HashMap<usize, i64>,
     /// The bits of the sensors' readings in the first occurrence, by time and field.
     first_readings: HashMap<(i64, usize), u64>,
+    /// Partial lines with one time, which are copies of its first occurrence unless another tag continues to the second.
+    deferred_lines: Vec<LiveRow>,
 }
 
 #[derive(Default)]
 pub(super) struct RepeatedTimeResolver(HashMap<String, SeriesTimes>);
 
 impl RepeatedTimeResolver {
-    /// Gives `line` the occurrence that continues its series. Otherwise, returns the series' newest time as the error.
-    /// Call it for every line.
-    pub fn resolve_line(&mut self, line: &mut LiveRow, settings: &Settings) -> Result<(), Option<i64>> {
+    /// Gives `line` the occurrence that continues its series, and returns it after the deferred lines that it dates.
+    /// Otherwise, returns it with the series' newest time as the error. Call it for every line.
+    pub fn resolve_line(
+        &mut self,
+        mut line: LiveRow,
+        settings: &Settings,
+    ) -> Result<Vec<LiveRow>, Box<(LiveRow, Option<i64>)>> {
         let times = self.0.entry(line.series.clone()).or_default();
         let fields = settings
             .schema
@@ -36,7 +42,7 @@ impl RepeatedTimeResolver {
         let readings: Vec<_> = sensors.map(|&(index, _, value)| ((earlier, index), value.to_bits())).collect();
         let time = match (line.later_timestamp, times.newest_time) {
             (None, _) => earlier,
-            (Some(_), None) => return Err(None),
+            (Some(_), None) => return Err((line, None).into()),
             (Some(later), Some(newest)) => {
                 // A feed may miss a row, but an hour's silence fits both occurrences.
                 let interval = times.interval.min(later - earlier).max(settings.step_microseconds);
@@ -53,7 +59,19 @@ impl RepeatedTimeResolver {
                 // With steps of over an hour, both can continue the series.
                 let candidates = candidates.into_iter().flatten().filter(continues_series);
                 let get_distance = |time: &i64| (time - newest).abs().min((time - newest - interval).abs());
-                candidates.min_by_key(get_distance).ok_or(Some(newest))?
+                match candidates.min_by_key(get_distance) {
+                    Some(time) => time,
+                    None if line.is_partial && continues_series(&later) => {
+                        times.deferred_lines.retain(|other| other.later_timestamp == Some(later));
+                        times.deferred_lines.truncate(settings.fields.len());
+                        times.deferred_lines.push(line);
+                        return Ok(Vec::new());
+                    }
+                    None => {
+                        times.deferred_lines.clear();
+                        return Err((line, Some(newest)).into());
+                    }
+                }
             }
         };
         match line.later_timestamp {
@@ -63,7 +81,13 @@ impl RepeatedTimeResolver {
             }
             _ => {}
         }
-        line.table.timestamps[0] = time;
+        let mut lines = std::mem::take(&mut times.deferred_lines);
+        // A line for one of their own tags shows that they were copies.
+        let has_same_tag =
+            |other: &LiveRow| fields.iter().any(|(_, field, _)| !other.table.get_value(0, field.slot).is_nan());
+        if lines.iter().any(|other| other.later_timestamp != Some(time) || has_same_tag(other)) {
+            lines.clear();
+        }
         for (index, ..) in fields {
             times.field_times.entry(index).and_modify(|other| *other = time.max(*other)).or_insert(time);
         }
@@ -75,6 +99,8 @@ impl RepeatedTimeResolver {
         {
             times.newest_time = Some(time);
         }
-        Ok(())
+        lines.iter_mut().chain([&mut line]).for_each(|line| line.table.timestamps[0] = time);
+        lines.push(line);
+        Ok(lines)
     }
 }

@@ -58,11 +58,11 @@ impl RowReader {
                     }
                 };
                 let mut is_ambiguous = false;
-                for mut row in rows {
+                for row in rows {
                     let series = row.series.clone();
-                    let actions = match resolver.resolve_line(&mut row, settings) {
-                        Ok(()) => assembler.push_line(row, rules),
-                        Err(newest_time) => {
+                    let actions: Vec<_> = match resolver.resolve_line(row, settings).map_err(|error| *error) {
+                        Ok(lines) => lines.into_iter().flat_map(|line| assembler.push_line(line, rules)).collect(),
+                        Err((row, newest_time)) => {
                             is_ambiguous = true;
                             reader.select_held_values(row, newest_time).into_iter().collect()
                         }

@@ -9,7 +9,7 @@ use super::statistics::{Run, Statistics};
 use crate::WarningKind;
 use crate::align::AlignedRows;
 use crate::contracts::{Contract, FROZEN_STEP_COUNT, SignalState, Verdict, is_switched_off};
-use crate::schema::Field;
+use crate::schema::{Field, Slot};
 use crate::settings::Settings;
 
 /// A change is abrupt when it is this many times the column's mean change per step.
@@ -124,9 +124,20 @@ impl FaultFinder<'_> {
         resets.into_iter().chain(frozen).collect()
     }
 
-    /// Returns the distance of `run` from the previous reading, also across the short gap of a logger's restart.
+    /// Returns the distance of `run` from the previous reading, also across the short gap of a logger's restart. For a
+    /// cost that starts its series with `run`, it is the distance from the next reading.
     fn measure_jump(&self, run: &Run) -> f64 {
         let (table, series_index) = (&self.rows.table, self.rows.find_chain(run.start_row).series_index);
+        let series_rows = self.rows.find_series_rows(run.start_row);
+        if run.start_row == series_rows.start
+            && self.settings.schema.mark_dependencies(|slot| slot == Slot::Reward)[self.field_index]
+        {
+            let next_value =
+                (run.get_rows().end..series_rows.end).map(|row| self.get_value(row)).find(|value| value.is_finite());
+            return next_value
+                .filter(|_| run.reading_count >= FROZEN_STEP_COUNT)
+                .map_or(0.0, |value| (value - run.value).abs());
+        }
         let min_time = table.timestamps[run.start_row] - MAX_RESTART_STEP_COUNT * self.settings.step_microseconds;
         let mut rows = (0..run.start_row).rev().take_while(|&row| {
             self.rows.find_chain(row).series_index == series_index

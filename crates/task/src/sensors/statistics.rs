@@ -194,6 +194,11 @@ impl Statistics {
         10 * self.change_count >= self.count_working_steps().max(FROZEN_STEP_COUNT)
     }
 
+    /// Returns true if a fine reading has at least four updates in [`FROZEN_STEP_COUNT`] steps, on average.
+    pub fn is_slow_measurement(&self, field: &Field) -> bool {
+        FROZEN_STEP_COUNT * self.change_count >= 4 * self.step_count && !self.is_coarse(field)
+    }
+
     /// Returns true if a steady process gives a constant reading, as with a resolution of 0.5 K.
     pub fn is_coarse(&self, field: &Field) -> bool {
         // The mean change of a reading that often repeats is about its resolution.

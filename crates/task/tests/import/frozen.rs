@@ -299,3 +299,33 @@ fn two_short_stops_of_a_meter_do_not_excuse_a_long_failure() {
         assert!((570..=600).contains(&transition_count), "catches_up {catches_up}: {transition_count}");
     }
 }
+
+/// See `journal/bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md`.
+#[test]
+fn repeated_failures_of_a_meter_and_a_dead_start_are_no_rests() {
+    let rate_task = METER_TASK.replace("price * (meter - next(meter))", "-price * meter");
+    for starts in [&[400.0, 1100.0, 1900.0][..], &[0.0], &[0.0, 700.0, 1300.0, 2500.0]] {
+        let is_dead = |step: f64| starts.iter().any(|start| (0.0..130.0).contains(&(step - start)));
+        let count_lost_steps = |step: f64| starts.iter().map(|start| (step - start).clamp(0.0, 130.0)).sum::<f64>();
+        type ReadMeter<'a> = &'a dyn Fn(f64) -> f64;
+        let meters: [(&str, &str, ReadMeter); 3] = [
+            ("a counter that stops", METER_TASK, &|step| step - count_lost_steps(step)),
+            ("a counter that reads 0", METER_TASK, &|step| if is_dead(step) { 0.0 } else { 1000.0 + step }),
+            ("a rate that reads 0", &rate_task, &|step| if is_dead(step) { 0.0 } else { 1.0 + 1e-3 * step.sin() }),
+        ];
+        for (description, task, read_meter) in meters {
+            let text = format_log(0..3000, |step, values| values[METER] = read_meter(step));
+            let log = import_files(task, &[text], "").unwrap().0;
+            let wrong_count = log.rewards.iter().filter(|&reward| (reward + 40.0).abs() > 0.1).count();
+            assert_eq!(wrong_count, 0, "{description}, from {starts:?}");
+            assert!(log.count_transitions() > 2980 - 132 * starts.len(), "{description}, from {starts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_meter_that_rests_every_day_keeps_its_rests() {
+    let read_meter = |step: f64| 150.0 * (step / 288.0).floor() + (step % 288.0).min(150.0);
+    let text = format_log(0..12 * 288, |step, values| values[METER] = read_meter(step));
+    assert_eq!(import_files(METER_TASK, &[text], "").unwrap().1.transition_count, 12 * 288 - 1);
+}

@@ -33,7 +33,9 @@ fn a_live_feed_tells_the_two_autumn_hours_apart() {
         let reader = create_reader(&task, "format.time_zone = 'Europe/Berlin'");
         let expected: Vec<_> = minutes.iter().map(|minute| REPEATED_HOUR_SECONDS + 60 * minute).collect();
         let wide = create_indexed_csv(expected.iter().map(|&seconds| format_local_time(seconds)));
-        assert_eq!(list_seconds(&read_live_rows(&reader, &wide)), expected, "{step_seconds} {wide}");
+        for text in [convert_to_long_layout(&wide), wide] {
+            assert_eq!(list_seconds(&read_live_rows(&reader, &text)), expected, "{step_seconds} {text}");
+        }
     }
 }
 

@@ -450,3 +450,16 @@ fn a_bare_number_or_date_ends_a_hold_only_if_it_can_be_a_truncated_time() {
         }
     }
 }
+
+/// See `journal/bugs/fixed/import/bug-short-gaps-end-held-setpoints.md`.
+#[test]
+fn a_logger_that_often_pauses_within_its_file_ends_no_hold() {
+    for (pause_count, expected) in [(1, false), (3, true)] {
+        let exports = [0..30, 36..50, 50 + 2 * pause_count..60, 60 + 2 * pause_count..100]
+            .map(|steps| create_long_csv(steps, ""));
+        for format in FORMATS {
+            assert_eq!(is_setpoint_held(&[exports.concat()], format), expected, "{pause_count}, {format}");
+            assert!(!is_setpoint_held(&exports, format), "a gap between files is a lost export");
+        }
+    }
+}

@@ -138,7 +138,7 @@ fn other_meters_keep_their_rewards() {
 }
 
 /// Returns the rewards of six hours of a live feed. `fuel` gains 30 per step, and is reset to 0 at `reset_seconds`.
-fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds: i64) -> Vec<f32> {
+fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds: i64) -> Vec<(i64, f32)> {
     let config = toml::from_str("signals.columns.fuel.kind = 'counter'").unwrap();
     let mut reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &config).unwrap();
     let push_row = |seconds: i64| {
@@ -146,7 +146,7 @@ fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds
         let values = [("fuel", fuel), ("pump", 0.0), ("load", 10.0), ("setpoint", 50.0)];
         reader.push_values(Timestamp::from_second(seconds).unwrap(), "", &values).settled_rewards
     };
-    (0..6 * 3600).step_by(interval_seconds).flat_map(push_row).map(|(_, reward)| reward).collect()
+    (0..6 * 3600).step_by(interval_seconds).flat_map(push_row).collect()
 }
 
 /// See `journal/bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md`.
@@ -154,12 +154,27 @@ fn list_live_rewards(interval_seconds: usize, update_seconds: i64, reset_seconds
 fn a_live_feed_whose_interval_does_not_divide_the_step_has_the_whole_cost() {
     for interval_seconds in [61, 90, 120, 240, 305] {
         for (update_seconds, reset_seconds) in [(1, i64::MAX), (300, i64::MAX), (900, i64::MAX), (1, 9000)] {
-            let rewards = list_live_rewards(interval_seconds, update_seconds, reset_seconds);
+            let steps = list_live_rewards(interval_seconds, update_seconds, reset_seconds);
+            let rewards: Vec<_> = steps.into_iter().map(|(_, reward)| reward).collect();
             let (mean, context) =
                 (rewards.iter().sum::<f32>() / rewards.len() as f32, format!("{interval_seconds} {update_seconds}"));
             assert!(rewards.len() >= 65 && rewards.iter().all(|&reward| reward < 0.0), "{context}: {rewards:?}");
             // The last step ends up to a row's interval after its time.
             assert!((mean + 20.0).abs() < 0.6, "{context}: {mean}");
+        }
+    }
+}
+
+#[test]
+fn each_reward_of_such_a_feed_is_that_of_its_own_interval() {
+    for (interval, reset_seconds) in
+        [61, 90, 120, 240].into_iter().flat_map(|interval| [(interval, i64::MAX), (interval, 9000)])
+    {
+        // A step starts at the first row of its cell, which starts one tolerance early.
+        let get_start = |index: i64| (300 * index - 3 + interval - 1).div_euclid(interval) * interval;
+        for (index, reward) in list_live_rewards(interval as usize, 1, reset_seconds) {
+            let expected = 10.0 - 0.1 * (get_start(index + 1) - get_start(index)) as f32;
+            assert!((reward - expected).abs() < 0.01, "step {index} at an interval of {interval}: {reward}");
         }
     }
 }

@@ -86,9 +86,9 @@ prop_compose! {
         Feed {
             step_seconds,
             interval_seconds: step_seconds * step_count / row_count,
-            // A live line with an ambiguous local time may be declined, so such feeds start after the repeated hour.
+            // Import skips a lone row in the repeated hour, so a feed that is slower than hourly starts after it.
             start_seconds: REPEATED_HOUR_SECONDS + phase_seconds
-                + if step_seconds * step_count > 3600 || !matches!(time_format, TimeFormat::UnixSeconds) { 86_400 } else { -12 * step_seconds },
+                + if step_seconds * step_count > 3600 { 86_400 } else { -12 * step_seconds },
             layout,
             time_format,
             hold,
@@ -191,6 +191,15 @@ impl Feed {
         (0..STEP_COUNT).filter(|step| !self.gap.contains(step)).map(push_row).collect()
     }
 
+    /// Returns the first step that the restarted feed sends. It needs two lines before the repeated hours to date them.
+    fn find_history_start(&self) -> i64 {
+        let is_ambiguous = |step: &i64| {
+            (1 - 2 * self.interval_seconds..7200)
+                .contains(&(self.start_seconds + step * self.step_seconds - REPEATED_HOUR_SECONDS))
+        };
+        (0..=self.restart_step - HISTORY_STEP_COUNT).rev().find(|step| !is_ambiguous(step)).unwrap_or(0)
+    }
+
     fn get_step(&self, row: &Row) -> i64 {
         (row.timestamp.as_second() - self.start_seconds) / self.step_seconds
     }
@@ -273,7 +282,7 @@ proptest! {
         let stored_history = serde_json::to_string(&reader.get_sensor_history()).unwrap();
         let (.., restarted_reader) = feed.create_reader();
         restarted_reader.set_sensor_history(serde_json::from_str(&stored_history).unwrap());
-        let text = feed.format_text(feed.restart_step - HISTORY_STEP_COUNT..STEP_COUNT, true);
+        let text = feed.format_text(feed.find_history_start()..STEP_COUNT, true);
         let [actual, expected] = [read_live_rows(&restarted_reader, &text), replayed_rows];
         assert_rows_equal(&feed.describe_rows(&actual, feed.restart_step), &feed.describe_rows(&expected, feed.restart_step));
     }

@@ -111,7 +111,7 @@ pub fn convert_to_long_layout(text: &str) -> String {
 #[test]
 fn rows_have_the_same_derived_observations_as_import_in_every_layout() {
     let task = add_observation("mean(load, 5) + lag(setpoint, 3) + hour_of_day");
-    let times = (0..60).filter(|&step| step != 9).map(|step| jiff::Timestamp::from_second(1_729_897_200 + 300 * step));
+    let times = (0..60).filter(|&step| step != 9).map(|step| jiff::Timestamp::from_second(1_729_983_600 + 300 * step));
     let wide = create_indexed_csv(
         times.map(|time| time.unwrap().in_tz("Europe/Berlin").unwrap().strftime("%F %T").to_string()),
     );

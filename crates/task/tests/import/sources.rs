@@ -157,9 +157,8 @@ fn a_second_meter_that_starts_later_is_refused_unless_it_replaces_the_first() {
     assert!(import_meters(0..520).unwrap() > 990);
 }
 
-/// See `journal/bugs/open/bug-unused-column-refuses-log.md`.
+/// See `journal/bugs/fixed/import/bug-unused-column-refuses-log.md`.
 #[test]
-#[should_panic(expected = "load has readings of two series")]
 fn an_unused_measurement_in_whole_numbers_is_no_second_series() {
     let format_row =
         |minute: i64| format!("{},,{},,,{}\n", START_SECONDS + 60 * minute, get_load(minute / 5), 400 + minute % 2);
@@ -172,9 +171,8 @@ fn an_unused_measurement_in_whole_numbers_is_no_second_series() {
     assert_loads(import_files(TASK, &files, "reward_aggregation = 'mean'"));
 }
 
-/// See `journal/bugs/open/bug-unused-column-refuses-log.md`.
+/// See `journal/bugs/fixed/import/bug-unused-column-refuses-log.md`.
 #[test]
-#[should_panic(expected = "is in F if that letter or word is a unit")]
 fn an_unused_flag_of_t_and_f_is_no_unit() {
     let rows = format_rows(|step, time| {
         let cells = format!("outdoor_temperature,3 load,{} setpoint,80 reward,-1", get_load(step));
@@ -184,26 +182,198 @@ fn an_unused_flag_of_t_and_f_is_no_unit() {
     assert_loads(import_file(format!("timestamp,tag,value,substituted\n{rows}"), ""));
 }
 
-/// See `journal/bugs/open/bug-legend-unit-ignored.md`.
-#[test]
-#[should_panic(expected = r##"ignored: ["load,Heat output [MW]", "# load: MW", "2,load,MW"]"##)]
-fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
-    let rows = format_rows(|step, time| format!("{time},3,{},80,-1", get_load(step) / 1e3));
-    let is_ignored = |legend: &&str| {
-        import_file(format!("{legend}\nExported by,EMS\n{HEADER}\n{rows}"), "")
-            .is_ok_and(|(log, _)| list_loads(&log)[0] < 1.0)
-    };
-    let legends = ["load,Heat output,MW", "load,Heat output [MW]", "# load: MW", "2,load,MW"];
-    let ignored: Vec<_> = legends.into_iter().filter(is_ignored).collect();
-    assert!(ignored.is_empty(), "ignored: {ignored:?}");
+/// Returns a reproducible value between -1 and 1.
+fn draw_noise(index: i64) -> f64 {
+    2.0 * ((index as f64 * 12.9898).sin() * 43_758.545).rem_euclid(1.0) - 1.0
 }
 
-/// See `journal/bugs/open/bug-jitter-loses-transitions.md`.
+/// Returns a row of a load with a daily cycle and noise, with `cell` in the last column.
+fn format_reading(seconds: i64, gain: f64, cell: impl std::fmt::Display) -> String {
+    let load = gain * (900.0 + 200.0 * (seconds as f64 / 13_751.0).sin() + 20.0 * draw_noise(seconds));
+    format!("{},3,{load:.1},80,-1,{cell}\n", START_SECONDS + seconds)
+}
+
+/// Imports `files` of rows at a step of 900 s. Their last column has `name`.
+fn import_readings(name: &str, files: &[String]) -> Result<usize, String> {
+    let files: Vec<_> = files.iter().map(|rows| format!("{HEADER},{name}\n{rows}")).collect();
+    let result = import_files(&TASK.replace("= 300", "= 900"), &files, "reward_aggregation = 'mean'");
+    result.map(|(_, report)| report.transition_count).map_err(|error| error.to_string())
+}
+
+/// See `journal/bugs/fixed/import/bug-two-meters-merge-under-unknown-column.md`.
 #[test]
-#[should_panic(expected = "jitter drops transitions")]
-fn a_fine_log_with_jitter_keeps_nine_in_ten_transitions_without_a_key() {
-    let get_latency = |index: i64| index * index * 7919 % 1009 % 7;
-    let csv = create_indexed_csv((0..3000).map(|index| START_SECONDS + 10 * index + get_latency(index)));
-    let transition_count = import_file(csv, "reward_aggregation = 'mean'").unwrap().1.transition_count;
-    assert!(transition_count >= 90, "jitter drops transitions: {transition_count} of 99 remain");
+fn two_meters_are_refused_at_any_rate_and_under_any_name() {
+    let list_times = |interval: i64, delay: i64| (0..172_800 / interval).map(move |index| interval * index + delay);
+    let lossy_times = list_times(300, 70).filter(|&time| draw_noise(time + 1) < 0.5).collect();
+    let random_times = |offset| (0..172_800).filter(|time| draw_noise(time + offset) > 0.993).collect();
+    // Each case has the times of both meters, and the second one's gain.
+    let cases: [(Vec<_>, Vec<_>, _); 7] = [
+        (list_times(300, 0).collect(), list_times(300, 150).collect(), 1.05),
+        (list_times(300, 0).collect(), list_times(300, 20).collect(), 1.0),
+        (list_times(60, 0).collect(), list_times(900, 30).collect(), 3.0),
+        (list_times(60, 0).collect(), list_times(60, 30).skip(2000).collect(), 0.5),
+        (list_times(300, 0).collect(), list_times(288, 1).collect(), 1.1),
+        (list_times(300, 0).collect(), lossy_times, 1.1),
+        (random_times(1_000_000), random_times(2_000_000), 3.0),
+    ];
+    for (index, (first_times, mut second_times, gain)) in cases.into_iter().enumerate() {
+        second_times.retain(|time| first_times.binary_search(time).is_err());
+        for (name, [first, second]) in [("asset", ["east", "west"]), ("x", ["20011234", "20019876"])] {
+            let files = [(&first_times, 1.0, first), (&second_times, gain, second)].map(|(times, gain, cell)| {
+                times.iter().map(|&time| format_reading(time, gain, cell)).collect::<String>()
+            });
+            let error = import_readings(name, &[files.concat()]).expect_err(&format!("case {index}"));
+            assert!(error.contains(&format!("{first:?} and {second:?} in the column {name:?}")), "{index}: {error}");
+        }
+    }
+}
+
+#[test]
+fn two_meters_are_refused_without_a_column_that_names_them() {
+    let format_meter =
+        |delay: i64, gain| (0..600_i64).map(|index| format_reading(300 * index + delay, gain, "")).collect();
+    let error = import_readings("remark", &[format_meter(0, 1.0), format_meter(100, 1.05)]).unwrap_err();
+    assert!(error.contains("log0.csv and"), "{error}");
+    let files: [String; 2] = [format_meter(0, 1.0), format_meter(100, 3.0)];
+    assert!(import_readings("remark", &[files.concat()]).unwrap_err().contains("two levels"));
+}
+
+#[test]
+fn a_serial_number_in_a_file_name_is_no_date() {
+    let directory = tempfile::tempdir().unwrap();
+    let rows = format_rows(|_, time| format!("{time},900,80,-1"));
+    std::fs::write(directory.path().join("plant.csv"), format!("timestamp,load,setpoint,reward\n{rows}")).unwrap();
+    for (serial, steps) in [(20_011_234, 0..20), (20_019_876, 20..40)] {
+        let rows: String = steps.map(|step| format!("{},3\n", START_SECONDS + 300 * step)).collect();
+        let path = directory.path().join(format!("outdoor_temperature_{serial}.csv"));
+        std::fs::write(path, format!("timestamp,value\n{rows}")).unwrap();
+    }
+    let error = import_log(&parse_task(), &[directory.path()], &PlantConfig::default()).unwrap_err().to_string();
+    assert!(error.contains("outdoor_temperature\" is missing"), "{error}");
+}
+
+/// See `journal/bugs/fixed/import/bug-unused-column-refuses-log.md`.
+#[test]
+fn a_state_of_one_source_is_no_second_series() {
+    type GetState<'a> = &'a dyn Fn(i64) -> (f64, i64);
+    let states: [(&str, GetState); 6] = [
+        ("host", &|row| (1.0, row % 2)),
+        ("active_source", &|row| (1.0, i64::from(draw_noise(row) > 0.0))),
+        ("minute", &|row| (1.0, row % 15)),
+        ("boiler_id", &|row| if draw_noise(row) > 0.0 { (1.0, 1) } else { (0.3, 2) }),
+        ("burner", &|row| if row % 10 < 4 { (1.0, 1) } else { (0.1, 0) }),
+        ("stage", &|row| if row % 4 < 2 { (1.0, 1) } else { (0.5, 0) }),
+    ];
+    for (name, get_state) in states {
+        for max_latency in [0.0, 4.0] {
+            let format_row = |row: i64| {
+                let (gain, cell) = get_state(row);
+                format_reading(60 * row + (max_latency * draw_noise(-row).abs()) as i64, gain, cell)
+            };
+            assert_eq!(import_readings(name, &[(0..6000).map(format_row).collect()]), Ok(399), "{name}");
+        }
+    }
+}
+
+/// See `journal/bugs/fixed/import/bug-short-gaps-end-held-setpoints.md`.
+#[test]
+fn two_exports_of_the_same_tags_form_one_series() {
+    for interval in [300_i64, 900] {
+        let format_export =
+            |delay: i64| (0..600_i64).map(|row| format_reading(interval * row + delay, 1.0, "")).collect();
+        let expected = import_readings("remark", &[format_export(0)]).unwrap();
+        assert_eq!(import_readings("remark", &[format_export(0), format_export(30)]), Ok(expected));
+    }
+}
+
+/// See `journal/bugs/fixed/import/bug-short-gaps-end-held-setpoints.md`.
+#[test]
+fn a_legend_may_reword_a_description_but_not_describe_another_tag() {
+    let import_legends = |name: &str, descriptions: [&str; 2]| {
+        let files = [0, 1].map(|index| {
+            let format_row = |step| format!("{},3,{},80,-1\n", START_SECONDS + 300 * step, get_load(step));
+            let rows: String = (20 * index..20 * index + 20).map(format_row).collect();
+            format!("{name},{}\n{}\n{rows}", descriptions[index as usize], HEADER.replace("load", name))
+        });
+        import_files(TASK, &files, &format!("columns.load = '{name}'"))
+    };
+    assert_loads(import_legends("QE101", ["Heat output", "Network load"]));
+    assert_loads(import_legends("Point_1", ["Heat out", "Heat output, total"]));
+    for (name, descriptions) in [("Point_1", ["Heat output", "Gas input"]), ("CH7", ["HX.LOAD", "HX.GAS"])] {
+        assert!(import_legends(name, descriptions).unwrap_err().to_string().contains("the legend says"));
+    }
+}
+
+/// Returns the load that 0.5 is read as, or `None` if its unit is questioned. A declared unit must then settle it.
+#[track_caller]
+fn import_half_load(text: &str) -> Option<f32> {
+    match import_file(text, "") {
+        Ok((log, _)) => Some(list_loads(&log)[0]),
+        Err(error) => {
+            assert!(error.to_string().contains("format.columns.load.unit"), "{error}");
+            assert_eq!(list_loads(&import_file(text, "columns.load.unit = 'MW'").unwrap().0)[0], 500.0, "{text}");
+            None
+        }
+    }
+}
+
+/// See `journal/bugs/fixed/import/bug-legend-unit-ignored.md`.
+#[test]
+fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
+    let wide = format!("{HEADER}\n{}", format_rows(|_, time| format!("{time},3,0.5,80,-1")));
+    let certain_legends = [
+        "load,Heat output,MW",
+        "load,Heat output [MW]",
+        "# load: MW",
+        "2,load,MW",
+        "MW,Load",
+        "Units: outdoor_temperature=°C; load=MW",
+        "Columns: load (MW), setpoint (°C)",
+        "Tag,load\nUnit,MW\nTag,grid\nUnit,kW",
+        "Unit,kW\nTag,grid\nUnit,MW\nTag,load",
+    ];
+    let uncertain_legends = ["The load is measured in MW.", "All power values in MW", "Power unit: MW"];
+    let unrelated_legends =
+        ["Design load: 45 MW", "grid,Import,MW", "Rated power,45,MW", "setpoint,Follows the load,°C"];
+    let cases = [(&certain_legends[..], Some(500.0)), (&uncertain_legends, None), (&unrelated_legends, Some(0.5))];
+    for table in [crate::rows::convert_to_long_layout(&wide), wide.clone()] {
+        for (legends, expected) in cases {
+            for legend in legends {
+                assert_eq!(import_half_load(&format!("{legend}\nExported by,EMS\n{table}")), expected, "{legend}");
+            }
+        }
+        assert_eq!(import_half_load(&format!("{table}\n# load: MW\n")), None, "a footer");
+    }
+    let descriptions = "Time,Outdoor air [°C],Heat output [MW],Target [°C],Margin";
+    assert_eq!(import_half_load(&format!("{descriptions}\n{wide}")), None);
+    assert_eq!(import_half_load(&wide.replacen('\n', &format!("\n{descriptions}\n"), 1)), None);
+}
+
+/// See `journal/bugs/fixed/import/bug-legend-unit-ignored.md`.
+#[test]
+fn a_column_of_units_on_either_side_is_applied_or_questioned() {
+    for (names, cells, expected) in [
+        ("uom,load", "MW,0.5", Some(500.0)),
+        ("load,status,uom", "0.5,Good,MW", Some(500.0)),
+        ("grid,uom,load", "7,MW,0.5", None),
+        ("load,grid,flow,uom", "0.5,7,7,MW", None),
+        ("uom,load,uom2,grid", "MW,0.5,kW,7", None),
+        ("grid,uom,load,uom2", "7,MW,0.5,kW", Some(0.5)),
+        ("grid,grid_unit,load", "7,MW,0.5", Some(0.5)),
+        ("load,flow_unit,flow", "0.5,m3/h,7", Some(0.5)),
+    ] {
+        let rows = format_rows(|_, time| format!("{time},{cells},3,80,-1"));
+        let text = format!("timestamp,{names},outdoor_temperature,setpoint,reward\n{rows}");
+        assert_eq!(import_half_load(&text), expected, "{names}");
+    }
+}
+
+/// See `journal/bugs/fixed/import/bug-jitter-loses-transitions.md`.
+#[test]
+fn a_fine_log_with_jitter_keeps_as_many_transitions_as_a_search_for_exact_steps() {
+    for (max_latency, min_count) in [(10.0, 1493), (20.0, 1381), (40.0, 1346)] {
+        let format_row = |row: i64| format_reading(60 * row + (max_latency * draw_noise(row).abs()) as i64, 1.0, "");
+        let count = import_readings("remark", &[(0..15 * 1500).map(format_row).collect()]).unwrap();
+        assert!(count >= min_count, "{count} transitions with max_latency {max_latency}");
+    }
 }

@@ -507,11 +507,8 @@ fn a_fine_log_with_a_file_for_each_row_keeps_its_phase_after_a_gap() {
 fn jitter_of_over_half_the_row_interval_is_no_missing_row() {
     let get_latency = |index: i64| index * index * 7919 % 1009 % 7;
     let csv = create_indexed_csv((0..3000).map(|index| START_SECONDS + 10 * index + get_latency(index)));
-    for (tolerance, expected_count) in [(3, 75), (6, 90)] {
-        let format = format!("reward_aggregation = 'mean'\ntimestamp_tolerance_seconds = {tolerance}");
-        let transition_count = import_file(&csv, &format).unwrap().1.transition_count;
-        assert!(transition_count >= expected_count, "{transition_count} transitions with a tolerance of {tolerance}");
-    }
+    let (_, report) = import_file(csv, "reward_aggregation = 'mean'").unwrap();
+    assert!(report.transition_count >= 90, "{} transitions", report.transition_count);
 }
 
 #[test]
@@ -529,10 +526,9 @@ fn import_fine_log_with_jitter() -> pessimist_task::Log {
 }
 
 #[test]
-fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_other_transitions() {
+fn a_fine_log_with_jitter_beyond_the_tolerance_keeps_its_transitions() {
     let transition_count = import_fine_log_with_jitter().count_transitions();
-    // Each of the 9 late starts costs the steps before and after it.
-    assert_eq!(transition_count, 199 - 2 * 9);
+    assert!(transition_count >= 195, "{transition_count}");
 }
 
 /// See `journal/bugs/fixed/import/bug-short-gap-shifts-import-grid.md`.

@@ -130,8 +130,8 @@ fn a_row_of_units_applies_from_any_line_above_its_header() {
 #[test]
 fn metadata_above_the_header_is_no_row_of_units() {
     for preamble in [
-        "Tag,setpoint\nUnit,°F\nTag,load\nUnit,kW\n",
-        "Tag,setpoint\nUnit,°F\nRange,0,200\nTag,load\nUnit,kW\nRange,0,100",
+        "Tag,chiller\nUnit,°F\nTag,load\nUnit,kW\n",
+        "Tag,chiller\nUnit,°F\nRange,0,200\nTag,load\nUnit,kW\nRange,0,100",
         "Tag,load,,,\nUnit,kW,,,\n,,,,",
         "Tag,Unit,,,\nload,kW,,,\ngrid,MW,,,\n,,,,",
         "Energy unit,MWh,,,\nExported by,SCADA,,,",

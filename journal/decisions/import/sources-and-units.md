@@ -1,0 +1,41 @@
+# Sources and units come from a file's structure
+
+**Problem.** A list of 22 words decided which columns identify a meter. It missed `asset`, and refused `pressure sensor`. Units were read from a few fixed positions.
+
+## Sources
+
+Import stores one byte per row for up to eight unused columns of text or whole numbers. It checks 16 windows of the sorted rows, with each column, the file and the
+reading's level as the label. A label is a candidate if most of its readings follow another label's, at least every two steps.
+
+| Evidence of a second source | Ordinary log that it must spare |
+|---|---|
+| The label is periodic, and its own previous reading is the closer one (a sign test at 5 standard deviations) | `host` alternating over one signal |
+| The label is periodic, and 90% of its readings lie on one side of the others | A counter, which rises in both directions |
+| A column's labels are each periodic, the rows together are not, and neighbors agree no better than readings a period apart | Periodic rows beside event rows; two exports of one tag |
+| The rows are irregular, or have no label, and the levels are 4 times the usual change apart | A burner's state, which lasts several rows or recurs irregularly in a regular log |
+
+| Option | Result |
+|---|---|
+| More words | Rejected: each one refuses another ordinary column |
+| Any column with two values in most steps | Rejected: every flag of a fine log |
+| Only the readings, without labels | Kept as the last case. Alone, it misses a gain of 1.05 |
+| Read the labels in a second pass, if the log is fine | Rejected: it doubles the time of ordinary fine logs |
+
+**Limits.** Two meters that alternate at even intervals, and differ by less than their noise, have the same rows as one signal that two hosts log in turn. They are merged.
+Two hosts that poll one noisy sensor at uneven offsets, and name themselves in a column, are refused for the opposite reason, until `duplicates` is set.
+
+`init` still chooses by name the column about which it asks. For any other, `check-log` names the column and its cells.
+
+## Units
+
+Each line outside the table is split into phrases, and searched for the header's names, the task's tags and known units. A unit belongs to the name before it.
+
+| Statement | Result |
+|---|---|
+| The name and the unit are whole phrases above the header, or in a block of `Tag` and `Unit` lines | Converted |
+| A sentence, one letter, a footer, a row of descriptions, or only a quantity, as in `Temperatures in °F` | Refused if it would change the values, until `unit` is declared |
+| A unit after a number, as in `Design load: 45 MW` | Ignored |
+| A text column after a value, named after it, or between the time and the first value | Converted |
+| A text column that could belong to either neighbor | Refused in the same way |
+
+**Not built.** A legend in another sheet or file is not read.
