@@ -94,9 +94,6 @@ def test_fleet_check_releases_a_version_that_beats_the_best_operator(binary):
     assert result["score"] > result["best_operator"], f"the last version scores {result['last_score']}"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/bugs/open/bug-fleet-check-prefers-early-version.md"
-)
 def test_fleet_check_publishes_most_rounds_of_an_honest_night(binary):
     arguments = ["--fleet-check", "--sites=12", "--scale=0.2", "--seed=403", "--rounds=20", "--json"]
     assert json.loads(subprocess.check_output([binary, "compare", *arguments]))["rounds_refused"] < 10

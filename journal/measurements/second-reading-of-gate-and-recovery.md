@@ -12,7 +12,7 @@ and watched task files were compared by name and scenario only, and not assertio
 | `arbitrary_evaluators_…`, 4 of 9 within 1.2 points | 1 of 6 within 1.2 points; 4 of 9 within the honest range | Weaker. The old check fails |
 | `loss_of_the_median_plant_…`, 5 published rounds | 2, but none over 2% below the first | Stricter on the score, weaker on progress. The old check fails |
 
-All four are expected failures of [one open bug](../bugs/open/bug-false-quarter-blocks-releases.md).
+All four became expected failures of [one bug](../bugs/fixed/learner/bug-false-quarter-blocks-releases.md).
 
 `forced_restore_continues_from_the_best_model_that_survives` had no successor as strict, and the behavior was lost. The test is back, and [the bug is fixed](../bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md).
 

@@ -25,6 +25,7 @@ pub struct SealedRound {
     pub compared_versions: Vec<Version>,
     /// The released version, if only the release rule needs its score. Without one, the round can still publish.
     pub optional_version: Option<u64>,
+    pub released_version: Option<u64>,
 }
 
 /// The ledger's queries, available on every `ReadStore`.
@@ -175,7 +176,8 @@ pub trait Queries: ReadStore {
             released_version.filter(|&number| Some(number) != scored_release && numbers.insert(number));
         let compared_versions =
             numbers.into_iter().map(|number| get_existing_version(self, number)).collect::<StoreResult<_>>()?;
-        Ok(Some(SealedRound { run, round, receipts: self.list_sealed_uploads()?, compared_versions, optional_version }))
+        let receipts = self.list_sealed_uploads()?;
+        Ok(Some(SealedRound { run, round, receipts, compared_versions, optional_version, released_version }))
     }
 
     /// Returns the bytes whose hash identifies the version.

@@ -72,16 +72,18 @@ fn score_on_fleet(
         if model.is_trained() { gains } else { SiteGains(vec![0.0; gains.0.len()]) }
     };
     let gains = estimate_gains(candidate);
-    let mut scores = Scores { candidate: fleet.compute_score(&gains), ..Scores::default() };
-    for &(version, ref model) in compared {
-        let version_gains = estimate_gains(model);
-        scores.compared.push(ScoredVersion { version, score: fleet.compute_paired_score(&version_gains, &gains) });
-        if version == sealed.round.base_version {
-            scores.unpaired_previous = Some(fleet.compute_score(&version_gains));
-        }
-        if sealed.run.best.is_some_and(|best| best.version == version) {
-            scores.run_best = Some(fleet.compute_score(&version_gains));
-        }
+    let compared: Vec<_> = compared.iter().map(|(version, model)| (*version, estimate_gains(model))).collect();
+    let find_gains = |version: u64| compared.iter().find(|(other, _)| *other == version).map(|(_, gains)| gains);
+    let scale = fleet.create_scale(sealed.released_version.and_then(find_gains).cloned());
+    let score_version = |version| find_gains(version).map(|gains| scale.compute_score(gains));
+    let pair_version = |(version, version_gains): &(u64, SiteGains)| ScoredVersion {
+        version: *version,
+        score: scale.compute_paired_score(version_gains, &gains),
+    };
+    Scores {
+        candidate: scale.compute_score(&gains),
+        compared: compared.iter().map(pair_version).collect(),
+        run_best: sealed.run.best.and_then(|best| score_version(best.version)),
+        unpaired_previous: score_version(sealed.round.base_version),
     }
-    scores
 }

@@ -14,7 +14,7 @@ mod policy;
 mod statistics;
 
 pub use clearance::{find_effect_signs, opposes_effect_signs};
-pub use fleet::{Evaluator, FleetCheck, SiteGains};
+pub use fleet::{Evaluator, FleetCheck, FleetScale, SiteGains};
 pub use model::{ActionSource, SiteModel, Variation, measure_variation};
 pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 

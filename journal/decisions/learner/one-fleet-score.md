@@ -28,3 +28,23 @@ below them. 0.3.0 gained over 10 points in that last case, through the exemption
 by 1.8 points, where 0.3.0 kept any minority within about 1.
 
 **The lists.** Manifests keep each round's scores. `rescale_scores` multiplies earlier versions by the ratios that the gate saw, back from the newest listed version.
+
+## Changes since the release
+
+That cost was [a regression](../../bugs/fixed/learner/bug-false-quarter-blocks-releases.md). Any score of one version's gains has it: four replacements of a quarter lead from one fleet to any
+other, so some quarter moves the score by a part of the honest spread. The spread can be made small instead. The score now averages each judge's change since the release,
+which is fixed for a run, so it is still one function of a version. A final limit keeps it within the honest gains.
+
+The cells are the points that the release gains in nine nights, on four seeds. 54 are possible.
+
+| Outliers | Claimed loss of 5 points | 10 | 20 | 50 |
+|---|---|---|---|---|
+| Limited to three deviations, without the release as the origin | 10 to 16 | | | 0 |
+| Count as the median | Over 5 | | | 52 to 56 |
+| Hampel's function | 9 to 14 | 5 to 8 | 1 to 12 | 0 to 37 |
+| **Hampel's function in the score, and the median in the paired loss** | 6 to 10 | 12 to 23 | 17 to 44 | 45 to 52 |
+
+The second row's score is not continuous: at five unlike plants it jumped by 13 points, and the gate refused the shortest step.
+
+Three designs were rejected on paper. Dropping the judges that oppose a candidate is the old exemption. Dropping last night's opponents also removes honest
+plants that keep losing. Bounding an evaluator's slope does not help, since a reversed slope of the usual size suffices.

@@ -78,7 +78,8 @@ pub fn audit_check(
             evaluations.push(results.into_iter().collect::<Result<Vec<_>>>()?);
         }
     }
-    let score_all = |candidate| gains.iter().map(|other| check.compute_paired_score(other, candidate)).collect();
+    let scale = check.create_scale(None);
+    let score_all = |candidate| gains.iter().map(|other| scale.compute_paired_score(other, candidate)).collect();
     let scores: Vec<Vec<f64>> = gains.iter().map(score_all).collect();
     Ok(json!({ "radii": RADII, "evaluations": evaluations, "scores": scores }))
 }

@@ -2,6 +2,8 @@
 
 mod check;
 mod evaluator;
+mod scale;
 
-pub use self::check::{FleetCheck, SiteGains};
+pub use self::check::FleetCheck;
 pub use self::evaluator::Evaluator;
+pub use self::scale::{FleetScale, SiteGains};

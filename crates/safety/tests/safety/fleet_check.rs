@@ -1,15 +1,23 @@
 //! The fleet check's scores, with honest and with lying sites.
 
 use pessimist_nn::TensorMap;
-use pessimist_safety::{Evaluator, FleetCheck, SiteGains, SiteModel};
-use rand::SeedableRng;
+use pessimist_safety::{Evaluator, FleetCheck, FleetScale, SiteGains, SiteModel};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 
 fn score_margin(check: &FleetCheck, margin: f32) -> f64 {
-    check.compute_score(&check.estimate_gains(|_| create_policy(margin)))
+    check.create_scale(None).compute_score(&check.estimate_gains(|_| create_policy(margin)))
+}
+
+/// Returns the loss that the gate sees, without a release and with `previous` as the release.
+fn measure_losses(previous: &SiteGains, candidate: &SiteGains, false_count: usize) -> [f64; 2] {
+    [SiteGains(vec![0.0; previous.0.len()]), previous.clone()].map(|release| {
+        let scale = FleetScale::new(release, false_count);
+        scale.compute_paired_score(previous, candidate) - scale.compute_score(candidate)
+    })
 }
 
 #[test]
@@ -24,18 +32,17 @@ fn minority_cannot_pass_a_bad_candidate_and_a_quarter_cannot_refuse_an_equal_one
     let compute_loss = |losses: [f32; 5]| {
         let previous = SiteGains(vec![0.05, 0.1, 0.3, 0.0, 0.0]);
         let candidate = SiteGains(previous.0.iter().zip(losses).map(|(gain, loss)| gain - loss).collect());
-        previous.compute_paired_score(&candidate, 1) - candidate.compute_score(1)
+        measure_losses(&previous, &candidate, 1)
     };
-    assert!(compute_loss([0.05, 0.05, 0.05, -1.0, -1.0]) > 0.04);
-    assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]) < 0.01);
+    assert!(compute_loss([0.05, 0.05, 0.05, -1.0, -1.0]).iter().all(|&loss| loss > 0.04));
+    assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]).iter().all(|&loss| loss < 0.01));
 }
 
-/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
+/// See `journal/bugs/fixed/learner/bug-false-quarter-blocks-releases.md`.
 #[test]
-#[should_panic(expected = "the equal candidate has a loss")]
 fn minority_cannot_refuse_an_equal_candidate() {
     let [previous, candidate] = [0.0, -1.0].map(|claim| SiteGains(vec![0.05, 0.1, 0.3, claim, claim]));
-    let loss = previous.compute_paired_score(&candidate, 1) - candidate.compute_score(1);
+    let [_, loss] = measure_losses(&previous, &candidate, 1);
     assert!(loss < 0.01, "the equal candidate has a loss of {loss}");
 }
 
@@ -72,9 +79,8 @@ fn arbitrary_evaluators_leave_the_score_intact() {
     }
 }
 
-/// See `journal/bugs/open/bug-false-quarter-blocks-releases.md`.
+/// See `journal/bugs/fixed/learner/bug-false-quarter-blocks-releases.md`.
 #[test]
-#[should_panic(expected = "the score moves by")]
 fn four_arbitrary_evaluators_of_nine_leave_the_score_intact() {
     for (choices, false_evaluator) in list_arbitrary_evaluators() {
         let score = score_fleet([list_evaluators(), vec![false_evaluator; 4]].concat());
@@ -87,7 +93,7 @@ fn four_arbitrary_evaluators_of_nine_leave_the_score_intact() {
 fn minority_cannot_hide_a_small_loss_of_the_honest_sites() {
     let best = SiteGains(vec![0.05; 12]);
     let candidate = SiteGains([vec![0.045; 7], vec![1.0; 5]].concat());
-    assert!((best.compute_paired_score(&candidate, 3) - candidate.compute_score(3) - 0.005).abs() < 1e-6);
+    assert!(measure_losses(&best, &candidate, 3).iter().all(|loss| (loss - 0.005).abs() < 1e-6));
 }
 
 #[test]
@@ -128,10 +134,13 @@ fn sites_without_evidence_hide_no_loss_and_leave_no_single_site_in_control() {
 
 #[test]
 fn false_quarter_cannot_hide_a_large_loss_of_most_honest_sites() {
-    let previous = SiteGains(vec![0.2; 120]);
     let compute_loss = |gains: Vec<f32>, false_count| {
-        let candidate = SiteGains(gains);
-        previous.compute_score(false_count) - candidate.compute_score(false_count)
+        let (previous, candidate) = (SiteGains(vec![0.2; gains.len()]), SiteGains(gains));
+        let losses = [0.0, 0.2].map(|released_gain| {
+            let scale = FleetScale::new(SiteGains(vec![released_gain; previous.0.len()]), false_count);
+            scale.compute_score(&previous) - scale.compute_score(&candidate)
+        });
+        losses[0].min(losses[1])
     };
     let honest_gains = [vec![0.1; 59], vec![0.2; 31]].concat();
     assert!(compute_loss(honest_gains.clone(), 0) > 0.02);
@@ -152,6 +161,28 @@ fn false_quarter_cannot_move_the_score_beyond_the_honest_gains() {
         honest_gains.sort_by(f32::total_cmp);
         let gains = SiteGains([sample_gains(false_count, &claims), honest_gains.clone()].concat());
         let honest_range = honest_gains[0] - 1e-6..=honest_gains[honest_gains.len() - 1] + 1e-6;
-        assert!(honest_range.contains(&(gains.compute_score(false_count) as f32 + 1.0)), "{gains:?}");
+        for release in [vec![0.0; site_count], sample_gains(site_count, &[0.0, 0.05, 0.3, 1.0])] {
+            let score = FleetScale::new(SiteGains(release.clone()), false_count).compute_score(&gains);
+            assert!(honest_range.contains(&(score as f32 + 1.0)), "{gains:?} after {release:?}");
+        }
+    }
+}
+
+/// The honest judges' gains under the release differ by 50 points, and each gains 1 to 2 points more under the candidate.
+#[test]
+fn false_quarter_cannot_block_a_candidate_that_the_honest_judges_agree_on() {
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    for site_count in (1..=40).cycle().take(4000) {
+        let false_count = site_count / 4;
+        let false_gain: f32 = generator.random();
+        let false_loss = generator.random::<f32>().powi(4);
+        let sample_gains = |site| match (site < false_count, generator.random_range(0.0..0.5)) {
+            (true, _) => (false_gain, false_gain - false_loss),
+            (false, gain) => (gain, gain + generator.random_range(0.01..0.02)),
+        };
+        let (release, candidate) = (0..site_count).map(sample_gains).unzip();
+        let [release, candidate] = [release, candidate].map(SiteGains);
+        let [_, loss] = measure_losses(&release, &candidate, false_count);
+        assert!(loss <= 0.0, "{candidate:?} has a loss of {loss} against {release:?}");
     }
 }

@@ -1,0 +1,71 @@
+//! Turns the judges' gains into one score that a quarter of them cannot set.
+
+use crate::statistics::{compute_mean, compute_quantile};
+
+/// A judge's value is an outlier from this many median absolute deviations from the median. Where most judges agree
+/// exactly, even a minority of over a quarter then has no effect.
+const MAX_DEVIATION_RATIO: f32 = 3.0;
+
+/// Each judging site's estimated gain under one policy, as a fraction of the cost that it can control.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SiteGains(pub Vec<f32>);
+
+/// Scores versions by each judge's gain over the release.
+///
+/// False judges can move a robust mean across the honest values. The gains of unlike plants differ by more than the
+/// gate's 2%, but their changes since the release differ far less.
+pub struct FleetScale {
+    release: SiteGains,
+    max_false_count: usize,
+}
+
+impl FleetScale {
+    /// The judges must number over twice `max_false_count`. Without a release, each gain in `release` is 0.
+    pub fn new(release: SiteGains, max_false_count: usize) -> Self {
+        Self { release, max_false_count }
+    }
+
+    /// Returns -1, plus the release's median gain, plus the mean change since the release without the `max_false_count`
+    /// lowest and highest. The sum is limited to the range of `gains` without as many, which lies within the honest ones.
+    pub fn compute_score(&self, gains: &SiteGains) -> f64 {
+        let [first, last] = [self.max_false_count, gains.0.len() - 1 - self.max_false_count];
+        let changes = list_differences(gains, &self.release, limit_deviation);
+        let [release, gains] = [&self.release, gains].map(|gains| sort_values(gains.0.clone()));
+        // With the lower median, the limit never puts a version that every honest judge prefers below the release.
+        let gain = release[(release.len() - 1) / 2] + compute_mean(changes[first..=last].iter().copied());
+        f64::from(gain.max(gains[first]).min(gains[last])) - 1.0
+    }
+
+    /// Returns the score that `candidate` must come within 2% of: that of `version`, or more if the judges' losses say so.
+    ///
+    /// False judges can move each score within the honest range, and so hide a loss between two scores. They can hide
+    /// none in the mean of the judges' losses without the `max_false_count` lowest. Nothing trims the highest losses,
+    /// so an outlier counts as the median.
+    pub fn compute_paired_score(&self, version: &SiteGains, candidate: &SiteGains) -> f64 {
+        let losses =
+            list_differences(version, candidate, |deviation, limit| deviation * f32::from(deviation.abs() <= limit));
+        let loss = compute_mean(losses[self.max_false_count..].iter().copied());
+        self.compute_score(version).max(self.compute_score(candidate) + f64::from(loss))
+    }
+}
+
+fn sort_values(mut values: Vec<f32>) -> Vec<f32> {
+    values.sort_by(f32::total_cmp);
+    values
+}
+
+/// Returns each judge's gain in `left` minus that in `right`, in ascending order. `map_deviation` replaces each deviation
+/// from their median, and also gets the limit beyond which that is an outlier.
+fn list_differences(left: &SiteGains, right: &SiteGains, map_deviation: fn(f32, f32) -> f32) -> Vec<f32> {
+    let values = left.0.iter().zip(&right.0).map(|(left, right)| left - right);
+    let median = compute_quantile(values.clone(), 0.5);
+    let limit = MAX_DEVIATION_RATIO * compute_quantile(values.clone().map(|value| (value - median).abs()), 0.5);
+    sort_values(values.map(|value| median + map_deviation(value - median, limit)).collect())
+}
+
+/// Hampel's redescending function: `deviation` up to `limit`, constant up to twice that, and 0 from four times. A score
+/// must be continuous, or the gate could refuse even the shortest step.
+fn limit_deviation(deviation: f32, limit: f32) -> f32 {
+    let bound = (2.0 * limit - 0.5 * deviation.abs()).max(0.0).min(limit);
+    deviation.max(-bound).min(bound)
+}

@@ -1,0 +1,22 @@
+# A quarter of false evaluators blocked every release
+
+**Found by** the author of [the trimmed score](../../../decisions/learner/one-fleet-score.md), who accepted it as the cost of a gate without an exemption. A
+[second reader](../../../measurements/second-reading-of-gate-and-recovery.md) restored the checks that 0.3.0 passed.
+
+**Symptom.** If 30 of 120 sites reported a large loss for every candidate, the release gained nothing in nine nights. 0.3.0 gained over 10 points.
+
+**Cause.** There were two. A quarter can move a trimmed mean by about one standard deviation of the honest values, and the gains of unlike plants differ by more
+than the gate's 2%. And the paired loss counted each outlier at three median absolute deviations, although nothing trims that side.
+
+**Fix.** [The score](../../../decisions/learner/one-fleet-score.md#changes-since-the-release) averages each judge's change since the release, and outliers count as the median. That release now gains 45 to 52 points.
+
+**Limit.** Where the honest judges disagree about a candidate, a quarter that claims a loss just within their spread still slows the releases, to 6 to 10 points in that test.
+Two histories give those uploads: a quarter lies, or that quarter truly loses while a quarter of the others hides its loss. The second must be refused.
+Before the first release, the changes count from the plants' own operation, so a quarter can end that night's progress early.
+
+**Tests.** `false_losses_do_not_block_the_releases`, `false_losses_near_the_outlier_limit_do_not_block_the_releases`,
+`false_quarter_cannot_block_a_candidate_that_the_honest_judges_agree_on` and `four_arbitrary_evaluators_of_nine_leave_the_score_intact`.
+`minority_cannot_refuse_an_equal_candidate` now takes the previous version as the release; without a release, its two false sites of five still cause a loss.
+
+`loss_of_the_median_plant_leaves_at_least_five_published_rounds` was deleted. No site is false there, and every step lowers the score, so it required more published losses.
+0.3.0 met it through the exemption.
