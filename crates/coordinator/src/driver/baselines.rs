@@ -21,6 +21,7 @@ use pessimist_task::Task;
 use super::Driver;
 use super::confirmation::{describe_changed_score, is_reproduced};
 use crate::error::{Error, Result};
+use crate::run_context::RunContext;
 use crate::state::Coordinator;
 
 /// Without baselines no round can be gated, so the run fails after this many failed checks in a row.
@@ -33,6 +34,7 @@ impl Driver {
         let context = self.coordinator.get_run_context(run).await?;
         let check = self.coordinator.get_reference(run).await?.check.create_scope();
         let inherited = self.inherit_policy(&context.task, &check).await?;
+        let inherited = inherited.filter(|model| !needs_new_start(model, &context, &check));
         let (bytes, score) =
             select_first_model(&check, self.coordinator.create_initial_model(run).await?, inherited).await?;
         let model = self.coordinator.store_version_blob(bytes).await?;
@@ -91,8 +93,15 @@ impl Driver {
         let coordinator = &self.coordinator;
         let check = coordinator.get_reference(run).await?.check.create_scope();
         let (check_id, manifest) = (check.get_id().to_owned(), coordinator.get_version(previous)?.manifest);
+        let context = coordinator.get_run_context(run).await?;
         if manifest.run != run {
             let bytes = coordinator.load_version_blob(manifest.model_hash).await?;
+            let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
+            if needs_new_start(&model, &context, &check) {
+                let model = coordinator.store_version_blob(model.reset_policy().to_bytes().into()).await?;
+                let score = FLEET_BASELINE_SCORE;
+                return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+            }
             let score = score_with_retries(&check, bytes.clone()).await?;
             if let Some(cause) = self.confirm_first_score(&check, run, manifest.model_hash, score).await? {
                 return Ok(self.fail_run(run, cause));
@@ -121,21 +130,30 @@ impl Driver {
         } else {
             [manifest.score, score_with_retries(&check, coordinator.load_version_blob(best.model_hash).await?).await?]
         };
-        let forbidden_version = self.find_forbidden_release(&coordinator.get_run_context(run).await?.task)?;
+        let forbidden_version = self.find_forbidden_release(&context, &check).await?;
         let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, ..Baselines::default() };
         Ok(Command::RecordBaselines { run, version: previous, baselines })
     }
 
-    /// Returns the released version if it can break a limit of `task`. Its score could come from doing so.
+    /// Returns the released version if it can break a limit of the run's task. Its score could come from doing so.
     /// After a change of the columns, the operator decides.
-    fn find_forbidden_release(&self, task: &Task) -> Result<Option<u64>> {
+    async fn find_forbidden_release(&self, context: &RunContext, check: &ReferenceCheck) -> Result<Option<u64>> {
         let Some(release) = self.coordinator.read_ledger(|ledger| ledger.get_release())? else { return Ok(None) };
         let manifest = self.coordinator.get_version(release.version)?.manifest;
-        Ok(self
-            .find_version_task(&manifest)?
-            .filter(|earlier| is_policy_comparable(earlier, task) && has_narrower_limits(earlier, task))
-            .map(|_| release.version))
+        let task = &context.task;
+        let has_wider_limits = (self.find_version_task(&manifest)?)
+            .is_some_and(|earlier| is_policy_comparable(&earlier, task) && has_narrower_limits(&earlier, task));
+        // The run continues without a released model, and the merge reports that.
+        let model = self.load_comparable_model(&manifest, context).await.ok().flatten();
+        let is_forbidden = has_wider_limits || model.is_some_and(|model| needs_new_start(&model, context, check));
+        Ok(is_forbidden.then_some(release.version))
     }
+}
+
+/// The fleet check cannot compare an absolute policy with a relative one: the sites derive their origins from the latest
+/// version, and most of the relative one's gain is at plants whose logs show no effect.
+fn needs_new_start(model: &GlobalModel, context: &RunContext, check: &ReferenceCheck) -> bool {
+    check.is_fleet() && model.lacks_origins(&context.task, &context.settings)
 }
 
 impl Coordinator {

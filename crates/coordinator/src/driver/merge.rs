@@ -96,7 +96,11 @@ impl Driver {
     }
 
     /// Returns `None` if the version's policy cannot run on the run's task.
-    async fn load_comparable_model(&self, manifest: &Manifest, context: &RunContext) -> Result<Option<GlobalModel>> {
+    pub(super) async fn load_comparable_model(
+        &self,
+        manifest: &Manifest,
+        context: &RunContext,
+    ) -> Result<Option<GlobalModel>> {
         let bytes = self.coordinator.load_version_blob(manifest.model_hash).await?;
         let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
         // A restore can have lost the text of its task.

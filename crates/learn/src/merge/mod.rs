@@ -157,9 +157,10 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let mut metrics = MergeMetrics::default();
     let mut disputed_actions = state.run.disputed_actions.clone();
     let usable_constraints = state.list_usable_constraints();
-    let must_become_relative = !usable_constraints.is_empty()
-        && may_become_relative(input)
-        && have_unlike_limits(&usable_constraints, &fleet::pool_action_variations(&usable_sites));
+    let has_unlike_limits = (!usable_constraints.is_empty())
+        .then(|| have_unlike_limits(&usable_constraints, &fleet::pool_action_variations(&usable_sites)));
+    let must_become_relative = has_unlike_limits == Some(true) && may_become_relative(input);
+    model.header.has_unlike_limits = has_unlike_limits.or(model.header.has_unlike_limits);
     if is_ready && !must_become_relative {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {

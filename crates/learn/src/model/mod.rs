@@ -63,6 +63,9 @@ pub(crate) struct Header {
     pub action_variations: Option<Vec<f32>>,
     #[serde(default)]
     pub constraints: FleetConstraints,
+    /// Whether the sites' limits on an action differ. It is `None` until a merge has compared them.
+    #[serde(default)]
+    pub has_unlike_limits: Option<bool>,
     /// The raw offset from a site's origin that an output of 1 stands for. It is empty unless the network is relative.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub action_units: Vec<f32>,
@@ -93,6 +96,7 @@ impl GlobalModel {
             site_constants: Vec::new(),
             action_variations: None,
             constraints: Default::default(),
+            has_unlike_limits: None,
             action_units: Vec::new(),
             settings: settings.clone(),
         };
@@ -151,6 +155,27 @@ impl GlobalModel {
     /// Returns whether the network gives offsets from each site's origin. See [`SiteContext`].
     pub fn is_relative(&self) -> bool {
         !self.header.action_units.is_empty()
+    }
+
+    /// Returns whether the policy is absolute, although under `task` and `settings` its plants would get a relative one.
+    /// Earlier learner versions compared no limits, so their unlike plants count as having unlike limits.
+    pub fn lacks_origins(&self, task: &Task, settings: &Settings) -> bool {
+        self.is_trained()
+            && !self.is_relative()
+            && !task.constraints.is_empty()
+            && !settings.method.has_local_policies()
+            && self.header.has_unlike_limits.unwrap_or_else(|| self.has_unlike_plants())
+    }
+
+    /// Returns an untrained model with the same statistics of the fleet, so that the merge state still applies.
+    pub fn reset_policy(&self) -> Self {
+        let generator = &mut create_generator(self.header.settings.seed, "policy", 0);
+        let network = create_network(self.network.get_architecture().clone(), generator);
+        Self {
+            context_free_network: self.context_free_network.as_ref().map(|_| network.clone()),
+            network,
+            header: Header { phase: Phase::Initialization, inherited_ranges: Vec::new(), ..self.header.clone() },
+        }
     }
 
     /// Returns this model, with the context-free policy in place of a relative one.

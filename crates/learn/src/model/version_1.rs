@@ -49,6 +49,7 @@ pub fn parse_description(json: &str) -> serde_json::Result<(Architecture, Header
         site_constants: Vec::new(),
         action_variations: None,
         constraints: Default::default(),
+        has_unlike_limits: None,
         action_units: Vec::new(),
         settings: Settings::default(),
     };

@@ -113,9 +113,25 @@ fn false_origins_at_a_quarter_of_the_sites_do_not_move_the_others() {
 fn equal_plants_keep_an_absolute_policy_until_their_limits_differ() {
     let task = create_task();
     let mut fleet = Fleet::new(&task, &generate_logs([65.0; 8]), create_settings());
-    assert!(!fleet.run_night(4, |_, _| ()).model.is_relative());
+    let model = fleet.run_night(4, |_, _| ()).model;
+    assert!(!model.is_relative() && !model.lacks_origins(&task, &fleet.settings));
     fleet.replace_logs(&task, &generate_logs(DESIGNS));
     fleet.run_night(8, |_, _| ());
+    assert_sites_run_near_their_limits(&mut fleet);
+}
+
+/// See `journal/bugs/fixed/learner/bug-upgraded-fleet-keeps-old-policy.md`.
+#[test]
+fn an_absolute_policy_at_unlike_limits_starts_anew_as_a_relative_one() {
+    let (task, logs, settings) = (create_task(), generate_logs(DESIGNS), create_settings());
+    let baseline_settings = Settings { method: Method::Fedavg, ..create_settings() };
+    let mut fleet = Fleet::new(&task, &logs, baseline_settings.clone());
+    let model = fleet.run_night(3, |_, _| ()).model;
+    assert!(model.lacks_origins(&task, &settings) && !model.lacks_origins(&task, &baseline_settings));
+    assert!(!model.reset_policy().is_trained());
+
+    let mut fleet = Fleet { model: model.reset_policy(), state: fleet.state, ..Fleet::new(&task, &logs, settings) };
+    assert!(!fleet.run_night(8, |_, _| ()).model.lacks_origins(&task, &fleet.settings));
     assert_sites_run_near_their_limits(&mut fleet);
 }
 
