@@ -76,6 +76,8 @@ pub struct SiteModel {
     has_integrator: Vec<bool>,
     reward_scale: f32,
     evaluator: Evaluator,
+    /// With the responses of the integrators. They lower a gain's estimate, since a storage can become full or empty.
+    adoption_evaluator: Evaluator,
     /// The verdict and reason of every policy, if the log is wrong or outdated.
     objection: Option<(VerdictKind, String)>,
     /// Why only the critic's limits can support an offset.
@@ -155,7 +157,8 @@ impl SiteModel {
             held_out_fractions: region.held_out_fractions,
             conditions,
             reward_scale: sample.compute_reward_scale(),
-            evaluator,
+            evaluator: summary::hold_integrators(evaluator.clone(), &sample),
+            adoption_evaluator: evaluator,
             objection,
         })
     }
@@ -221,7 +224,7 @@ impl SiteModel {
         if self.missing_evidence.is_some() && policy.parameters.open_sides.is_empty() {
             return;
         }
-        let offsets = self.evaluator.find_steady_offsets(|states| {
+        let offsets = self.adoption_evaluator.find_steady_offsets(|states| {
             let assessment = policy.assess_states(states);
             Matrix::from_fn(states.get_row_count(), self.baselines.len(), |row, action| {
                 let offset = assessment.action[(row, action)] - assessment.baseline[(row, action)];

@@ -54,3 +54,12 @@ pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &Actio
     }
     evaluator
 }
+
+/// Keeps each integrator at its logged level. It has no steady state, and at one, any feedback on its level would cancel
+/// the policy's timing, so that a better policy would score lower.
+pub fn hold_integrators(mut evaluator: Evaluator, sample: &Sample) -> Evaluator {
+    for responses in evaluator.responses.iterate_rows_mut() {
+        sample.integrators.iter().for_each(|&(observation, _)| responses[observation] = 0.0);
+    }
+    evaluator
+}
