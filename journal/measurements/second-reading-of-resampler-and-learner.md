@@ -12,8 +12,8 @@ Only the first row's old check was run on the new code. The commit is e27f795 un
 | The property test of `row_agreement.rs`, and `rows_have_the_same_derived_observations_as_import_in_every_layout` | Local times cross the repeated autumn hour | They start a day later or earlier | Restored. A restarted feed now resends from two lines before that hour, where it was one, since a feed that starts in it is declined |
 | `a_live_feed_tells_the_two_autumn_hours_apart` | Wide and long layouts, at three step lengths | Only the wide one | Restored. It found a bug: a constant tag's line in the second hour passed for a resend. Such a line now waits for the other tags |
 | `a_live_feed_whose_interval_does_not_divide_the_step_has_rewards` | Each reward within 0.01 of -20, also at a reset | The mean within 0.6, and each one negative | Replaced. `each_reward_of_such_a_feed_is_that_of_its_own_interval` bounds each within 0.01 of its real interval's cost, also at a reset. A slow meter is still bounded only in the mean |
-| `retry_only_under_the_fleet_check_resets_an_optional_sensor…` (abb287a) | Two rounds; the sensor still has an effect | One round; a weight is not 0 | Open. The workload and the assertion both changed |
-| `a_policys_rows_do_not_lower_the_constant` (27077da) | A policy's rows leave a soft sensor's calibration unchanged | Deleted | Open. aa630c7 restored the behavior without a test |
+| `retry_only_under_the_fleet_check_resets_an_optional_sensor…` (abb287a) | Two rounds; the sensor still has an effect | One round; a weight is not 0 | Two rounds run again: under 2% of the effect remains, where it was 0. With a check, only the weights stay. The old assertions held because the joining plant was wrongly flagged, and so never trained the input |
+| `a_policys_rows_do_not_lower_the_constant` (27077da) | A policy's rows leave a soft sensor's calibration unchanged | Deleted | Restored as `policy_rows_do_not_lower_the_limit_of_a_soft_sensor` |
 
 ## Loosened by the design, and accepted
 

@@ -189,6 +189,26 @@ fn soft_sensor_gives_a_limit_only_once_four_sites_have_measured_its_error() {
     assert!(violation_rate < 0.005, "{violation_rate}");
 }
 
+/// The second half of the log is a year later, and there a policy runs 6 K nearer to the bound.
+#[test]
+fn policy_rows_do_not_lower_the_limit_of_a_soft_sensor() {
+    let (room, fleet) = (Room { has_sensor: false, ..ROOM_DEFAULTS }, merge_sites(&list_sites(4)));
+    let compute_limit = |supply_change: f32| {
+        let mut log = room.simulate_own_log();
+        for row in ROW_COUNT / 2..ROW_COUNT {
+            log.timestamps[row] += 365 * 86_400_000_000;
+            log.actions[row] += supply_change;
+            log.observations[row * log.observation_count + SUPPLY] += supply_change;
+        }
+        let critic = ConstraintCritic::from_log(&create_task(), &log, &SiteEffects::default(), &fleet);
+        let [mut lower, mut upper] = [[0.0]; 2];
+        critic.compute_row_limits(&[0.0, 0.0, 60.0], &mut lower, &mut upper);
+        lower[0]
+    };
+    let [own_limit, policy_limit] = [0.0, -6.0].map(compute_limit);
+    assert!(policy_limit > own_limit - 1.0, "the limit fell from {own_limit} to {policy_limit}");
+}
+
 #[test]
 fn limit_keeps_a_load_that_rises_ever_faster_below_its_maximum() {
     let mut task = create_task();

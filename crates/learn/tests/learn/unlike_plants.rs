@@ -635,4 +635,8 @@ fn retry_keeps_an_optional_sensor_when_a_plant_joins_with_distant_readings() {
 fn retry_only_under_the_fleet_check_resets_an_optional_sensor_whose_trained_range_no_plant_reads() {
     assert_eq!(measure_remaining_sensor_effect(false, false, 0.25, 1), (0.0, false));
     assert!(measure_remaining_sensor_effect(false, true, 0.25, 1).1);
+    // A second round trains the input on its new range, which leaves a small effect at the earlier one.
+    let (effect, _) = measure_remaining_sensor_effect(false, false, 0.25, 2);
+    assert!(effect.abs() < 0.02, "{effect} of the sensor's effect remains");
+    assert!(measure_remaining_sensor_effect(false, true, 0.25, 2).1);
 }
