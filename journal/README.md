@@ -121,12 +121,10 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
-- [constant-gain-error-is-not-flagged](bugs/open/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (open)
 - [cost-spikes-are-clamped](bugs/open/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spend the loss budget (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [daily-tariff-pauses-advice](bugs/open/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff pauses good advice (open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
-- [false-quarter-blocks-releases](bugs/open/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocks every release (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
@@ -136,7 +134,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
-- [narrow-majority-outvotes-dithering-sites](bugs/open/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvotes the dithering sites, and gets them flagged (partly open)
 - [noise-pauses-advice](bugs/open/bug-noise-pauses-advice.md): Noise pauses advice that saves little, or delays a pause (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
@@ -168,8 +165,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [stop-within-a-step-is-free](bugs/open/bug-stop-within-a-step-is-free.md): A stop that ends before the next step spends no allowance (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [trial-plant-flagged-wrong-unit](bugs/open/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
-- [upgraded-fleet-keeps-old-policy](bugs/open/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet keeps its old release, and saves less (open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants saved less over a year than with release 0.3.0 (open)
@@ -627,10 +622,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
 - [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
+- [constant-gain-error-is-not-flagged](bugs/fixed/learner/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (a limit)
 - [discount-change-lifts-reversed-meter-flag](bugs/fixed/learner/bug-discount-change-lifts-reversed-meter-flag.md): After a change of `discount`, a merge of two sites made a reversed meter adopt
 - [evaluate-ignores-edited-task](bugs/fixed/learner/bug-evaluate-ignores-edited-task.md): `evaluate` ignored the order of an edited task's observations
 - [false-coverage-fails-every-merge](bugs/fixed/learner/bug-false-coverage-fails-every-merge.md): One upload's coverage made every later merge fail
 - [false-evaluators](bugs/fixed/learner/bug-false-evaluators.md): False evaluators hid a candidate's loss
+- [false-quarter-blocks-releases](bugs/fixed/learner/bug-false-quarter-blocks-releases.md): A quarter of false evaluators blocked every release
 - [first-fit-refused-forever](bugs/fixed/learner/bug-first-fit-refused-forever.md): A fleet whose operators score below the untrained policy never got a policy
 - [flag-lapses-in-small-round](bugs/fixed/learner/bug-flag-lapses-in-small-round.md): A flagged site was merged in a round that missed another site
 - [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
@@ -638,6 +635,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
 - [memorized-row](bugs/fixed/learner/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26)
 - [merged-count-underflows](bugs/fixed/learner/bug-merged-count-underflows.md): A flagged site's count of merged uploads underflowed
+- [narrow-majority-outvotes-dithering-sites](bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvoted the dithering sites, and got them flagged
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
@@ -650,4 +648,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights
+- [trial-plant-flagged-wrong-unit](bugs/fixed/learner/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeded was flagged as `wrong_unit`
 - [undone-policy-keeps-running](bugs/fixed/learner/bug-undone-policy-keeps-running.md): A withdrawn or rolled-back policy kept running
+- [upgraded-fleet-keeps-old-policy](bugs/fixed/learner/bug-upgraded-fleet-keeps-old-policy.md): An upgraded fleet kept its old release, and saved less

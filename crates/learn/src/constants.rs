@@ -144,6 +144,12 @@ pub const MAX_PERTURBATION: f32 = 5.0;
 pub const MIN_RELATIVE_VARIATION: f32 = 0.3;
 /// and by this fraction of its standard deviation over a whole log.
 pub const MIN_ABSOLUTE_VARIATION: f32 = 0.03;
+/// A site has no vote if its model's error in the states exceeds the typical site's by this factor.
+pub const MAX_STATE_ERROR_RATIO: f32 = 20.0;
+/// An effect below the reward's noise needs this fraction of the variation of the sites that clearly oppose it.
+pub const MIN_NOISY_VARIATION: f32 = 0.5;
+/// The identifiability of an action that a site never varies.
+pub const MIN_IDENTIFIABILITY: f32 = 1e-3;
 /// State distances count from this quantile over the sites, so that a few false claims do not set the reference.
 pub const NEAREST_SITE_QUANTILE: f32 = 0.03;
 /// Added to state distances, since smaller differences between them are noise.
@@ -235,6 +241,8 @@ pub const MAX_UNIT_DISTANCE: f32 = 4.0;
 pub const MIN_UNIT_SCALE_RATIO: f32 = 1.2;
 /// Or it changes the column's mean by this factor, at least.
 pub const MIN_UNIT_FACTOR: f32 = 4.0;
+/// A lower action explains a raised observation only if its mean has moved by this many of its standard deviations.
+pub const MIN_ACTION_SHIFT: f32 = 0.5;
 /// Columns that share at least this factor show a plant of another size, and no wrong unit.
 pub const MIN_SIZE_FACTOR: f32 = 2.8;
 /// An upload is inconsistent if its gradients exceed the typical site's by this factor.

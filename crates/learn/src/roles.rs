@@ -23,6 +23,17 @@ pub fn complete_roles(observations: &[Variable], partial_r_squared: &[f32]) -> V
     observations.iter().zip(rows).map(|(observation, row)| observation.role.unwrap_or(infer_role(row))).collect()
 }
 
+/// Returns the actions that move `observation`. If [`measure_partial_r_squared`] has found none, any action may.
+pub fn list_causes(
+    partial_r_squared: &[f32],
+    observation_count: usize,
+    observation: usize,
+) -> impl Iterator<Item = usize> {
+    let action_count = partial_r_squared.len() / observation_count;
+    let row = &partial_r_squared[observation * action_count..][..action_count];
+    (0..action_count).filter(|&action| is_significant(&row[action]) || !row.iter().any(is_significant))
+}
+
 fn is_significant(r_squared: &f32) -> bool {
     *r_squared > MIN_PARTIAL_R_SQUARED
 }

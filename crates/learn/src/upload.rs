@@ -42,7 +42,9 @@ pub(crate) struct LogStatistics {
 
 /// Returns how well an action's standard deviation `variation` identifies its effect, from 0 to 1.
 pub(crate) fn compute_identifiability(variation: f32, typical_variation: f32) -> f32 {
-    (1.0 + ((MIN_RELATIVE_VARIATION * typical_variation).max(f32::MIN_POSITIVE) / variation).powi(4)).recip().max(1e-3)
+    (1.0 + ((MIN_RELATIVE_VARIATION * typical_variation).max(f32::MIN_POSITIVE) / variation).powi(4))
+        .recip()
+        .max(MIN_IDENTIFIABILITY)
 }
 
 impl LogStatistics {

@@ -22,7 +22,7 @@ and the others score 8 to 53. These scores are from `local` after 20 rounds unde
 so the first policy followed the worse operators, and the poor sites had more weight in every step.
 
 **Failed attempt.** The quantile was limited to 1.8 times the median, above which a site is wide. The median omitted sites with under a sixth of the quantile, so a majority
-of stale scripts still did not count as typical. Seed 73060 scored -17. It was undone, because it let a [majority with little variation outvote honest dithering sites](bug-narrow-majority-outvotes-dithering-sites.md)
+of stale scripts still did not count as typical. Seed 73060 scored -17. It was undone, because it let a [majority with little variation outvote honest dithering sites](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md)
 without any fault.
 
 These fleets have 12 sites and `--scale 0.1`, and seeds from 94000 that were not used for tuning. The last column includes the [new shared range](../fixed/learner/bug-noisy-site-disables-shared-range.md),
@@ -46,7 +46,7 @@ All five lacked a skilled site. Two of them were run without the poor sites too,
 
 ## Votes by the size of the effect
 
-A site whose effect is far above its reward's noise now needs [only 15% of the typical variation](bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
+A site whose effect is far above its reward's noise now needs [only 15% of the typical variation](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
 Two other such fleets rose from -3 and 32 to 24 and 38 after 30 rounds. Seed 73060 scores -84 after 8 rounds and -63 after 30, so the votes were only a part of the cause.
 
 Its first policy scores -200, and each round gains less than the one before. Removing the shared range (-83), letting the first policy go further from the median operator (-84),

@@ -7,29 +7,22 @@ use pessimist_task::Role;
 use rayon::prelude::*;
 
 use super::MergeInput;
-use super::fleet::{pool_action_variations, pool_moments, pool_partial_r_squared, scale_moments};
+use super::fleet::{pool_moments, pool_partial_r_squared, scale_moments};
+use super::identifiability::measure_identifiabilities;
 use super::trust::measure_trusts;
 use crate::constants::*;
 use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
-use crate::roles::complete_roles;
+use crate::roles::{complete_roles, list_causes};
 use crate::statistics::compute_median;
 use crate::upload::LogStatistics;
 use crate::{Contribution, Diagnosis};
 
-/// Returns, for each site and action, how well the logged variation identifies the action's effect, from 0 to 1.
-pub fn measure_identifiabilities(sites: &[&LogStatistics]) -> Vec<Vec<f32>> {
-    if sites.is_empty() {
-        return Vec::new();
-    }
-    let typical_variations = pool_action_variations(sites);
-    sites.iter().map(|site| site.measure_identifiabilities(&typical_variations)).collect()
-}
-
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
     let mut statistics: Vec<_> = input.contributions.iter().map(|site| &site.scores.summary.statistics).collect();
-    let identifiabilities = measure_identifiabilities(&statistics);
+    let evaluations: Vec<_> = input.contributions.iter().map(|site| site.scores).collect();
+    let identifiabilities = measure_identifiabilities(&evaluations, input.get_roster_size());
     let list_voters =
         |action: usize| (0..statistics.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
     let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();
@@ -46,9 +39,10 @@ pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>,
             |&(name, _, is_excluded): &(&str, _, bool)| is_excluded && name == input.contributions[site].site;
         (voter_count < MIN_VOTER_COUNT && run_sites.iter().any(is_excluded)).then_some(Diagnosis::ReversedEffect)
     };
-    let roles = complete_roles(&input.states.parent.header.observations, &pool_partial_r_squared(&statistics));
+    let partial_r_squared = pool_partial_r_squared(&statistics);
+    let roles = complete_roles(&input.states.parent.header.observations, &partial_r_squared);
     let findings = [
-        diagnose_units(&statistics, &roles, size_scaling),
+        diagnose_units(&statistics, &roles, &partial_r_squared, size_scaling),
         diagnose_uploads(input.contributions, &voters),
         trusts.iter().map(|&trust| explain_trust(trust).filter(|_| input.states.settings.diagnose_effects)).collect(),
         diagnose_reward_changes(&statistics),
@@ -75,7 +69,12 @@ fn explain_trust(trust: f32) -> Option<Diagnosis> {
 }
 
 /// Compares the mean and the standard deviation of each site's columns with the fleet's.
-fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeScaling) -> Vec<Option<Diagnosis>> {
+fn diagnose_units(
+    sites: &[&LogStatistics],
+    roles: &[Role],
+    partial_r_squared: &[f32],
+    size_scaling: &SizeScaling,
+) -> Vec<Option<Diagnosis>> {
     let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, size_scaling)).collect();
     let join_columns = |Normalizations { observation, action }: &Normalizations| -> Vec<(f32, f32)> {
         [observation, action]
@@ -109,16 +108,18 @@ fn diagnose_units(sites: &[&LogStatistics], roles: &[Role], size_scaling: &SizeS
             && outliers.iter().any(|&column| is_disturbance(column))
             && factors.all(|factor| (0.5..2.0).contains(&(factor / size)));
         // Far lower actions, as in a successful trial, can raise a controlled observation as a larger unit would.
-        let has_low_action = (roles.len()..fleet.len()).any(|action| {
-            let ((mean, scale), (fleet_mean, fleet_scale)) = (site[action], fleet[action]);
-            mean.abs() < fleet_mean.abs() && (mean - fleet_mean).hypot(scale) > MAX_UNIT_DISTANCE * fleet_scale
-        });
+        let is_low = |action: usize| {
+            let ((mean, scale), (fleet_mean, fleet_scale)) = (site[roles.len() + action], fleet[roles.len() + action]);
+            fleet_mean.abs() - mean.abs() > MIN_ACTION_SHIFT * scale
+                && (mean - fleet_mean).hypot(scale) > MAX_UNIT_DISTANCE * fleet_scale
+        };
         let is_raised = |&column: &usize| {
             roles.get(column) == Some(&Role::Controlled)
                 && (1.0..MIN_UNIT_FACTOR).contains(&(site[column].0 / fleet[column].0))
+                && list_causes(partial_r_squared, roles.len(), column).any(is_low)
         };
         let diagnosis = if is_size { Diagnosis::UnusualPlant } else { Diagnosis::WrongUnit };
-        (!has_low_action || !outliers.iter().all(is_raised)).then_some(diagnosis)
+        (!outliers.iter().all(is_raised)).then_some(diagnosis)
     };
     columns.iter().map(diagnose_site).collect()
 }

@@ -6,9 +6,9 @@ use rayon::prelude::*;
 use super::MergeInput;
 use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
 use super::designs::DesignMetric;
-use super::diagnosis::measure_identifiabilities;
 use super::dispute::Extrapolation;
 use super::exploration::{count_minority, find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
+use super::identifiability::measure_identifiabilities;
 use crate::Contribution;
 use crate::constants::*;
 use crate::evaluation::Estimate;
@@ -101,8 +101,8 @@ impl<'a> Ensemble<'a> {
     pub fn new(input: MergeInput<'a>, trusts: &[f32]) -> Self {
         let action_count = input.states.parent.count_actions();
         let trusted = input.contributions.iter().copied().enumerate().filter(|(index, _)| trusts[*index] > 0.0);
-        let statistics: Vec<_> = trusted.clone().map(|(_, site)| &site.scores.summary.statistics).collect();
-        let sites = trusted.zip(measure_identifiabilities(&statistics));
+        let evaluations: Vec<_> = trusted.clone().map(|(_, site)| site.scores).collect();
+        let sites = trusted.zip(measure_identifiabilities(&evaluations, input.get_roster_size()));
         let sites: Vec<_> =
             sites.map(|((index, site), identifiabilities)| (index, (site, identifiabilities))).collect();
         let mut rows_by_state = vec![Vec::new(); input.states.count_states()];
@@ -168,11 +168,6 @@ impl<'a> Ensemble<'a> {
         self.members.is_empty()
     }
 
-    /// Returns the number of sites in the fleet, including the absent and the flagged ones.
-    fn get_roster_size(&self) -> usize {
-        self.input.states.roster_size.max(self.input.contributions.len())
-    }
-
     /// Returns each member's site and mean weight.
     pub fn list_supports(&self) -> impl Iterator<Item = (&str, f32)> {
         self.members.iter().map(|member| (member.contribution.site, compute_mean(member.weights.iter().copied())))
@@ -222,7 +217,7 @@ impl<'a> Ensemble<'a> {
         let (support_weight, support_offset) = self.measure_support(members, action, SUPPORT_RADIUS * state_support);
         let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
         // In a large fleet, a state has a sample of the members.
-        let sampled_roster_size = members.len() * self.get_roster_size() / self.members.len();
+        let sampled_roster_size = members.len() * self.input.get_roster_size() / self.members.len();
         let voter_count = votes.iter().filter(|vote| vote.identifiability > 0.5).count();
         let minority_count = count_minority(voter_count, votes.len(), sampled_roster_size);
         let estimate = AggregateEstimate {

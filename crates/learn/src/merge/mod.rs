@@ -9,6 +9,7 @@ mod distribution;
 mod ensemble;
 mod exploration;
 mod fleet;
+mod identifiability;
 mod imitation;
 mod initialization;
 mod trust;
@@ -64,6 +65,11 @@ impl<'a> MergeInput<'a> {
     /// Returns the input for a full step without a check.
     pub fn new(states: &'a EvaluationStates, contributions: &'a [Contribution<'a>], position: RoundPosition) -> Self {
         Self { states, contributions, step_scale: 1.0, position, check: None }
+    }
+
+    /// Returns the number of sites in the fleet, including the absent and the flagged ones.
+    fn get_roster_size(&self) -> usize {
+        self.states.roster_size.max(self.contributions.len())
     }
 
     fn validate_shapes(&self) -> Result<(), Error> {

@@ -194,14 +194,18 @@ fn a_site_stays_flagged_in_a_round_with_too_few_sites_for_a_comparison() {
     }
 }
 
-/// See `journal/bugs/open/bug-constant-gain-error-is-not-flagged.md`.
+/// See `journal/bugs/fixed/learner/bug-constant-gain-error-is-not-flagged.md`.
 #[test]
-#[should_panic(expected = "the meter with a constant gain error is not flagged")]
-fn a_meter_with_a_constant_gain_error_is_flagged() {
-    let logs = [1.5, 1.0, 1.0, 1.0].into_iter().zip(0..).map(|(gain, seed)| generate_log(seed, 3000, 5.0, gain));
-    let candidate = Fleet::new(&create_task(), &logs.collect::<Vec<_>>(), create_settings()).run_night(2, |_, _| ());
-    assert!(candidate.evidence[1..].iter().all(|site| !site.flagged), "an honest site is flagged");
-    assert!(candidate.evidence[0].flagged, "the meter with a constant gain error is not flagged");
+fn a_constant_gain_error_changes_neither_the_flags_nor_the_policy() {
+    let costs = [1.0, 1.5].map(|gain| {
+        let logs = [gain, 1.0, 1.0, 1.0].into_iter().zip(0..).map(|(gain, seed)| generate_log(seed, 3000, 5.0, gain));
+        let candidate =
+            Fleet::new(&create_task(), &logs.collect::<Vec<_>>(), create_settings()).run_night(4, |_, _| ());
+        assert_eq!(list_faults(&candidate), []);
+        measure_cost(&candidate.model.get_policy())
+    });
+    // The operators cost about 25.
+    assert!((costs[0] - costs[1]).abs() < 1.0, "costs {costs:?}");
 }
 
 #[test]
@@ -225,7 +229,7 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
     assert!(cost < 4.0, "cost {cost}");
 }
 
-/// See `journal/bugs/open/bug-trial-plant-flagged-wrong-unit.md`.
+/// See `journal/bugs/fixed/learner/bug-trial-plant-flagged-wrong-unit.md`.
 #[test]
 fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
     let mut task = create_task();
@@ -245,9 +249,8 @@ fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
     assert_eq!(cases.map(|(margin, flow_factor)| has_wrong_unit(margin, flow_factor)), [false, true, true, true]);
 }
 
-/// See `journal/bugs/open/bug-trial-plant-flagged-wrong-unit.md`.
+/// See `journal/bugs/fixed/learner/bug-trial-plant-flagged-wrong-unit.md`.
 #[test]
-#[should_panic(expected = "the sensor in Fahrenheit is not flagged")]
 fn a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit() {
     let mut task = create_task();
     task.observations[1].role = Some(Role::Controlled);

@@ -181,7 +181,8 @@ fn an_optional_observation_far_from_zero_is_learned_with_and_without_its_sensor(
 
 /// Runs a night in which `dither_count` of `site_count` sites dither a speed that is 0.15 above the best. The others vary
 /// it `variation_ratio` times less, partly in reaction to a disturbance that is not logged and raises the reward.
-fn assert_dithering_sites_improve_policy(site_count: u64, dither_count: u64, variation_ratio: f32) {
+/// Returns the policy's error, which is 0.15 for the operators, and the number of flagged sites.
+fn train_with_dithering_sites(site_count: u64, dither_count: u64, variation_ratio: f32) -> (f32, usize) {
     let mut task = create_task();
     task.discount = 0.5;
     task.observations = vec![Variable { role: Some(Role::Disturbance), ..Variable::new("load", 0.0, 1.0) }];
@@ -202,14 +203,18 @@ fn assert_dithering_sites_improve_policy(site_count: u64, dither_count: u64, var
     let logs: Vec<Log> = (0..site_count).map(generate_site_log).collect();
     let candidate = Fleet::new(&task, &logs, create_settings()).run_night(6, |_, _| ());
     let error = compute_error(compute_action(&candidate.model.get_policy(), &[0.5]), 0.5);
-    let flagged_count = candidate.evidence.iter().filter(|site| site.flagged).count();
+    (error, candidate.evidence.iter().filter(|site| site.flagged).count())
+}
+
+fn assert_dithering_sites_improve_policy(site_count: u64, dither_count: u64, variation_ratio: f32) {
+    let (error, flagged_count) = train_with_dithering_sites(site_count, dither_count, variation_ratio);
     assert!(
         error.abs() < 0.1 && flagged_count == 0,
         "the dithering sites are outvoted, {dither_count} of {site_count}: error {error}, flagged_count {flagged_count}"
     );
 }
 
-/// See `journal/bugs/open/bug-narrow-majority-outvotes-dithering-sites.md`.
+/// See `journal/bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md`.
 #[test]
 fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_quarter_of_their_variation() {
     assert_dithering_sites_improve_policy(12, 5, 4.0);
@@ -221,14 +226,15 @@ fn three_dithering_sites_of_nine_outvote_confounded_sites_with_a_quarter_of_thei
 }
 
 #[test]
-#[should_panic(expected = "the dithering sites are outvoted")]
-fn five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation() {
+fn four_or_five_dithering_sites_of_twelve_outvote_confounded_sites_with_a_third_of_their_variation() {
+    assert_dithering_sites_improve_policy(12, 4, 3.0);
     assert_dithering_sites_improve_policy(12, 5, 3.0);
 }
 
-/// See `journal/bugs/open/bug-narrow-majority-outvotes-dithering-sites.md`.
+/// See `journal/bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md`.
+/// These logs also arise if the nine sites' effect is real, and the three have reversed meters.
 #[test]
-#[should_panic(expected = "the dithering sites are outvoted")]
-fn three_dithering_sites_of_twelve_outvote_confounded_sites() {
-    assert_dithering_sites_improve_policy(12, 3, 4.0);
+fn three_dithering_sites_of_twelve_are_outvoted_like_reversed_meters() {
+    let (error, _) = train_with_dithering_sites(12, 3, 4.0);
+    assert!(error > 0.15, "the policy follows a quarter of the sites: error {error}");
 }

@@ -33,3 +33,10 @@ A fleet that the shared range holds without a dispute can thus stay at the best 
 
 **Tests.** `one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_operator`, `the_range_stays_limited_with_over_a_quarter_of_wide_sites` and
 `wide_sites_beyond_the_minority_count_confirm_the_others`.
+
+## The noisy log still counted as exploration
+
+The test's fleet scored -23 on a processor without BF16. The noisy site had 16% of the first round's weight, supported setpoints that it never ran, and raised the typical
+variation, which cut the honest sites' votes to between 0.46 and 0.84. Its model's error in the states was 0.27 of their variance, against at most 0.003 at the others.
+
+**Fix.** A site whose error exceeds the typical one 20-fold has no vote, and no part in the typical variation of the votes.

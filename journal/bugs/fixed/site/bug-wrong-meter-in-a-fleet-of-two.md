@@ -1,7 +1,7 @@
 # A wrong meter is not found in a fleet of two
 
 **Fixed** by the [clearance](../../../decisions/site/clearance.md): the faulty site still cannot be named, but neither site adopts without `meter_verified`.
-`test_fleet_of_two_adopts_only_with_a_verified_meter` shows it. The [gain error](../../open/bug-constant-gain-error-is-not-flagged.md) remains. The rest of this entry describes release 0.3.0.
+`test_fleet_of_two_adopts_only_with_a_verified_meter` shows it. The [gain error](../learner/bug-constant-gain-error-is-not-flagged.md) remains. The rest of this entry describes release 0.3.0.
 
 Covers J5. Found by reading the journal of release 0.2.0.
 

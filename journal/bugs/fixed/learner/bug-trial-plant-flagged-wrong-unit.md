@@ -1,7 +1,4 @@
-# A plant whose trial succeeds is flagged as `wrong_unit` (partly open)
-
-**Known issue (a worse policy).** A sensor in Fahrenheit is not flagged if it is a plant's only wrong column, and one of that
-plant's setpoints is far below the fleet's or varies widely.
+# A plant whose trial succeeded was flagged as `wrong_unit`
 
 Case: `trial-plant-flagged-wrong-unit`. **Found by** a tester of the plant's side. Release 0.2.0 flags the plant too.
 
@@ -20,12 +17,14 @@ The test plants have one season, so their spread is narrow.
 
 **Test.** `a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it`.
 
-## The fix misses some sensors in Fahrenheit
+## The fix missed some sensors in Fahrenheit
 
-Case `fahrenheit-plant-not-flagged`. **Found by** the tester of this fix, who measured no harm. Any action excuses the column: an unrelated one that is low, or one that only varies widely.
-The fix stays, since the old bug vetoed an honest plant.
+Case `fahrenheit-plant-not-flagged`. **Found by** the tester of this fix, who measured no harm. Any action excused the column: an unrelated one that was low, or one that only varied widely.
 
 **Failed attempt.** A developer required a lower mean of the action, and a partial R-squared that shows its effect on the column. That flagged the honest
 trial plant again. No numbers were kept.
 
-**Expected failure.** `a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit`.
+**Fix.** The action's mean must have moved by half its standard deviation, and the fleet must not have found that only other actions move the column. A task that declares every
+role measures no partial R-squared, which probably explains the failed attempt. There, any lowered action still counts.
+
+**Test.** `a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit`.

@@ -1,0 +1,75 @@
+//! Decides on which actions each site has a vote: those whose effect its log can show.
+
+use rayon::prelude::*;
+
+use super::fleet::pool_action_variations;
+use crate::CriticEvaluation;
+use crate::constants::*;
+use crate::statistics::{compute_median, compute_quantile};
+
+/// What one log shows about one action.
+struct Effect {
+    variation: f32,
+    is_positive: bool,
+    /// Whether one standard deviation of the logged action changes the return by more than the reward's noise.
+    is_above_noise: bool,
+}
+
+impl Effect {
+    fn new(site: &CriticEvaluation, action: usize) -> Self {
+        let variations = &site.summary.statistics.action_variations;
+        let estimates = site.behavior_estimates.iterate_estimates().skip(action).step_by(variations.len());
+        let size = compute_median(estimates.map(|estimate| estimate.gradient * estimate.standard_deviation));
+        Self {
+            variation: variations[action],
+            is_positive: size > 0.0,
+            is_above_noise: size.powi(2) > site.summary.metrics.held_out_reward_error.abs(),
+        }
+    }
+}
+
+/// Returns, for each site and action, how well the logged variation identifies the action's effect, from 0 to 1.
+pub fn measure_identifiabilities(sites: &[&CriticEvaluation], roster_size: usize) -> Vec<Vec<f32>> {
+    let indices = list_predictable_sites(sites);
+    let statistics: Vec<_> = indices.iter().map(|&index| &sites[index].summary.statistics).collect();
+    if statistics.is_empty() {
+        return Vec::new();
+    }
+    let typical_variations = pool_action_variations(&statistics);
+    let mut identifiabilities = vec![vec![MIN_IDENTIFIABILITY; typical_variations.len()]; sites.len()];
+    for (&index, site) in indices.iter().zip(statistics) {
+        identifiabilities[index] = site.measure_identifiabilities(&typical_variations);
+    }
+    for action in 0..typical_variations.len() {
+        let effects: Vec<_> = indices.par_iter().map(|&index| Effect::new(sites[index], action)).collect();
+        let required_variations =
+            [false, true].map(|is_positive| find_required_variation(&effects, is_positive, roster_size));
+        for (&index, effect) in indices.iter().zip(&effects) {
+            if !effect.is_above_noise && effect.variation < required_variations[usize::from(effect.is_positive)] {
+                let site = &mut identifiabilities[index];
+                site[action] = MIN_IDENTIFIABILITY;
+            }
+        }
+    }
+    identifiabilities
+}
+
+/// Returns the indices of the sites whose logged actions explain their states about as well as the other sites' do.
+/// Noise in a logged setpoint would otherwise pass for wide exploration, and support actions that the plant never ran.
+fn list_predictable_sites(sites: &[&CriticEvaluation]) -> Vec<usize> {
+    let get_error = |index: usize| sites[index].summary.metrics.held_out_state_error.abs();
+    let typical_error = compute_quantile((0..sites.len()).map(get_error), TYPICAL_QUANTILE);
+    let max_error = MAX_STATE_ERROR_RATIO * typical_error.max(MIN_OUTCOME_VARIANCE);
+    (0..sites.len()).filter(|&index| get_error(index) <= max_error).collect()
+}
+
+/// Returns the variation that an effect below the noise needs for a vote, if its sign is `is_positive`.
+///
+/// An operator's reaction to an unlogged disturbance can explain such an effect. So it yields to an opposite one above the
+/// noise, if over a quarter of `roster_size`, and so an honest site, finds that with far more variation.
+fn find_required_variation(effects: &[Effect], is_positive: bool, roster_size: usize) -> f32 {
+    let opposed = effects.iter().filter(|effect| effect.is_above_noise && effect.is_positive != is_positive);
+    let mut variations: Vec<f32> = opposed.map(|effect| effect.variation).collect();
+    variations.sort_unstable_by(|left, right| right.total_cmp(left));
+    variations.get((roster_size / 4).max(1)).map_or(0.0, |variation| MIN_NOISY_VARIATION * variation)
+}
