@@ -120,7 +120,6 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
-- [abandoned-restore](bugs/open/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster (partly open)
 - [cost-spikes-are-clamped](bugs/open/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spend the loss budget (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [daily-tariff-pauses-advice](bugs/open/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff pauses good advice (open)
@@ -128,7 +127,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
-- [lost-task-files-are-not-reported](bugs/open/bug-lost-task-files-are-not-reported.md): Nothing reports the task files that a recovery lost (open)
 - [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
@@ -145,18 +143,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
-- [recovery-ignores-released-lists](bugs/open/bug-recovery-ignores-released-lists.md): A recovery ignores the signed lists of release 0.3.0 (open)
-- [recovery-trusts-replaced-authority](bugs/open/bug-recovery-trusts-replaced-authority.md): A recovery accepts decisions that a replaced authority signed (open)
-- [recovery-with-only-the-root](bugs/open/bug-recovery-with-only-the-root.md): `recover` with only `root` does not refuse a working cluster (open)
 - [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A restore loses the upload records after its backup (open)
-- [restore-of-other-clusters-backup](bugs/open/bug-restore-of-other-clusters-backup.md): `restore` accepted another cluster's backup (partly open)
 - [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
-- [rotation-hides-reverted-disks](bugs/open/bug-rotation-hides-reverted-disks.md): A rotation hides reverted disks (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
@@ -171,6 +164,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: cluster
 
+- [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
@@ -238,6 +232,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
 - [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
+- [lost-task-files-are-not-reported](bugs/fixed/cluster/bug-lost-task-files-are-not-reported.md): Nothing reported the task files that a recovery lost
 - [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
 - [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
@@ -261,6 +256,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
+- [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
+- [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
+- [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
 - [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
@@ -275,6 +273,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-keeps-version-released-twice](bugs/fixed/cluster/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice
 - [restore-lifts-suspension](bugs/fixed/cluster/bug-restore-lifts-suspension.md): A restore lifted a suspension that the backup held
 - [restore-lifts-veto](bugs/fixed/cluster/bug-restore-lifts-veto.md): A restore lifted a plant's veto
+- [restore-of-other-clusters-backup](bugs/fixed/cluster/bug-restore-of-other-clusters-backup.md): A restore accepted another cluster's backup
 - [restore-repeats-scheduled-night](bugs/fixed/cluster/bug-restore-repeats-scheduled-night.md): A restore repeated a scheduled night (restore-repeats-scheduled-night)
 - [restore-reverts-task](bugs/fixed/cluster/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task
 - [restore-revives-token](bugs/fixed/cluster/bug-restore-revives-token.md): A restore revived a used enrolment token, or a revoked site
@@ -295,6 +294,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
 - [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
 - [rotation-from-outdated-directory](bugs/fixed/cluster/bug-rotation-from-outdated-directory.md): A rotation from an outdated copy of the cluster directory locked out the sites
+- [rotation-hides-reverted-disks](bugs/fixed/cluster/bug-rotation-hides-reverted-disks.md): A rotation hid reverted disks
 - [rotation-omits-moved-replicas](bugs/fixed/cluster/bug-rotation-omits-moved-replicas.md): `cluster rotate-authority` omitted replicas whose directories were moved
 - [rotations-exhaust-handshake](bugs/fixed/cluster/bug-rotations-exhaust-handshake.md): No handshake succeeds after 135 rotations
 - [row-in-state-summary](bugs/fixed/cluster/bug-row-in-state-summary.md): An upload held a log row (`upload-holds-exact-log-row`)

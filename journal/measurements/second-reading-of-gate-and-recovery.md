@@ -29,5 +29,5 @@ The test of a hung `TMPDIR` had no successor. It is back, and passes: the run no
 | Succession, attestations, signing keys, and backup tests that open a socket | The mechanisms are gone. `test_epochs.py` and `test_stolen_keys.py` test the authority that replaced them |
 | A replica that a restore admitted, but that never started, may hold the last copy | Run on the new code, its setup cannot be reached: a recovered cluster waits for every listed replica |
 | Fuzzed manifests get 400 or 409 | Fuzzed decisions get any status below 500, but must leave the chain unchanged |
-| An abandoned restore yields to the working cluster | Weaker, but already [open](../bugs/open/bug-abandoned-restore.md) with an expected failure |
+| An abandoned restore yields to the working cluster | [Fixed](../bugs/fixed/cluster/bug-abandoned-restore.md) since |
 | `test_false_returned_task_is_bounded_…` | Its route is gone. Tasks return in signed records, which the fuzz test covers |

@@ -132,7 +132,9 @@ class Deployment(Cluster):
 
     def call_as_site(self, name, method, path, body=None):
         """Calls node a with a stopped agent's key, under the current authority."""
-        directory = shutil.copytree(self.root / name / "credentials", self.root / "caller", dirs_exist_ok=True)
+        # A running agent renames its temporary files.
+        source, ignore = self.root / name / "credentials", shutil.ignore_patterns(".tmp*")
+        directory = shutil.copytree(source, self.root / "caller", ignore=ignore, dirs_exist_ok=True)
         shutil.copy(self.root / "cluster/operator/ca.pem", directory)
         return send_request(self.addresses["a"], directory, method, path, body)
 

@@ -6,7 +6,7 @@ import pytest
 from deployment import SITE_CONFIG
 from test_epochs import reboot_with_copy, stop_replicas
 from test_keys import rotate_authority
-from test_recovery import REPLICAS, create_backup, get_restore, restore_cluster
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 from test_returned_decisions import has_policy
 
 from tools.harness.cluster import wait_until
@@ -40,7 +40,7 @@ def forge_chain(cluster, *commands):
 def offer_forged_chain(cluster):
     length = len(cluster.read_output("thief"))
     cluster.start_agent("thief")
-    outcomes = ("returned the decisions", "cannot return the decisions")
+    outcomes = ("returned the decisions", "cannot return the decisions", "authority that was replaced")
     wait_until(lambda: any(text in cluster.read_output("thief")[length:] for text in outcomes), "the offer of thief")
 
 
@@ -54,7 +54,6 @@ def released_cluster(cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a rotation replaces only its own epoch's keys")
 def test_authority_that_a_recovery_and_a_rotation_replaced_revokes_no_site(released_cluster):
     cluster = released_cluster
     forge_chain(cluster, ["sites", "revoke", "north"])
@@ -68,7 +67,6 @@ def test_authority_that_a_recovery_and_a_rotation_replaced_revokes_no_site(relea
         pytest.fail("the replaced authority revoked north")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a running cluster records a rotation")
 def test_authority_that_was_replaced_before_a_recovery_chooses_no_release(released_cluster):
     cluster = released_cluster
     forge_chain(cluster, ["releases", "create", 1])
@@ -83,7 +81,6 @@ def test_authority_that_was_replaced_before_a_recovery_chooses_no_release(releas
         pytest.fail(f"version {version} is released, and the sites are {statuses}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an earlier generation's decision is ignored")
 def test_reverted_disks_are_noticed_after_a_rotation(released_cluster):
     cluster = released_cluster
     reboot_with_copy(cluster, "data", "snapshot")
@@ -96,7 +93,29 @@ def test_reverted_disks_are_noticed_after_a_rotation(released_cluster):
     cluster.stop_process("north")
     rotate_authority(cluster)
     reboot_with_copy(cluster, "snapshot", "data")
-    cluster.wait_for_nodes(3)
-    wait_until(lambda: cluster.run_command("status")["state"]["chain"]["generation"]["rotation"], "the rotation")
-    if cluster.run_process("audit", "--config", "site.toml", machine="north").returncode == 0:
-        pytest.fail("the audit passes without the withdrawal that north has stored")
+    wait_until(lambda: "pessimist recover" in cluster.run_process("status").stderr, "the report of the lost decision")
+    assert cluster.run_process("audit", "--config", "site.toml", machine="north").returncode == 1
+    assert cluster.call_as_site("north", "POST", "/v1/poll", {}).status != 200
+
+    stop_replicas(cluster)
+    restore_cluster(cluster, "a/data")
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    assert cluster.run_command("status")["release"] is None
+
+
+def test_site_under_a_rotated_authority_reports_once_another_has_returned_its_enrolment(released_cluster):
+    cluster = released_cluster
+    cluster.add_site("south")
+    cluster.start_agent("north")
+    cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
+    for name in ("north", "south"):
+        cluster.stop_process(name)
+    destroy_replicas(cluster, REPLICAS)
+    cluster.run_command("cluster", "rotate-authority")
+    restore_cluster(cluster)
+    cluster.start_agent("south")
+    wait_until(lambda: "authority that was replaced" in cluster.read_output("south"), "the refusal of south")
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    assert cluster.complete_run()["best"]["version"] == 9

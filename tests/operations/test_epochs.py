@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from test_keys import rotate_authority
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, list_version_hashes, restore_cluster
 from test_returned_decisions import has_policy
 
@@ -73,6 +74,7 @@ def test_earlier_cluster_gets_no_site_that_has_reported_to_a_recovery(cluster):
         shutil.copytree(cluster.root / name, cluster.root / f"earlier-{name}")
     restore_cluster(cluster)
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
+    assert cluster.run_process("recover", "--abandon").returncode == 1
 
     stop_replicas(cluster)
     for name in REPLICAS:
@@ -99,7 +101,6 @@ def test_each_forced_recovery_uses_new_version_numbers(cluster):
             assert hashes.setdefault(version, version_hash) == version_hash
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the operator has the new epoch's credentials")
 def test_operator_reaches_the_cluster_after_an_abandoned_recovery(cluster):
     create_backup(cluster)
     stop_replicas(cluster)
@@ -110,6 +111,12 @@ def test_operator_reaches_the_cluster_after_an_abandoned_recovery(cluster):
     wait_until(lambda: cluster.run_process("runs", "list", "--credentials", "earlier").returncode == 0, "a quorum")
     if cluster.run_process("runs", "list").returncode != 0:
         pytest.fail("the operator cannot reach the cluster")
+
+    assert "recover --abandon" in cluster.run_process("cluster", "issue", "second", "--credentials", "second").stderr
+    cluster.run_command("recover", "--abandon")
+    assert not list((cluster.root / "cluster").rglob("*epoch-*"))
+    rotate_authority(cluster)
+    assert cluster.run_command("status")["state"]["chain"]["generation"] == {"epoch": 0, "rotation": 1}
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recovery's data counts as an intact disk")

@@ -44,7 +44,8 @@ def backed_up_cluster(cluster):
     return cluster
 
 
-def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(backed_up_cluster):
+@pytest.mark.parametrize("first_site", ["north", "south"])
+def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(backed_up_cluster, first_site):
     cluster = backed_up_cluster
     cluster.stop_process("north")
     cluster.run_command("sites", "suspend", "north")
@@ -54,9 +55,12 @@ def test_restore_recovers_the_versions_of_a_site_that_enrolled_after_the_backup(
     cluster.stop_process("south")
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
-    cluster.start_agent("north")
-    cluster.start_agent("south")
-    wait_until(lambda: get_restore(cluster) is None, "the report of south")
+    # The report of north alone ends the recovery, since the backup has no other site.
+    for name in sorted(["north", "south"], key=lambda name: name != first_site):
+        cluster.start_agent(name)
+        wait_until(lambda name=name: "returned the decisions" in cluster.read_output(name), f"the report of {name}")
+        wait_until(lambda name=name: name == "south" or get_restore(cluster) is None, "the end of the recovery")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
     assert cluster.get_site("north")["status"] == "suspended"
     cluster.complete_run()
     new_hashes = list_version_hashes(cluster)

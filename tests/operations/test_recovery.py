@@ -323,7 +323,6 @@ def test_recovery_ends_after_its_wait_with_a_majority_of_the_sites(fleet):
     fleet.run_command("audit", "--config", "site.toml", machine="west")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the check needs the directory `authority`")
 def test_recovery_with_only_the_root_refuses_a_working_cluster(cluster):
     create_backup(cluster)
     shutil.copytree(cluster.root / "cluster/root", cluster.root / "spare/root")

@@ -1,6 +1,5 @@
 """A changed task after a restore that has lost the run of the released version."""
 
-import pytest
 from deployment import TASK
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
@@ -62,12 +61,15 @@ def test_rollback_installs_a_release_of_an_earlier_task_whose_run_is_lost(cluste
     cluster.wait_for_policy("north", version)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a run loads the task's files")
 def test_status_names_the_lost_files_of_the_active_task(cluster):
     cluster.add_site("north")
     create_backup(cluster)
     cluster.activate_task({"check.sh": "echo 2"})
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     replace_cluster(cluster)
-    if not any("tasks propose" in cluster.run_process(*command).stdout for command in (["status"], ["tasks", "show"])):
-        pytest.fail("nothing reports that the next run will fail")
+    create_backup(cluster)
+    commands = (["status"], ["tasks", "show"], ["audit"], ["recover", "backup", "--verify"])
+    assert all("tasks propose" in cluster.run_process(*command).stdout for command in commands)
+    cluster.run_command("tasks", "propose", "task")
+    assert cluster.run_command("status")["task_problem"] is None
+    cluster.complete_run()

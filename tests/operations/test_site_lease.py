@@ -122,15 +122,17 @@ def test_new_owner_of_the_data_directory_gets_a_lease_directory_of_its_own(clust
     shutil.rmtree(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the ledger and the site store a hold")
 def test_withdrawal_survives_a_recovery_together_with_an_earlier_copy_of_the_site(cluster):
     directory = cluster.root / "north/data"
-    cluster.add_site("north")
+    for name in ("north", "south"):
+        cluster.add_site(name)
     install_next_version(cluster)
     create_backup(cluster)
     cluster.stop_process("north")
     shutil.copytree(directory, cluster.root / "copy")
     assert cluster.run_command("policy", "withdraw", machine="north")["is_hold_confirmed"]
+    # The release ends the long poll of south, whose next page has the hold.
+    cluster.wait_for_policy("south", cluster.run_command("releases", "create", 2)["release"]["version"])
     destroy_replicas(cluster, "abc")
     shutil.rmtree(directory)
     (cluster.root / "copy").rename(directory)
@@ -139,8 +141,7 @@ def test_withdrawal_survives_a_recovery_together_with_an_earlier_copy_of_the_sit
     restore_cluster(cluster)
     wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
     wait_until(lambda: "has no lease" not in (replay_advice(cluster) or ""), "the lease")
-    if replay_advice(cluster) is None:
-        pytest.fail("the withdrawn policy acts")
+    assert replay_advice(cluster) is not None and show_policy(cluster)["withdrawn_at_ms"]
 
 
 def test_enrol_lists_the_tasks_columns_and_check_log_names_any_other(cluster):

@@ -187,13 +187,15 @@ def test_first_rotation_introduces_the_root_which_the_sites_then_require(release
     assert "not a replica of this" in fleet.run_process("audit", "--config", "site.toml", machine="west").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the authority names a backup's cluster")
 @pytest.mark.parametrize("released_fleet", ["0.2.0"], indirect=True)
 def test_backup_of_another_cluster_is_not_restored_without_its_authority(released_fleet):
     node = f"x={find_free_address()}"
     released_fleet.run_command("cluster", "create", "--task", "task", "--directory", "other", node)
     if released_fleet.run_process("recover", "backup", node, "--directory", "other").returncode == 0:
         pytest.fail("another cluster's backup was restored")
+    (released_fleet.root / "empty").mkdir()
+    for _ in range(2):
+        assert released_fleet.run_command("recover", "backup", node, "--directory", "empty")["latest_version"] == 9
 
 
 @pytest.mark.parametrize("released_fleet", ["0.3.0"], indirect=True)
@@ -212,19 +214,34 @@ def test_released_agent_can_follow_each_rotation_and_recovery(released_fleet):
         assert trusted.public_key() == anchors[-1].public_key()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sites return only decisions.bin")
-def test_recovery_returns_a_withdrawal_from_a_site_without_a_decision_log(cluster):
-    """A site that has seen only release 0.3.0 has none."""
+def test_recovery_returns_the_decisions_that_release_0_3_0_has_signed(deployment):
+    [address] = extract_deployment(FIXTURE_DIRECTORY / "lost-cluster-0.3.0.tar.xz", deployment.root).values()
+    deployment.recover_cluster("backup", f"a={address}", "--wait", "1s")
+    deployment.start_node("a", "--sole-replica")
+    for name in ("north", "west"):
+        deployment.start_agent(name)
+    wait_until(lambda: get_restore(deployment) is None, "the end of the recovery")
+    assert deployment.run_command("versions", "list")[:5] == json.loads((deployment.root / "versions.json").read_text())
+    assert (deployment.run_command("status")["release"], deployment.get_site("south")["status"]) == (None, "revoked")
+    wait_until(lambda: not deployment.run_command("policy", "show", machine="west")["has_policy"], "the withdrawal")
+    deployment.complete_run()
+    deployment.run_command("audit")
+
+
+def test_release_stays_withheld_if_only_a_site_without_a_decision_log_has_seen_its_withdrawal(cluster):
+    """No signature covers the withdrawal, so the site could have invented it."""
     cluster.add_site("north")
     cluster.complete_run()
     create_backup(cluster)
     cluster.run_command("releases", "withdraw")
     cluster.wait_for_health("north", "release", lambda release: release == 2)
+    history_path = cluster.root / "north/data/history.jsonl"
+    wait_until(lambda: '"is_withdrawal":true' in history_path.read_text(), "the withdrawal in the history of north")
     cluster.stop_process("north")
     (cluster.root / "north/data/decisions.bin").unlink()
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)
     cluster.start_agent("north")
     wait_until(lambda: get_restore(cluster) is None, "the end of the restore")
-    if cluster.run_command("status")["release"]:
-        pytest.fail("the withdrawal is lost")
+    cluster.run_command("releases", "resume")
+    assert cluster.call_as_site("north", "POST", "/v1/poll", {}).parse_json()["is_release_withheld"]

@@ -261,17 +261,18 @@ pub trait Queries: ReadStore {
         Ok(self.list_releases(None, 1)?.pop().filter(|release| release.is_withdrawal))
     }
 
-    /// Lists the withdrawals and trained versions that [`trace_rollback_targets`] finds. It reads all releases and runs.
+    /// Lists the withdrawals and trained versions with a model that [`trace_rollback_targets`] finds. It reads all releases and runs.
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
         let releases = self.list_releases(None, usize::MAX)?;
         let (runs, changes) = (self.list_runs(None, usize::MAX)?, self.list_changes(None, usize::MAX)?);
         let (mut targets, lost_reversals) = (Vec::new(), self.list_lost_reversals()?);
         for release in trace_rollback_targets(&releases, count_version_1_releases(&releases, &runs, &changes)) {
             let is_undone = lost_reversals.iter().any(|reversal| reversal.undoes_earlier_release(&release));
-            if targets.len() < limit
-                && (release.is_withdrawal
-                    || !is_undone && get_existing_version(self, release.version)?.manifest.is_releasable())
-            {
+            let is_releasable = || {
+                let manifest = get_existing_version(self, release.version)?.manifest;
+                StoreResult::Ok(manifest.is_releasable() && self.get_blob(manifest.model_hash)?.is_some())
+            };
+            if targets.len() < limit && (release.is_withdrawal || !is_undone && is_releasable()?) {
                 targets.push(release);
             }
         }

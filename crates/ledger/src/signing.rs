@@ -1,6 +1,6 @@
-//! The keyed hashes that ledger versions 2 to 4 append to each manifest.
+//! The keyed hashes that ledger versions 2 to 4 append to each manifest, and to the list of revocations.
 //!
-//! Nothing verifies them any more, but a replica that applies the end of such a log again must compute the same bytes.
+//! A replica that applies the end of such a log again must compute the same bytes, and a recovery verifies them.
 
 use serde::{Deserialize, Serialize};
 
@@ -54,5 +54,16 @@ impl Keyring {
         }
         object.extend(MEMBER_SUFFIX);
         object
+    }
+
+    /// Tells whether every key has signed `object`. The hashes of later keys precede theirs.
+    pub(crate) fn verify_json(&self, object: &[u8]) -> bool {
+        let mut bytes = object.strip_suffix(MEMBER_SUFFIX).unwrap_or_default();
+        self.0.iter().all(|key| {
+            let hash;
+            (bytes, hash) = bytes.split_at(bytes.len().saturating_sub(2 * blake3::OUT_LEN));
+            // The comparison of `blake3::Hash` takes constant time.
+            blake3::Hash::from_hex(hash).is_ok_and(|hash| hash == key.compute_hash(bytes))
+        })
     }
 }

@@ -86,7 +86,7 @@ pub const RECOVERY: Table<(), Recovery> = Table::new(54);
 pub const REPORTS: Table<(Hash, SiteId), (SiteId, Hash, SiteHistory)> = Table::new(55);
 /// The latest entry that the statements of each generation have returned for each site.
 pub const RETURNED_ROSTER: Table<(Generation, SiteId), (Generation, RosterEntry)> = Table::new(56);
-/// The keys and values of the releases and revocations in chains that have lost, by the hash of the entry.
+/// The keys and values of the releases and revocations in chains that have lost, and the returned holds, by the hash of the entry.
 pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::new(57);
 /// The number and time of each lost withdrawal or rollback that this epoch has repeated.
 pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);

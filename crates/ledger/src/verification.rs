@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::tables::{DECISION_RECORDS, list_decision_rows};
-use crate::{DecisionRecord, Queries, ReadStore, RecordMark, StoreResult, decode_value};
+use crate::{DecisionRecord, Queries, ReadStore, RecordMark, StoreResult, TaskQueries, decode_value};
 
 /// Verifies the chain of versions and their upload lists, and that a replay of the decision records gives the ledger's rows.
 pub fn list_ledger_violations(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<String>> {
@@ -16,6 +16,10 @@ pub fn list_ledger_violations(store: &(impl ReadStore + ?Sized)) -> StoreResult<
         );
         parent = Some(version);
     }
+
+    let lost_bundles = store.list_lost_bundles()?;
+    let lost_task = store.get_active_task()?.filter(|task| lost_bundles.contains(&task.bundle));
+    violations.extend(lost_task.map(|task| task.describe_lost_files()));
 
     let state = store.get_state()?;
     let (mut mark, mut replayed_rows) = (RecordMark::default(), BTreeMap::new());

@@ -189,6 +189,8 @@ pub struct Peer {
     pub certificate: Arc<CertificateInfo>,
     /// The issuer was replaced and its key may be stolen, so the certificate proves only possession of its own key.
     pub has_replaced_issuer: bool,
+    /// A rotation has replaced it, and not only a recovery.
+    pub has_rotated_issuer: bool,
 }
 
 /// A listener for `axum::serve(listener, router.into_make_service_with_connect_info::<Peer>())`.
@@ -198,8 +200,9 @@ pub struct TlsListener {
     listener: TcpListener,
     acceptor: TlsAcceptor,
     own_certificate: Arc<CertificateInfo>,
-    /// Accepts only the current authority. It is absent if there has been no other.
+    /// Accepts only the current authority and the root. It is absent if there has been no other.
     current_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    credentials: Credentials,
     /// Handshakes run concurrently, so that a slow client delays no other.
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, Peer)>>,
 }
@@ -209,7 +212,8 @@ impl TlsListener {
         let trust = credentials.get_trust();
         Self {
             listener,
-            current_verifier: (trust.all_roots.len() > 1).then(|| create_client_verifier(trust.current_root)),
+            current_verifier: (trust.all_roots.len() > 1).then(|| create_client_verifier(trust.create_issuer_store())),
+            credentials: credentials.clone(),
             acceptor: TlsAcceptor::from(Arc::new(create_server_config(credentials))),
             own_certificate: Arc::new(credentials.get_certificate_info()),
             handshakes: JoinSet::new(),
@@ -226,7 +230,7 @@ impl Listener for TlsListener {
             tokio::select! {
                 (stream, address) = Listener::accept(&mut self.listener) => {
                     let (acceptor, current_verifier) = (self.acceptor.clone(), self.current_verifier.clone());
-                    self.handshakes.spawn(authenticate_peer(acceptor, current_verifier, stream, address));
+                    self.handshakes.spawn(authenticate_peer(acceptor, current_verifier, self.credentials.clone(), stream, address));
                 }
                 Some(result) = self.handshakes.join_next() => {
                     if let Ok(Some(connection)) = result {
@@ -242,6 +246,7 @@ impl Listener for TlsListener {
             address: self.listener.local_addr()?,
             certificate: self.own_certificate.clone(),
             has_replaced_issuer: false,
+            has_rotated_issuer: false,
         })
     }
 }
@@ -255,6 +260,7 @@ impl Connected<IncomingStream<'_, TlsListener>> for Peer {
 async fn authenticate_peer(
     acceptor: TlsAcceptor,
     current_verifier: Option<Arc<dyn ClientCertVerifier>>,
+    credentials: Credentials,
     stream: TcpStream,
     address: SocketAddr,
 ) -> Option<(TlsStream<TcpStream>, Peer)> {
@@ -268,11 +274,13 @@ async fn authenticate_peer(
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
     match tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream).into_fallible()).await.ok()? {
         Ok(stream) => {
-            let (der, now) = (stream.get_ref().1.peer_certificates()?.first()?, ProcessClock.current_time()?);
+            let ((der, issuers), now) =
+                (stream.get_ref().1.peer_certificates()?.split_first()?, ProcessClock.current_time()?);
             let has_replaced_issuer =
                 current_verifier.is_some_and(|verifier| verifier.verify_client_cert(der, &[], now).is_err());
+            let has_rotated_issuer = has_replaced_issuer && credentials.get_trust().is_issuer_rotated(der, issuers);
             let certificate = Arc::new(CertificateInfo::from_der(der).ok()?);
-            Some((stream, Peer { address, certificate, has_replaced_issuer }))
+            Some((stream, Peer { address, certificate, has_replaced_issuer, has_rotated_issuer }))
         }
         Err((error, mut stream)) => {
             if error.kind() == io::ErrorKind::InvalidData && is_refusal_warning_due() {

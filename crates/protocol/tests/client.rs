@@ -280,7 +280,8 @@ async fn site_accepts_a_node_after_many_rotations_but_not_one_of_a_replaced_auth
     let first_address = cluster.start_server(Role::Node, create_echo_router());
     let client = cluster.create_client(std::slice::from_ref(&first_address));
     let mut other_cluster = Cluster::new();
-    let (_, forged) = Root::generate_after(Some(&cluster.authority), Generation { epoch: 9, rotation: 9 }).unwrap();
+    let (_, forged) =
+        Root::generate_after(Some(&cluster.authority), Generation { epoch: 9, rotation: 9 }, None).unwrap();
     let forged_address = Cluster { authority: forged, ..Cluster::new() }.start_server(Role::Node, create_echo_router());
     let mut sibling_cluster = Cluster::new();
     for _ in 0..20 {

@@ -46,7 +46,7 @@ fn renewal_switches_only_to_a_successor_and_keeps_the_cluster_id() {
 #[test]
 fn holder_of_the_authoritys_key_cannot_appoint_a_successor() {
     let (directory, stolen, credentials) = create_holder();
-    let (_, forged) = Root::generate_after(Some(&stolen), Generation { epoch: 9, rotation: 9 }).unwrap();
+    let (_, forged) = Root::generate_after(Some(&stolen), Generation { epoch: 9, rotation: 9 }, None).unwrap();
     let renew_certificate = |authority: &Authority| {
         credentials.install_certificate(&authority.renew_certificate(&credentials.get_certificate_info()).unwrap())
     };
@@ -59,7 +59,7 @@ fn holder_of_the_authoritys_key_cannot_appoint_a_successor() {
 fn signature_names_its_generation_to_earlier_and_later_holders() {
     let (directory, first, site) = create_holder();
     let second = create_successor(&first, &directory);
-    let forged = Root::generate_after(Some(&first), Generation { epoch: 9, rotation: 9 }).unwrap().1;
+    let forged = Root::generate_after(Some(&first), Generation { epoch: 9, rotation: 9 }, None).unwrap().1;
     let directories = [(); 3].map(|()| TempDir::new().unwrap());
     let nodes: Vec<_> =
         [&first, &second, &forged].into_iter().zip(&directories).map(|(a, d)| issue_node(a, d)).collect();

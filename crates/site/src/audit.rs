@@ -49,6 +49,7 @@ pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Resul
     ensure!(status.state.restore.is_none(), RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, status.state.epoch).await?;
     audit.report.violations.extend(status.state.lost_decision.as_ref().map(ToString::to_string));
+    audit.report.warnings.extend(client.list_tasks().await?.describe_lost_files());
     for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
         audit.compare_replica(&node.name, &node.address).await;
     }

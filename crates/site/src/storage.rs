@@ -30,6 +30,9 @@ pub(crate) enum Slot {
     ReleasedModel,
     /// The task of the released model, numbered like it.
     ReleasedTask,
+    /// Only releases 0.2.0 and 0.3.0 write these: the cluster's signed list, and the lists of unfinished restores by epoch.
+    Revocations,
+    RestoreRevocations,
 }
 
 #[derive(Clone)]
@@ -59,6 +62,8 @@ impl Storage {
             Slot::LatestModel => "latest-model.bin",
             Slot::ReleasedModel => "released-model.bin",
             Slot::ReleasedTask => "released-task.bin",
+            Slot::Revocations => "revocations.bin",
+            Slot::RestoreRevocations => "restore-revocations.bin",
         })
     }
 

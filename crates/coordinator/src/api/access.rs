@@ -23,13 +23,13 @@ pub fn get_certificate(parts: &Parts) -> Arc<CertificateInfo> {
 
 /// Refuses a revoked identity, and a replaced authority's certificate unless the ledger pins its key to a site.
 pub fn check_revocation(parts: &Parts, coordinator: &Coordinator) -> Result<()> {
-    let Peer { certificate, has_replaced_issuer, .. } = get_peer(parts);
+    let peer @ Peer { certificate, has_replaced_issuer, .. } = get_peer(parts);
     let identity = &certificate.identity;
     let cause = if coordinator.credentials.is_revoked(identity) {
         "is revoked"
     } else if *has_replaced_issuer
         && !has_pinned_key(coordinator, certificate)?
-        && !may_be_lost_site(coordinator, certificate)?
+        && !may_be_lost_site(coordinator, peer)?
     {
         "is from an authority that was replaced"
     } else {
@@ -40,11 +40,16 @@ pub fn check_revocation(parts: &Parts, coordinator: &Coordinator) -> Result<()> 
 
 /// Tells whether a recovery may have lost this site's enrolment. `SiteCaller` still refuses such a site, which can only
 /// return what a node has signed.
-fn may_be_lost_site(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<bool> {
+///
+/// A thief of an authority's key can sign both a site and a chain, so after a rotation another site must vouch for it.
+fn may_be_lost_site(coordinator: &Coordinator, Peer { certificate, has_rotated_issuer, .. }: &Peer) -> Result<bool> {
     let Some(id) = parse_site_id(certificate).ok().filter(|_| certificate.identity.role == Role::Site) else {
         return Ok(false);
     };
     coordinator.read_ledger(|ledger| {
+        if *has_rotated_issuer {
+            return ledger.has_returned_key(&id, Hash(certificate.key_hash));
+        }
         let is_unknown = ledger.get_site(&id)?.is_none_or(|site| site.status == SiteStatus::Invited);
         Ok(ledger.get_state()?.restore.is_some() || is_unknown && ledger.can_skip_numbers()?)
     })
@@ -147,10 +152,10 @@ impl SiteCaller {
 }
 
 impl ReturningSite {
-    fn from_certificate(coordinator: &Coordinator, certificate: &CertificateInfo) -> Result<Self> {
+    fn from_peer(coordinator: &Coordinator, peer @ Peer { certificate, .. }: &Peer) -> Result<Self> {
         let (id, key_hash) = (parse_site_id(certificate)?, Hash(certificate.key_hash));
         let is_report_due = coordinator.read_ledger(|ledger| ledger.is_report_due(&id, key_hash))?
-            && (may_be_lost_site(coordinator, certificate)? || find_authorized_site(coordinator, certificate).is_ok());
+            && (may_be_lost_site(coordinator, peer)? || find_authorized_site(coordinator, certificate).is_ok());
         Ok(Self { id, key_hash, is_report_due })
     }
 
@@ -217,7 +222,7 @@ impl FromRequestParts<Arc<Coordinator>> for SiteCaller {
             Ok(site) if has_valid_issuer => return Ok(Self { id: site.id, certificate }),
             result => result.err().unwrap_or_else(|| Error::new(ErrorCode::Forbidden, "the authority was replaced")),
         };
-        Err(if ReturningSite::from_certificate(coordinator, &certificate)?.is_report_due {
+        Err(if ReturningSite::from_peer(coordinator, get_peer(parts))?.is_report_due {
             Error::new(ErrorCode::DecisionsRequired, "the recovery does not know this site's key; return the decisions")
         } else if coordinator.read_ledger(|ledger| ledger.get_state())?.restore.is_some() {
             Error::new(ErrorCode::Unavailable, "a recovery is in progress, and does not know this site's key yet")
@@ -243,10 +248,10 @@ impl FromRequestParts<Arc<Coordinator>> for ReturningSite {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
-        let certificate = require_role(parts, &[Role::Site])?;
+        require_role(parts, &[Role::Site])?;
         coordinator.wait_for_read_barrier().await?;
         coordinator.copy_revocations()?;
-        Self::from_certificate(coordinator, &certificate)
+        Self::from_peer(coordinator, get_peer(parts))
     }
 }
 

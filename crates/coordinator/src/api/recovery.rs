@@ -103,7 +103,7 @@ impl Coordinator {
         if self.read_ledger(|ledger| {
             lacks_decision(ledger, &ledger.get_state()?, (head.generation, head.index, head.hash))
         })? {
-            let decision = LostDecision { site: site.clone(), generation: head.generation, index: head.index };
+            let decision = LostDecision { site: Some(site.clone()), generation: head.generation, index: head.index };
             tracing::error!("{decision}");
             self.propose_command(Command::Recovery(RecoveryCommand::RecordLostDecision(decision))).await?;
         }
@@ -158,13 +158,18 @@ async fn return_decisions(
     body: Body,
 ) -> Result<Json<RecoveryInvitation>> {
     let bytes = read_body(body, if is_report_due { MAX_RETURNED_BYTES } else { MAX_STATEMENT_BYTES }).await?;
-    let ReturnedDecisions { latest, statements } = serde_json::from_slice(&bytes).map_err(Error::from_invalid_input)?;
+    let ReturnedDecisions { latest, statements, signed_texts } =
+        serde_json::from_slice(&bytes).map_err(Error::from_invalid_input)?;
     let mut bodies = Vec::from_iter(statements.iter().filter_map(|signed| coordinator.verify_statement(&site, signed)));
     if let Some(SignedRecords { statement, records }) = latest
         && let Some(StatementBody::Chain(statement)) = coordinator.verify_statement(&site, &statement)
     {
         coordinator.stop_if_lost(&site, &statement).await?;
         if is_report_due {
+            if coordinator.read_ledger(|ledger| ledger.can_reopen_recovery(&statement.head))? {
+                let command = RecoveryCommand::Reopen { head: statement.head, now_ms: get_now_ms() };
+                coordinator.propose_command(Command::Recovery(command)).await?;
+            }
             coordinator.offer_records(&statement, records).await?;
         }
         bodies.push(StatementBody::Chain(statement));
@@ -173,7 +178,7 @@ async fn return_decisions(
     for body in bodies.into_iter().filter(|_| is_report_due) {
         let command = match body {
             StatementBody::Chain(Statement { head, roster, .. }) => {
-                RecoveryCommand::OfferRoster { head, entries: roster.unwrap_or_default() }
+                RecoveryCommand::OfferRoster { head, entries: roster.unwrap_or_default(), now_ms: get_now_ms() }
             }
             StatementBody::Restrictions(restrictions) => {
                 RecoveryCommand::OfferRestrictions { restrictions, now_ms: get_now_ms() }
@@ -181,12 +186,19 @@ async fn return_decisions(
         };
         coordinator.propose_command(Command::Recovery(command)).await?;
     }
-    let epoch = coordinator.read_ledger(|ledger| ledger.get_state())?.epoch;
+    if is_report_due && !signed_texts.is_empty() {
+        if signed_texts.iter().map(String::len).sum::<usize>() > OFFER_BYTES {
+            return Err(Error::from_invalid_input(format!("signed_texts has over {OFFER_BYTES} bytes")));
+        }
+        let command = RecoveryCommand::OfferSignedTexts { texts: signed_texts, now_ms: get_now_ms() };
+        coordinator.propose_command(Command::Recovery(command)).await?;
+    }
+    let LedgerState { epoch, latest_version, .. } = coordinator.read_ledger(|ledger| ledger.get_state())?;
     let uploads = coordinator.read_ledger(|ledger| ledger.list_site_uploads(&site, None, RECENT_UPLOAD_COUNT))?;
     let pending_uploads = uploads.into_iter().filter(|upload| is_report_due && upload.status == UploadStatus::Pending);
     let pending_rounds = pending_uploads.map(|upload| upload.receipt.round).collect();
     let authority_pem = coordinator.credentials.get_authority_pem();
-    Ok(Json(RecoveryInvitation { is_report_due, epoch, authority_pem, pending_rounds }))
+    Ok(Json(RecoveryInvitation { is_report_due, epoch, latest_version, authority_pem, pending_rounds }))
 }
 
 async fn read_body(body: Body, max_bytes: usize) -> Result<bytes::Bytes> {

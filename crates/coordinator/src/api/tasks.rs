@@ -84,7 +84,11 @@ async fn list_tasks(State(coordinator): CoordinatorState, _: OperatorCaller) -> 
         tracing::debug!(%error, "no task is active");
     }
     let list = coordinator.read_ledger(|ledger| {
-        Ok(TaskList { active: ledger.get_active_task()?, proposed: ledger.list_proposed_tasks()? })
+        Ok(TaskList {
+            active: ledger.get_active_task()?,
+            proposed: ledger.list_proposed_tasks()?,
+            lost_bundles: ledger.list_lost_bundles()?,
+        })
     });
     list.map(Json)
 }

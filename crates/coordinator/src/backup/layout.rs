@@ -29,7 +29,7 @@ pub const AUTHORITY_DIRECTORY: &str = "authority";
 pub const TASK_DIRECTORIES: [&str; 2] = ["task", "task.previous"];
 const HEADER_FILE: &str = "backup.json";
 const ENCRYPTED_LEDGER_FILE: &str = "ledger.encrypted";
-const BLOB_DIRECTORY: &str = "blobs/versions";
+pub const BLOB_DIRECTORY: &str = "blobs/versions";
 const ENCRYPTED_BLOB_DIRECTORY: &str = "blobs/encrypted";
 const FORMAT_VERSION: u32 = 1;
 

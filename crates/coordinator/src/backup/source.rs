@@ -1,6 +1,8 @@
 //! What a recovery starts from. Only an archive needs a socket, and only its seal changes the source.
 
 use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,7 +15,7 @@ use pessimist_protocol::pki::{Authority, BackupKey};
 use pessimist_protocol::runtime::get_now_ms;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::layout::{AUTHORITY_DIRECTORY, BackupDirectory, LEDGER_FILE, TASK_DIRECTORIES};
+use super::layout::{AUTHORITY_DIRECTORY, BLOB_DIRECTORY, BackupDirectory, LEDGER_FILE, TASK_DIRECTORIES};
 use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
@@ -130,7 +132,7 @@ impl RecoverySource {
     pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
-        create_epoch(&self.ledger, epoch + 1, &create_start(epoch + 1, 0), &replicas)?;
+        create_epoch(&self.ledger, epoch + 1, &create_start(epoch + 1, 0, false), &replicas)?;
         let summary = copy_blobs(&self.ledger, async |hash| Ok(self.read_blob(hash).await?.is_some()));
         Ok((
             BackupSummary { is_encrypted: self.key.is_some(), ..summary.await? },
@@ -139,17 +141,25 @@ impl RecoverySource {
     }
 
     /// Writes the ledger and the blobs for `epoch` into the data directory of each replica.
+    ///
+    /// The caller makes the blobs durable. `is_complete` is that of `RecoveryCommand::Start`.
     pub async fn write_data_directories(
         &self,
         replicas: &[(NodeConfig, PathBuf)],
         epoch: u64,
         wait_ms: u64,
+        is_complete: bool,
         operator: String,
     ) -> anyhow::Result<BackupSummary> {
         let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
-        create_epoch(&self.ledger, epoch, &create_start(epoch, wait_ms).with_operator(operator, get_now_ms()), &peers)?;
-        let directories: Vec<_> =
-            replicas.iter().map(|(_, path)| BackupDirectory::open_path(path)).collect::<Result<_, _>>()?;
+        create_epoch(
+            &self.ledger,
+            epoch,
+            &create_start(epoch, wait_ms, is_complete).with_operator(operator, get_now_ms()),
+            &peers,
+        )?;
+        let directories: Vec<_> = replicas.iter().map(|(_, path)| path.join(BLOB_DIRECTORY)).collect();
+        directories.iter().try_for_each(std::fs::create_dir_all)?;
         // The replicas fetch these themselves, the needed ones first, so a long history does not delay the recovery.
         let archived_models = match &self.archive {
             Some((archive, _)) if archive.is_at_attached_location() => archive.list_models().await?,
@@ -160,12 +170,21 @@ impl RecoverySource {
                 return Ok(true);
             }
             let Some(bytes) = self.read_blob(hash).await? else { return Ok(false) };
-            directories.iter().try_for_each(|directory| directory.write_blob(hash, &bytes, None)).map(|()| true)
+            for path in directories.iter().map(|directory| directory.join(hash.to_string())) {
+                File::options()
+                    .write(true)
+                    .create(true)
+                    .truncate(true)
+                    .mode(PRIVATE_MODE)
+                    .open(path)?
+                    .write_all(&bytes)?;
+            }
+            Ok(true)
         };
         Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..copy_blobs(&self.ledger, copy_blob).await? })
     }
 }
 
-fn create_start(epoch: u64, wait_ms: u64) -> Command {
-    Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, now_ms: get_now_ms() })
+fn create_start(epoch: u64, wait_ms: u64, is_complete: bool) -> Command {
+    Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, is_complete, now_ms: get_now_ms() })
 }

@@ -1,7 +1,11 @@
 //! Upgrades. All nodes run one build, whose first leader raises the cluster's version before any request is served.
 
 use pessimist_learn::{LEARNER_VERSION, Settings};
-use pessimist_ledger::{ClusterVersion, Command, FORMAT_VERSION, Queries, RecoveryCommand, RunSpec};
+use pessimist_ledger::{
+    ClusterVersion, Command, DecisionQueries, FORMAT_VERSION, LedgerState, LostDecision, Queries, ReadStore,
+    RecoveryCommand, RunSpec, StoreResult,
+};
+use pessimist_protocol::pki::PrecedingDecision;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::create_run_spec;
@@ -14,13 +18,37 @@ impl Coordinator {
     pub const SUPPORTED_VERSION: ClusterVersion =
         ClusterVersion { ledger: FORMAT_VERSION, learner: Some(LEARNER_VERSION) };
 
-    /// Fails until the cluster has this build's version.
+    /// Fails until the cluster has this build's version, and has checked its ledger against a new authority.
     pub fn require_own_version(&self) -> Result<()> {
-        let version = self.read_ledger(|ledger| ledger.get_state())?.version;
-        if version.ledger == FORMAT_VERSION && version.learner.is_none_or(|learner| learner == LEARNER_VERSION) {
+        let state @ LedgerState { version, .. } = self.read_ledger(|ledger| ledger.get_state())?;
+        if version.ledger == FORMAT_VERSION
+            && version.learner.is_none_or(|learner| learner == LEARNER_VERSION)
+            && !self.is_generation_new(&state)
+        {
             return Ok(());
         }
         Err(Error::new(ErrorCode::Unavailable, "the leader has not upgraded the ledger yet"))
+    }
+
+    fn is_generation_new(&self, state: &LedgerState) -> bool {
+        self.credentials.get_generation() > state.chain.generation
+            && state.restore.is_none()
+            && state.lost_decision.is_none()
+    }
+
+    /// Records the authority's generation, unless a rotation since the ledger's has followed a decision that it lacks.
+    fn create_generation_command(&self, ledger: &impl ReadStore) -> StoreResult<RecoveryCommand> {
+        let recorded = ledger.get_state()?.chain.generation;
+        for (generation, PrecedingDecision { index, hash }) in self.credentials.list_preceding_decisions() {
+            if generation > recorded && !ledger.has_decision(index, hash)? {
+                return Ok(RecoveryCommand::RecordLostDecision(LostDecision {
+                    site: None,
+                    generation: recorded,
+                    index,
+                }));
+            }
+        }
+        Ok(RecoveryCommand::RecordGeneration(self.credentials.get_generation()))
     }
 }
 
@@ -42,9 +70,9 @@ impl Driver {
             self.commit_command(Command::Upgrade { previous, version, schedule_spec, now_ms: get_now_ms() }).await?;
             tracing::info!(ledger = version.ledger, learner = version.learner, "the cluster's version is set");
         }
-        let generation = coordinator.credentials.get_generation();
-        if generation > state.chain.generation && state.restore.is_none() && state.lost_decision.is_none() {
-            self.commit_command(Command::Recovery(RecoveryCommand::RecordGeneration(generation))).await?;
+        if coordinator.is_generation_new(&state) {
+            let command = coordinator.read_ledger(|ledger| coordinator.create_generation_command(ledger))?;
+            self.commit_command(Command::Recovery(command)).await?;
         }
         Ok(())
     }

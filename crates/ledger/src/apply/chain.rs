@@ -166,7 +166,13 @@ impl Ledger<'_> {
 
     fn save_roster_entry(&mut self, site: &Site, position: (Generation, u64)) -> Outcome<()> {
         let key = RosterEntry::compute_key(&site.id);
-        let entry = RosterEntry { site: site.id.clone(), status: site.status, certificate: site.certificate, position };
+        let entry = RosterEntry {
+            site: site.id.clone(),
+            status: site.status,
+            certificate: site.certificate,
+            position,
+            hold: None,
+        };
         let (chain, earlier) = (&mut self.state.chain, ROSTER.get_record(self.store, &key)?);
         let digest =
             earlier.iter().chain([&entry]).fold(chain.roster_digest, |digest, entry| entry.toggle_in_digest(digest));

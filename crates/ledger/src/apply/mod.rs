@@ -14,6 +14,7 @@ mod requests;
 mod revocations;
 mod rounds;
 mod runs;
+mod signed_texts;
 mod site_lease;
 mod sites;
 mod tasks;
@@ -165,7 +166,9 @@ impl Ledger<'_> {
                     if self.state.restore.is_some() {
                         return Err(CommandError::Restoring.into());
                     }
-                    tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
+                    if !tables::RECOVERY.get_record(self.store, &())?.is_some_and(|last| last.has_unknown_release) {
+                        tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
+                    }
                 }
                 self.set_release_hold(held.then_some(HoldReason::Operator))
             }

@@ -5,6 +5,7 @@
 //! 3. A chain that loses contributes only its revocations and withdrawals, as does one that arrives after the end.
 //! 4. The recovery ends with over half of the sites. Numbers continue only if every site has reported, and has seen no
 //!    later one.
+//! 5. A site that no report has named begins the recovery again, unless a further decision has been recorded.
 //!
 //! The crate `pessimist-simulation` has a model of these steps.
 
@@ -13,11 +14,11 @@ use std::collections::BTreeMap;
 use super::sites::create_site;
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::records::compute_progress;
+use crate::records::{SITE_HOLDS, compute_progress};
 use crate::tables::{
     ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, RELEASES,
-    REPLACED_ROWS, REPORTS, RETURNED_ROSTER, REVOKED_IDENTITIES, ROSTER, ROUNDS, RUNS, UNRECORDED_ROWS, UPLOAD_LISTS,
-    WITHHELD_RELEASE, get_blob_table, is_decision_key, is_restriction_key,
+    REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_ROSTER, REVOKED_IDENTITIES, ROSTER, ROUNDS, RUNS,
+    UNRECORDED_ROWS, UPLOAD_LISTS, WITHHELD_RELEASE, get_blob_table, is_decision_key, is_restriction_key,
 };
 use crate::{
     Blob, BlobKind, ChainHead, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation, Hash,
@@ -35,9 +36,13 @@ impl Ledger<'_> {
                 self.state.lost_decision.get_or_insert(decision);
                 Ok(())
             }
-            RecoveryCommand::Start { epoch, wait_ms, now_ms } => self.start_recovery(epoch, wait_ms, now_ms),
+            RecoveryCommand::Start { epoch, wait_ms, is_complete, now_ms } => {
+                self.start_recovery(epoch, wait_ms, is_complete, now_ms)
+            }
+            RecoveryCommand::Reopen { head, now_ms } => self.reopen_recovery(head, now_ms),
             RecoveryCommand::OfferRecords { records, rank, now_ms } => self.offer_records(records, rank, now_ms),
-            RecoveryCommand::OfferRoster { head, entries } => self.offer_roster(head, entries),
+            RecoveryCommand::OfferRoster { head, entries, now_ms } => self.offer_roster(head, entries, now_ms),
+            RecoveryCommand::OfferSignedTexts { texts, now_ms } => self.offer_signed_texts(texts, now_ms),
             RecoveryCommand::OfferRestrictions { restrictions, now_ms } => {
                 self.offer_restrictions(restrictions, now_ms)
             }
@@ -57,7 +62,7 @@ impl Ledger<'_> {
         }
     }
 
-    fn start_recovery(&mut self, epoch: u64, wait_ms: u64, now_ms: u64) -> Outcome<()> {
+    fn start_recovery(&mut self, epoch: u64, wait_ms: u64, is_complete: bool, now_ms: u64) -> Outcome<()> {
         require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
         require!(epoch <= MAX_EPOCH, InvalidArgument, "epoch {epoch} is greater than {MAX_EPOCH}");
         self.interrupt_pending_uploads()?;
@@ -75,10 +80,29 @@ impl Ledger<'_> {
         // An unfinished recovery passes on what it has learned.
         let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
         let recovery = unfinished.unwrap_or(Recovery { best_head: self.state.chain, ..Recovery::default() });
-        RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, ..recovery })?;
+        // An epoch in between may have continued the same source.
+        let is_complete = is_complete && epoch == self.state.epoch + 1 && self.state.restore.is_none();
+        RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
         (self.state.epoch, self.state.lost_decision) = (epoch, None);
         self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
         Ok(())
+    }
+
+    /// Takes back the record of the recovery's end, whose rows the next end records.
+    fn reopen_recovery(&mut self, head: ChainHead, now_ms: u64) -> Outcome<()> {
+        let recovery = RECOVERY.get_record(self.store, &())?.unwrap_or_default();
+        let (Some(chain), true) = (recovery.continued_chain, self.store.can_reopen_recovery(&head)?) else {
+            return Ok(());
+        };
+        let number = self.state.chain.records.count;
+        for row in REPLACED_ROWS.get_existing(self.store, &number)? {
+            UNRECORDED_ROWS.put_record(self.store, &row.0, &row)?;
+        }
+        DECISION_RECORDS.delete_record(self.store, &number)?;
+        REPLACED_ROWS.delete_record(self.store, &number)?;
+        (self.state.chain.generation, self.state.chain.records) = chain;
+        self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
+        self.update_recovery(|recovery| (recovery.best_head, recovery.is_complete) = (head, false))
     }
 
     fn cancel_last_run(&mut self, now_ms: u64) -> Outcome<()> {
@@ -155,6 +179,7 @@ impl Ledger<'_> {
             }
             self.replace_row(row)?;
         }
+        self.update_recovery(|recovery| recovery.is_complete = false)?;
         let latest_version = self.state.latest_version;
         for (record, bytes) in records {
             let mark = record.compute_mark(&bytes);
@@ -195,9 +220,9 @@ impl Ledger<'_> {
     }
 
     /// Keeps the rows that can only restrict, until it is known whether their generation was replaced.
-    fn abandon_rows(&mut self, generation: Generation, rows: Vec<Row>) -> Outcome<()> {
+    pub(super) fn abandon_rows(&mut self, generation: Generation, rows: Vec<Row>) -> Outcome<()> {
         for (key, value) in rows {
-            if let Some(value) = value.filter(|_| is_restriction_key(&key)) {
+            if let Some(value) = value.filter(|_| is_restriction_key(&key) || SITE_HOLDS.has_key(&key)) {
                 let row = (generation, key, value);
                 ABANDONED_ROWS.put_record(self.store, &Hash::digest_bytes(&encode_value(&row)), &row)?;
             }
@@ -223,13 +248,16 @@ impl Ledger<'_> {
         Ok(GENERATIONS.get_record(self.store, &generation.epoch)?.is_some_and(|latest| latest > generation))
     }
 
-    fn apply_abandoned_rows(&mut self, now_ms: u64) -> Outcome<()> {
+    pub(super) fn apply_abandoned_rows(&mut self, now_ms: u64) -> Outcome<()> {
         for (generation, key, value) in ABANDONED_ROWS.take_all(self.store)? {
             if self.is_generation_replaced(generation)? {
                 continue;
             }
             if REVOKED_IDENTITIES.has_key(&key) {
                 self.revoke_identity(decode_value(&value)?)?;
+            } else if SITE_HOLDS.has_key(&key) {
+                let (site, hold) = decode_value(&value)?;
+                self.save_hold(&site, hold)?;
             } else if let Some(reversal) = Some(decode_value::<Release>(&value)?).filter(Release::is_reversal) {
                 self.repeat_reversal(reversal, now_ms)?;
             }
@@ -262,28 +290,39 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    fn offer_roster(&mut self, head: ChainHead, entries: Vec<RosterEntry>) -> Outcome<()> {
+    fn offer_roster(&mut self, head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64) -> Outcome<()> {
+        let create_row = |RosterEntry { site, hold, .. }: &RosterEntry| {
+            (SITE_HOLDS.encode_key(site), hold.map(|hold| encode_value(&(site, hold))))
+        };
+        self.abandon_rows(head.generation, entries.iter().map(create_row).collect())?;
         if self.state.restore.is_none() {
-            return entries.into_iter().try_for_each(|entry| self.repeat_revocation(head.generation, &entry));
+            entries.iter().try_for_each(|entry| self.repeat_revocation(head.generation, entry))?;
+            return self.apply_abandoned_rows(now_ms);
         }
+        let is_known = self.store.has_decision(head.index, head.hash)? || head.generation < self.state.chain.generation;
         self.stage_entries(head.generation, entries)?;
         self.update_recovery(|recovery| {
+            recovery.is_complete &= is_known;
             recovery.best_head = std::cmp::max_by_key(head, recovery.best_head, |head| (head.generation, head.index));
         })
     }
 
-    fn stage_entries(&mut self, generation: Generation, entries: Vec<RosterEntry>) -> Outcome<()> {
+    pub(super) fn stage_entries(&mut self, generation: Generation, entries: Vec<RosterEntry>) -> Outcome<()> {
         for entry in entries {
             let key = (generation, entry.site.clone());
-            if RETURNED_ROSTER.get_record(self.store, &key)?.is_none_or(|(_, known)| known.position < entry.position) {
+            if RETURNED_ROSTER
+                .get_record(self.store, &key)?
+                .is_none_or(|(_, known)| known.get_rank() < entry.get_rank())
+            {
                 RETURNED_ROSTER.put_record(self.store, &key, &(generation, entry))?;
             }
         }
         Ok(())
     }
 
-    /// Revokes the site if `lost`, which was signed in `generation`, has revoked or replaced its current key.
-    fn repeat_revocation(&mut self, generation: Generation, lost: &RosterEntry) -> Outcome<()> {
+    /// Revokes the site if `lost`, which was signed in `generation`, has revoked or replaced its current key. Repeats a
+    /// later suspension too.
+    pub(super) fn repeat_revocation(&mut self, generation: Generation, lost: &RosterEntry) -> Outcome<()> {
         let Some(known) = ROSTER.get_record(self.store, &RosterEntry::compute_key(&lost.site))? else { return Ok(()) };
         let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
             true => {
@@ -291,8 +330,18 @@ impl Ledger<'_> {
             }
             false => lost.position > known.position,
         };
-        if is_revoked && known.status != SiteStatus::Revoked && !self.is_generation_replaced(generation)? {
-            self.set_site_status(&lost.site, SiteStatus::Revoked)?;
+        if known.status == SiteStatus::Revoked || self.is_generation_replaced(generation)? {
+            return Ok(());
+        }
+        if is_revoked {
+            // A token that the site has now is from after the recovery, and stays valid.
+            self.save_site(self.load_site(&lost.site)?, SiteStatus::Revoked)?;
+            self.state.revocation_count += 1;
+            if lost.status == SiteStatus::Suspended {
+                RETAINED_SUSPENSIONS.put_record(self.store, &lost.site, &())?;
+            }
+        } else if lost.status == SiteStatus::Suspended && lost.position > known.position {
+            self.set_site_status(&lost.site, SiteStatus::Suspended)?;
         }
         Ok(())
     }
@@ -317,7 +366,11 @@ impl Ledger<'_> {
         self.state.last_round = progress.last_round;
         // Without the latest model, a version is published before any site has stored a record of this epoch.
         let has_latest_model = self.state.latest_version.map_or(Ok(true), |latest| self.has_model(latest))?;
-        if !progress.has_all_sites() || progress.has_lost_numbers || !has_latest_model {
+        let is_gapless =
+            (progress.has_all_sites() || progress.is_source_complete) && !progress.has_lost_numbers && has_latest_model;
+        let continued_chain = is_gapless.then_some((self.state.chain.generation, self.state.chain.records));
+        self.update_recovery(|recovery| recovery.continued_chain = continued_chain)?;
+        if !is_gapless {
             self.skip_numbers();
         } else if progress.has_lost_rounds {
             self.state.last_round = self.state.last_round.max(self.state.epoch * EPOCH_STRIDE);
@@ -330,12 +383,12 @@ impl Ledger<'_> {
             self.save_site(if get_key_hash(&site) == get_key_hash(&recovered) { site } else { recovered }, status)?;
         }
         for (generation, entry) in RETURNED_ROSTER.take_all(self.store)? {
-            if generation != best_head.generation {
-                self.repeat_revocation(generation, &entry)?;
-            }
+            self.repeat_revocation(generation, &entry)?;
         }
         self.continue_versions(now_ms)?;
         self.apply_abandoned_rows(now_ms)?;
+        let recovered_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default().release;
+        self.update_recovery(|recovery| recovery.has_unknown_release = progress.reported_release > recovered_release)?;
         self.record_generation(Generation { epoch: self.state.epoch, rotation: 0 })?;
         self.state.restore = None;
         self.reject_interrupted_uploads()?;

@@ -78,10 +78,14 @@ impl Ledger<'_> {
         if !target.is_withdrawal {
             self.check_releasable(target.version)?;
         }
+        // Every withdrawal names the version that it takes from the plants.
+        let current = self.store.list_releases(None, 1)?.pop();
+        let Release { version, hash, .. } =
+            current.filter(|_| target.is_withdrawal && self.has_version_5_rules()).unwrap_or(target);
         self.set_release_hold(Some(HoldReason::Rollback));
         self.append_release(Release {
-            version: target.version,
-            hash: target.hash,
+            version,
+            hash,
             is_withdrawal: target.is_withdrawal,
             restored_release: Some(target.get_origin()),
             ..self.create_next_record(now_ms)

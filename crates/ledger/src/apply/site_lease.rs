@@ -3,16 +3,26 @@
 use super::{Ledger, Outcome, truncate_detail};
 use crate::records::{JUDGEMENTS, SITE_HOLDS, load_judgements, remove_replaced_judgements};
 use crate::tables::RUNS;
-use crate::{CommandError, Judgement, Queries, Response, SiteLeaseCommand, SiteLeaseQueries, UsedUpload};
+use crate::{
+    CommandError, Judgement, Queries, Response, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries, UsedUpload,
+};
 
 impl Ledger<'_> {
     pub(super) fn apply_site_lease_command(&mut self, command: SiteLeaseCommand) -> Outcome<Response> {
         let SiteLeaseCommand::SetHold { site, hold } = command;
         self.store.get_site(&site)?.ok_or_else(|| CommandError::UnknownSite(site.clone()))?;
-        if hold.sequence > self.store.get_site_hold(&site)?.sequence {
-            SITE_HOLDS.put_record(self.store, &site, &hold)?;
+        self.save_hold(&site, hold).map(|()| Response::Done)
+    }
+
+    /// A new hold or withdrawal is a decision, so that the site's witnesses can return it to a recovery.
+    pub(super) fn save_hold(&mut self, site: &SiteId, hold: SiteHold) -> Outcome<()> {
+        if hold.sequence > self.store.get_site_hold(site)?.sequence {
+            SITE_HOLDS.put_record(self.store, site, &hold)?;
+            if hold.is_held && self.state.restore.is_none() {
+                self.state.chain.roster_index = self.state.chain.index + 1;
+            }
         }
-        Ok(Response::Done)
+        Ok(())
     }
 
     /// Records what the merge of `round` found. It has `effect_signs` only if it had at least three voters.

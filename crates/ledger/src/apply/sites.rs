@@ -4,8 +4,8 @@ use super::uploads::find_status_rejection;
 use super::{Ledger, Outcome, require};
 use crate::tables::{DEPARTED_SITES, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
 use crate::{
-    ChangeKind, CommandError, EnrolmentToken, Hash, Queries, Site, SiteCertificate, SiteId, SiteStatistics, SiteStatus,
-    Subject,
+    ChangeKind, CommandError, EnrolmentToken, Hash, Queries, RecoveryQueries, Site, SiteCertificate, SiteId,
+    SiteStatistics, SiteStatus, Subject,
 };
 
 pub(super) fn create_site(id: SiteId) -> Site {
@@ -115,7 +115,12 @@ impl Ledger<'_> {
     }
 
     pub(super) fn set_site_status(&mut self, id: &SiteId, status: SiteStatus) -> Outcome<Site> {
-        let mut site = self.load_site(id)?;
+        // A recovery can wait for a site that only a returned statement names.
+        let returned = self.store.find_returned_entry(id)?.filter(|_| status == SiteStatus::Revoked);
+        let mut site = match (self.store.get_site(id)?, returned) {
+            (None, Some(entry)) => Site { certificate: entry.certificate, ..create_site(entry.site) },
+            _ => self.load_site(id)?,
+        };
         require!(status != SiteStatus::Invited, InvalidArgument, "the status must be active, suspended or revoked");
         match (site.status, status) {
             (earlier, SiteStatus::Revoked) => {

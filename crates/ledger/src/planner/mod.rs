@@ -117,6 +117,8 @@ impl Planner {
         if state.restore.is_some() {
             return self.plan_recovery(store, &state, now_ms);
         }
+        // A recovery can begin again.
+        self.majority_at_ms = None;
         let Some(run) = state.active_run else {
             let lead_ms = self.max_clock_lead_ms;
             let Some(earliest_ms) = now_ms.checked_sub(lead_ms) else { return Ok(Action::Wait { until_ms: None }) };

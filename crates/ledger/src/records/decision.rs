@@ -1,7 +1,7 @@
 //! The chain of decisions, from which a recovery replays what its backup lacks.
 //!
-//! A command is a *decision* if it writes a table that `tables::is_decision_key` names, or changes a site's status or
-//! key. Each decision extends one hash chain, whose head the nodes sign. The sites keep it in two forms, so that
+//! A command is a *decision* if it writes a table that `tables::is_decision_key` names, or changes a site's status, key or
+//! hold. Each decision extends one hash chain, whose head the nodes sign. The sites keep it in two forms, so that
 //! what one of them stores does not depend on how many there are:
 //!
 //! - Every site keeps every [`DecisionRecord`], which holds the rows that concern the whole fleet.
@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, ROSTER};
-use crate::{Generation, Hash, Queries, ReadStore, SiteCertificate, SiteId, SiteStatus, StoreResult, encode_value};
+use crate::{
+    Generation, Hash, Queries, ReadStore, SiteCertificate, SiteHold, SiteId, SiteLeaseQueries, SiteStatus, StoreResult,
+    encode_value,
+};
 
 /// If half of the sites are silent at random, a recovery loses a revocation with probability 2^-16.
 pub const WITNESS_COUNT: usize = 16;
@@ -72,6 +75,8 @@ pub struct RosterEntry {
     pub certificate: Option<SiteCertificate>,
     /// The decision's generation and index.
     pub position: (Generation, u64),
+    /// Only in a statement, and only while the site holds releases. The digest omits it.
+    pub hold: Option<SiteHold>,
 }
 
 impl RosterEntry {
@@ -81,6 +86,11 @@ impl RosterEntry {
 
     pub(crate) fn get_key_hash(&self) -> Option<Hash> {
         self.certificate.map(|certificate| certificate.key_hash)
+    }
+
+    /// Orders the entries of one site. A revocation from a list of release 0.3.0 has the position of the backup's entry.
+    pub(crate) fn get_rank(&self) -> ((Generation, u64), bool) {
+        (self.position, self.status == SiteStatus::Revoked)
     }
 
     /// Adds this entry to a `ChainHead::roster_digest`, or removes it. A renewal does not change the result.
@@ -103,8 +113,8 @@ pub struct Statement {
 /// A signed decision that the ledger lacks, although no recovery explains that.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LostDecision {
-    /// The site that has shown it.
-    pub site: SiteId,
+    /// The site that has shown it. Absent if the authority names it as the last decision before its rotation.
+    pub site: Option<SiteId>,
     pub generation: Generation,
     pub index: u64,
 }
@@ -112,9 +122,10 @@ pub struct LostDecision {
 impl std::fmt::Display for LostDecision {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { site, generation, index } = self;
+        let witness = site.as_ref().map_or("its authority follows".into(), |site| format!("site {site} holds"));
         write!(
             formatter,
-            "the cluster has stopped, since site {site} holds decision {index} of generation {generation}, which its \
+            "the cluster has stopped, since {witness} decision {index} of generation {generation}, which its \
              ledger lacks, as after a return to old disks; run `pessimist recover`"
         )
     }
@@ -157,6 +168,9 @@ pub trait DecisionQueries: ReadStore {
         let mut enrolled_indexes = (0..entries.len()).filter(|&index| entries[index].status.receives_releases());
         let last_index = enrolled_indexes.nth(WITNESS_COUNT);
         entries.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+        for entry in &mut entries {
+            entry.hold = Some(self.get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
+        }
         Ok(entries)
     }
 }

@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 use crate::codec::{is_omitted, since_format_4};
 use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
 use crate::{
-    Blob, ChainHead, DecisionQueries, Generation, Hash, LedgerState, LostDecision, Queries, ReadStore, RosterEntry,
-    Row, RunStatus, SiteId, StoreResult, Upload,
+    Blob, ChainHead, DecisionQueries, Generation, Hash, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
+    RosterEntry, Row, RunStatus, SiteId, StoreResult, Upload,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
@@ -24,14 +24,19 @@ pub enum RecoveryCommand {
     RecordGeneration(Generation),
     /// Stops the cluster. The caller has verified the decision's signature, and that the ledger lacks it.
     RecordLostDecision(LostDecision),
-    /// Begins a recovery in `epoch`, and cancels the active run.
-    Start { epoch: u64, wait_ms: u64, now_ms: u64 },
+    /// Begins a recovery in `epoch`, and cancels the active run. `is_complete` states that the ledger has every commit of
+    /// its epoch, as a sealed archive does.
+    Start { epoch: u64, wait_ms: u64, is_complete: bool, now_ms: u64 },
+    /// Begins the last recovery again, if `RecoveryQueries::can_reopen_recovery` holds for the verified `head`.
+    Reopen { head: ChainHead, now_ms: u64 },
     /// Offers consecutive records of a signed chain. `rank` is its last record's generation, and its length.
     OfferRecords { records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64 },
     /// Offers the contents of a verified `Statement`.
-    OfferRoster { head: ChainHead, entries: Vec<RosterEntry> },
+    OfferRoster { head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64 },
     /// Offers what an operator has decided during an earlier recovery, which may never have ended.
     OfferRestrictions { restrictions: Restrictions, now_ms: u64 },
+    /// Offers manifests in ascending order, and then lists of revocations, that release 0.2.0 or 0.3.0 has signed.
+    OfferSignedTexts { texts: Vec<String>, now_ms: u64 },
     /// Supplies the model of a recovered version.
     AdoptModel { version: u64, model: Blob },
     /// Records that no node has the model `hash`.
@@ -87,6 +92,12 @@ pub(crate) struct Recovery {
     pub best_head: ChainHead,
     /// Two chains have contradicted each other, so they may have used one number twice.
     pub has_fork: bool,
+    /// The source has every commit, and no site has returned a decision that contradicts that.
+    pub is_complete: bool,
+    /// A site has seen a later release than the last recovered one, which may have been a withdrawal.
+    pub has_unknown_release: bool,
+    /// The generation and the records that its end has continued, unless it skipped numbers.
+    pub continued_chain: Option<(Generation, RecordMark)>,
 }
 
 /// What a recovery has learned so far.
@@ -101,7 +112,11 @@ pub struct RecoveryProgress {
     pub has_lost_numbers: bool,
     /// A site has seen a round that no record implies, as one of a run after a backup of release 0.3.0.
     pub has_lost_rounds: bool,
+    /// The silent sites have nothing that the ledger lacks.
+    pub is_source_complete: bool,
     pub wait_ms: u64,
+    /// The highest release number that a site has reported.
+    pub(crate) reported_release: u64,
     pub(crate) roster: Vec<RosterEntry>,
     pub(crate) last_round: u64,
 }
@@ -109,7 +124,7 @@ pub struct RecoveryProgress {
 impl RecoveryProgress {
     /// Tells whether no further site can add anything.
     pub fn has_all_sites(&self) -> bool {
-        self.has_majority && self.awaited_sites.is_empty() && self.is_roster_complete
+        self.has_majority && (self.is_source_complete || self.awaited_sites.is_empty() && self.is_roster_complete)
     }
 
     pub(crate) fn count_sites(&self) -> u32 {
@@ -148,6 +163,27 @@ pub trait RecoveryQueries: ReadStore {
             && self.get_latest_version()?.is_none_or(|latest| latest.manifest.epoch < state.epoch))
     }
 
+    /// Tells whether `head` disproves that the last recovery had every site, and its end is still the last record.
+    fn can_reopen_recovery(&self, head: &ChainHead) -> StoreResult<bool> {
+        let LedgerState { epoch, restore, chain, .. } = self.get_state()?;
+        let Recovery { best_head, continued_chain, .. } = RECOVERY.get_record(self, &())?.unwrap_or_default();
+        Ok(restore.is_none()
+            && continued_chain
+                .is_some_and(|(_, records)| records.count > 0 && records.count + 1 == chain.records.count)
+            && head.generation.epoch < epoch
+            && (head.generation, head.index) > (best_head.generation, best_head.index))
+    }
+
+    /// Returns what the statements of the latest generation have told the recovery in progress about `site`.
+    fn find_returned_entry(&self, site: &SiteId) -> StoreResult<Option<RosterEntry>> {
+        let generation = RECOVERY.get_record(self, &())?.unwrap_or_default().best_head.generation;
+        Ok(RETURNED_ROSTER.get_record(self, &(generation, site.clone()))?.map(|(_, entry)| entry))
+    }
+
+    fn has_returned_key(&self, site: &SiteId, key_hash: Hash) -> StoreResult<bool> {
+        Ok(self.find_returned_entry(site)?.is_some_and(|entry| entry.get_key_hash() == Some(key_hash)))
+    }
+
     /// Returns what `site` must keep, if anything.
     fn find_restrictions(&self, site: &SiteId) -> StoreResult<Option<Restrictions>> {
         let generation = Generation { epoch: self.get_state()?.epoch, rotation: 0 };
@@ -173,7 +209,7 @@ impl<S: ReadStore + ?Sized> RecoveryQueries for S {}
 fn merge_roster(store: &(impl ReadStore + ?Sized), generation: Generation) -> StoreResult<Vec<RosterEntry>> {
     let mut roster = BTreeMap::from_iter(ROSTER.list_all(store)?.into_iter().map(|entry| (entry.site.clone(), entry)));
     for (_, entry) in RETURNED_ROSTER.list_all(store)?.into_iter().filter(|(signed, _)| *signed == generation) {
-        if roster.get(&entry.site).is_none_or(|known| known.position < entry.position) {
+        if roster.get(&entry.site).is_none_or(|known| known.get_rank() < entry.get_rank()) {
             roster.insert(entry.site.clone(), entry);
         }
     }
@@ -184,7 +220,8 @@ pub(crate) fn compute_progress(
     store: &(impl ReadStore + ?Sized),
     state: &LedgerState,
 ) -> StoreResult<RecoveryProgress> {
-    let Recovery { wait_ms, best_head, has_fork } = RECOVERY.get_record(store, &())?.unwrap_or_default();
+    let Recovery { wait_ms, best_head, has_fork, is_complete, .. } =
+        RECOVERY.get_record(store, &())?.unwrap_or_default();
     let roster = merge_roster(store, best_head.generation)?;
     // The opening of a round is no decision, so an active run may have opened one more than it has closed.
     let last_round = RUNS.get_record(store, &state.last_run)?.map_or(0, |run| {
@@ -198,6 +235,7 @@ pub(crate) fn compute_progress(
 
     let mut has_lost_numbers = has_fork || best_head.records != state.chain.records;
     let (mut awaited_sites, mut reported_count, mut has_lost_rounds) = (Vec::new(), 0, false);
+    let mut reported_release = 0;
     for entry in roster.iter().filter(|entry| entry.status.receives_releases()) {
         let mut own_reports = reports.get(&entry.site).into_iter().flatten();
         match own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash)) {
@@ -205,6 +243,7 @@ pub(crate) fn compute_progress(
                 reported_count += 1;
                 has_lost_numbers |= *version > state.latest_version || *release > state.last_release;
                 has_lost_rounds |= *round > last_round;
+                reported_release = reported_release.max(*release);
             }
             None => awaited_sites.push(entry.site.clone()),
         }
@@ -221,7 +260,9 @@ pub(crate) fn compute_progress(
         is_roster_complete,
         has_lost_numbers,
         has_lost_rounds,
+        is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds,
         wait_ms,
+        reported_release,
         roster,
         last_round,
     })

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::Table;
-use crate::{Blob, ChangeKind, Hash, ReadStore, StoreResult, Subject};
+use crate::{Blob, ChangeKind, Hash, Queries, ReadStore, StoreResult, Subject};
 
 /// Keyed by `TaskRevision::bundle`. A row never changes.
 pub(crate) const TASK_REVISIONS: Table<Hash, TaskRevision> = Table::new(60);
@@ -22,6 +22,16 @@ pub struct TaskRevision {
     pub task_hash: Hash,
     /// The text of task.toml.
     pub task_text: String,
+}
+
+impl TaskRevision {
+    /// The message for a revision that is in `TaskQueries::list_lost_bundles`.
+    pub fn describe_lost_files(&self) -> String {
+        format!(
+            "a recovery has lost the files of task {:?}, so it cannot run; repeat `pessimist tasks propose`",
+            self.name
+        )
+    }
 }
 
 /// The default task of runs and of the schedule.
@@ -89,6 +99,19 @@ pub trait TaskQueries: ReadStore {
     /// Lists the proposals in the order of their names.
     fn list_proposed_bundles(&self) -> StoreResult<Vec<Hash>> {
         PROPOSED_TASKS.list_all(self)
+    }
+
+    /// Lists the active and the proposed bundles whose archives a recovery has lost.
+    fn list_lost_bundles(&self) -> StoreResult<Vec<Hash>> {
+        let mut lost_bundles = Vec::new();
+        for bundle in
+            self.get_task_activation()?.map(|active| active.bundle).into_iter().chain(self.list_proposed_bundles()?)
+        {
+            if self.get_blob(bundle)?.is_none() {
+                lost_bundles.push(bundle);
+            }
+        }
+        Ok(lost_bundles)
     }
 
     fn list_proposed_tasks(&self) -> StoreResult<Vec<TaskRevision>> {

@@ -1,5 +1,8 @@
 //! The chain of decisions, and recovery from it. The node's verification of signatures is tested with real processes.
 
+mod earlier_releases;
+mod scenarios;
+
 use pessimist_ledger::*;
 
 use crate::harness::*;
@@ -54,7 +57,12 @@ impl Harness {
     /// Returns a recovery from this ledger as a backup.
     pub fn start_recovery(&self, epoch: u64) -> Self {
         let mut ledger = self.clone();
-        ledger.apply_recovery(RecoveryCommand::Start { epoch, wait_ms: WAIT_MS, now_ms: self.now_ms });
+        ledger.apply_recovery(RecoveryCommand::Start {
+            epoch,
+            wait_ms: WAIT_MS,
+            is_complete: false,
+            now_ms: self.now_ms,
+        });
         ledger
     }
 
@@ -82,7 +90,7 @@ impl Harness {
         for copy in copies {
             self.offer_records(copy).unwrap();
             let SiteCopy { site, key_hash, head, entries, history, .. } = copy.clone();
-            self.apply_recovery(RecoveryCommand::OfferRoster { head, entries });
+            self.apply_recovery(RecoveryCommand::OfferRoster { head, entries, now_ms: self.now_ms });
             let latest =
                 history.version.filter(|_| has_models).and_then(|version| self.store.get_version(version).unwrap());
             if let Some(Version { manifest, .. }) = latest {
@@ -487,7 +495,7 @@ fn ledger_that_lacks_a_decision_accepts_only_a_recovery() {
     );
 
     ledger.apply_recovery(RecoveryCommand::RecordLostDecision(LostDecision {
-        site: get_site_id(1),
+        site: Some(get_site_id(1)),
         generation,
         index,
     }));
@@ -503,7 +511,12 @@ fn recovery_invalidates_unused_tokens_and_refuses_an_earlier_epoch() {
     backup.apply_valid(Command::InviteSite { site: get_site_id(0), token });
     let mut ledger = backup.start_recovery(2);
     assert_eq!(get_site(&ledger, 0).token, None);
-    ledger.assert_outdated(Command::Recovery(RecoveryCommand::Start { epoch: 2, wait_ms: 0, now_ms: 0 }));
+    ledger.assert_outdated(Command::Recovery(RecoveryCommand::Start {
+        epoch: 2,
+        wait_ms: 0,
+        is_complete: false,
+        now_ms: 0,
+    }));
 }
 
 #[test]

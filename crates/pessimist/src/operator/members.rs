@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
-use pessimist_ledger::{Node, NodeRole};
-use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
+use pessimist_ledger::{LedgerState, Node, NodeRole};
+use pessimist_protocol::pki::{Authority, Credentials, Identity, PrecedingDecision, Role};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_report::inspect_nodes;
 
-use super::run_to_completion;
 use super::values::NodeAddress;
+use super::{RETRY_TIMEOUT, run_to_completion};
 
 /// A node whose clock is ahead by less than this accepts the query's certificate.
 const QUERY_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(24);
@@ -56,6 +56,27 @@ pub fn find_members(path: &Path, authority: &Authority) -> anyhow::Result<Member
     // A node that is rejoining is a member twice.
     nodes.dedup_by(|left, right| left.name == right.name);
     Ok(Members { addresses: list_api_addresses(&nodes), nodes })
+}
+
+/// Returns the state of the cluster at `addresses`, if it has a quorum and accepts the certificates of `authority`.
+pub async fn fetch_state(authority: &Authority, addresses: &[String]) -> anyhow::Result<Option<LedgerState>> {
+    let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
+    let credentials =
+        authority.issue_credentials(directory.path(), &identity, addresses, QUERY_CERTIFICATE_LIFETIME)?;
+    let client = Client::new(credentials, ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() })?;
+    // Only a running node is worth the retries, since it may be electing a leader. A proxy accepts connections without one.
+    if inspect_nodes(&client, None).await?.iter().all(|node| node.health.is_none()) {
+        return Ok(None);
+    }
+    // `retry_timeout` does not end an attempt, and each hung address takes the client's whole connect timeout.
+    let status = tokio::time::timeout(Duration::from_secs(15), client.get_status()).await;
+    Ok(status.ok().and_then(Result::ok).map(|status| status.state))
+}
+
+/// Returns what the successor of `authority` names. A recovery in progress can still replace its last decision.
+pub fn fetch_last_decision(authority: &Authority, addresses: &[String]) -> anyhow::Result<Option<PrecedingDecision>> {
+    let state = run_to_completion(fetch_state(authority, addresses))?.filter(|state| state.restore.is_none());
+    Ok(state.map(|LedgerState { chain, .. }| PrecedingDecision { index: chain.index, hash: chain.hash }))
 }
 
 pub fn list_api_addresses(nodes: &[NodeConfig]) -> Vec<String> {

@@ -6,6 +6,7 @@ mod changes;
 mod keys;
 mod members;
 mod nodes;
+mod pending_recovery;
 mod recover;
 mod released_scores;
 mod releases;
@@ -100,7 +101,7 @@ pub struct Connection {
 impl Connection {
     /// Also renews the operator's certificate whenever that is due, for as long as the command runs.
     pub async fn create_client(&self) -> anyhow::Result<Client> {
-        let credentials = Credentials::load_directory(&self.credentials)
+        let credentials = Credentials::load_directory(&self.select_credentials().await)
             .context("no operator credentials; set --credentials or PESSIMIST_CREDENTIALS")?;
         let client =
             Client::new(credentials, ClientOptions { proxy: self.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?;
@@ -113,6 +114,17 @@ impl Connection {
             }
         });
         Ok(client)
+    }
+
+    async fn select_credentials(&self) -> PathBuf {
+        let absolute = std::path::absolute(&self.credentials).unwrap_or_default();
+        if let Some(path) = absolute.parent().filter(|_| absolute.ends_with("operator"))
+            && let Some(kept_path) = pending_recovery::find_earlier_cluster(path, self.proxy.as_deref()).await
+        {
+            tracing::warn!("{}", pending_recovery::describe_earlier_cluster(path));
+            return kept_path.join("operator");
+        }
+        self.credentials.clone()
     }
 }
 

@@ -5,16 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use pessimist_archive::Location;
 use pessimist_coordinator::{BackupSummary, NodeConfig, RecoverySource};
 use pessimist_ledger::{MAX_EPOCH, Queries};
 use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role, Root};
-use pessimist_protocol::{Client, ClientOptions};
 use serde_json::json;
-use tokio::net::TcpStream;
 
-use super::members::list_api_addresses;
+use super::members::{fetch_state, list_api_addresses};
+use super::pending_recovery::{abandon_recovery, keep_replaced_files};
 use super::setup::{
     ClusterDirectory, Staging, advise_on_root, check_distinct, lock_cluster_directory, read_task_archive,
 };
@@ -27,7 +25,7 @@ use crate::recovery::describe_versions;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An archive's URL, a backup, a copy of a stopped replica's data directory, or its `consensus.replaced-*`
-    #[arg(required_unless_present = "force", value_parser = parse_source)]
+    #[arg(required_unless_present_any = ["force", "abandon"], value_parser = parse_source)]
     source: Option<Source>,
     /// The replicas, which must all start. The default is those of SOURCE. Sites dial the earlier addresses
     #[arg(value_name = "NAME=HOST:PORT")]
@@ -38,6 +36,9 @@ pub struct Arguments {
     /// End the running cluster's recovery now; without over half of the sites, an earlier cluster may continue
     #[arg(long, conflicts_with_all = ["source", "verify", "epoch"])]
     force: bool,
+    /// Return the cluster directory to the earlier cluster, which runs again in place of the recovered one
+    #[arg(long, conflicts_with_all = ["source", "verify", "epoch", "force"])]
+    abandon: bool,
     /// The cluster directory, which needs only its `root`
     #[arg(long, default_value = "cluster")]
     directory: PathBuf,
@@ -71,6 +72,12 @@ fn parse_source(text: &str) -> Result<Source, String> {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     run_to_completion(async {
+        if arguments.abandon {
+            let _lock = lock_cluster_directory(&arguments.directory)?;
+            abandon_recovery(&arguments.directory, arguments.connection.proxy.as_deref()).await?;
+            let text = "Copy the credentials in `nodes` to each replica that has got those of the recovery.";
+            return arguments.output.print_result(&json!({"is_abandoned": true}), || text.into());
+        }
         let Some(source) = &arguments.source else {
             arguments.connection.create_client().await?.finish_restore(true).await?;
             return arguments
@@ -121,9 +128,8 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     let nodes =
         local_replicas.clone().unwrap_or_else(|| replicas.iter().map(|replica| replica.to_config(false)).collect());
     check_distinct(&nodes)?;
-    if let Some(previous) = &previous {
-        check_no_working_cluster(previous, path, &nodes).await?;
-    }
+    check_no_working_cluster(previous.as_ref(), path, &nodes).await?;
+    let is_root_new = !Root::is_in_directory(&path.join("root"));
     let (root, authority) = create_authority(source, arguments, previous.as_ref())?;
     let (epoch, wait_ms) = (authority.get_generation().epoch, arguments.wait.as_millis() as u64);
     let cluster =
@@ -133,22 +139,27 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     let get_directory = |name: &str| if local_replicas.is_some() { name.into() } else { Path::new("nodes").join(name) };
     // `pessimist local` writes its credentials and configurations itself.
     if local_replicas.is_none() {
+        keep_replaced_files(path, staging.get_path(), epoch)?;
         stage_credentials(source, arguments, &cluster, &staging, &replicas)?;
     }
     let data_directories: Vec<_> = nodes
         .iter()
         .map(|node| (node.clone(), staging.get_path().join(get_directory(&node.name)).join("data")))
         .collect();
-    source.seal_archive().await?;
-    let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
+    let is_complete = source.seal_archive().await?;
+    let summary =
+        source.write_data_directories(&data_directories, epoch, wait_ms, is_complete, describe_user()).await?;
     cluster.install_staging(staging)?;
-    if previous.is_some_and(|previous| !previous.has_root()) {
+    if is_root_new {
         advise_on_root(path);
     }
-    if source.ledger.get_state()?.version.ledger < 5 {
+    if is_root_new && previous.is_none() {
+        eprintln!("Neither SOURCE nor --directory has the earlier authority, so every site must enrol again.");
+    }
+    if source.ledger.get_state()?.version.ledger < 4 {
         eprintln!(
-            "SOURCE is of release 0.3.0 or earlier. Unless the cluster was upgraded afterwards, the sites return no later \
-             decision: repeat each later withdrawal and revocation."
+            "SOURCE is of release 0.2.0 or earlier, whose sites keep no withdrawals: unless the cluster was upgraded \
+             afterwards, repeat each later withdrawal and revocation."
         );
     }
     print_summary(&summary, nodes.iter().map(|node| path.join(get_directory(&node.name))).collect(), arguments.output)
@@ -171,20 +182,18 @@ fn select_replicas(source: &RecoverySource, listed: &[NodeAddress]) -> anyhow::R
 }
 
 /// The cluster directory would lose its access to a working cluster, and the new one would take its sites.
-async fn check_no_working_cluster(authority: &Authority, path: &Path, nodes: &[NodeConfig]) -> anyhow::Result<()> {
+async fn check_no_working_cluster(
+    previous: Option<&Authority>,
+    path: &Path,
+    nodes: &[NodeConfig],
+) -> anyhow::Result<()> {
     let mut addresses = Credentials::read_replica_addresses(&path.join("operator")).unwrap_or_default();
     addresses.extend(list_api_addresses(nodes));
-    let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
-    let credentials = authority.issue_credentials(directory.path(), &identity, &addresses, Duration::from_hours(24))?;
-    // A running replica may be electing a leader.
-    let connect = |address: &String| tokio::time::timeout(Duration::from_secs(2), TcpStream::connect(address.clone()));
-    let has_listener = join_all(addresses.iter().map(connect)).await.iter().any(|result| matches!(result, Ok(Ok(_))));
-    let retry_timeout = Duration::from_secs(if has_listener { 10 } else { 0 });
-    let client = Client::new(credentials, ClientOptions { retry_timeout, ..ClientOptions::default() })?;
-    // `retry_timeout` does not end an attempt, and each hung address takes the client's whole connect timeout.
-    let status = tokio::time::timeout(Duration::from_secs(15), client.get_status()).await;
-    let is_working =
-        matches!(status, Ok(Ok(status)) if status.state.lost_decision.is_none() && status.state.restore.is_none());
+    // The nodes accept the root's certificate even if `previous` is missing or outdated.
+    let root = Root::load_directory(&path.join("root")).ok().map(Root::into_authority);
+    let Some(authority) = root.as_ref().or(previous) else { return Ok(()) };
+    let state = fetch_state(authority, &addresses).await?;
+    let is_working = state.is_some_and(|state| state.lost_decision.is_none() && state.restore.is_none());
     ensure!(!is_working, "the cluster is working; a replica that lost its disk rejoins when it is started");
     Ok(())
 }
@@ -195,10 +204,16 @@ fn create_authority(
     previous: Option<&Authority>,
 ) -> anyhow::Result<(Root, Authority)> {
     let root_path = arguments.directory.join("root");
-    let mut root = match previous {
-        Some(previous) if !previous.has_root() && !Root::is_in_directory(&root_path) => None,
-        _ => Some(Root::load_directory(&root_path).context("a recovery needs the directory `root` in --directory")?),
-    };
+    let is_older_than_roots = source.ledger.get_state()?.version.ledger < 5;
+    let needs_root = Root::is_in_directory(&root_path) || previous.map_or(!is_older_than_roots, Authority::has_root);
+    let root = needs_root.then(|| Root::load_directory(&root_path)).transpose();
+    let mut root = root.context("a recovery needs the directory `root` in --directory")?;
+    // The backups of release 0.2.0 and the data directories of 0.3.0 name no cluster.
+    ensure!(
+        !(is_older_than_roots && root.as_ref().is_some_and(Root::has_first_authority)),
+        "SOURCE is of release 0.3.0 or earlier, but a later release has created the cluster in --directory; use the \
+         directory of SOURCE's cluster, or an empty one"
+    );
     if let Some((root, previous)) = root.as_mut().zip(previous) {
         root.record_authority(previous)?;
     }
@@ -210,8 +225,8 @@ fn create_authority(
         last_epoch + 1
     );
     let (root, authority) = match root {
-        Some(mut root) => root.issue_successor(previous, generation).map(|authority| (root, authority))?,
-        None => Root::generate_after(previous, generation)?,
+        Some(mut root) => root.issue_successor(previous, generation, None).map(|authority| (root, authority))?,
+        None => Root::generate_after(previous, generation, None)?,
     };
     source.check_cluster_id(&root.compute_cluster_id())?;
     Ok((root, authority))

@@ -14,7 +14,9 @@ use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use serde_json::json;
 
-use super::members::{Members, find_members, list_api_addresses};
+use super::members::{Members, fetch_last_decision, find_members, list_api_addresses};
+use super::pending_recovery::{describe_earlier_cluster, find_earlier_cluster};
+use super::run_to_completion;
 use super::values::{NodeAddress, parse_duration};
 use crate::output::Output;
 
@@ -124,6 +126,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         )?);
     }
     let _lock = lock_cluster_directory(&path)?;
+    let earlier_cluster = run_to_completion(async { Ok(find_earlier_cluster(&path, None).await) })?;
+    ensure!(earlier_cluster.is_none(), describe_earlier_cluster(&path));
     let authority =
         Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?;
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
@@ -194,6 +198,11 @@ fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
 
 /// Copies the files of `ROTATION_DIRECTORY` over those of the cluster directory `path`. It can be repeated.
 fn install_rotation(path: &Path) -> anyhow::Result<()> {
+    // A copy would need two more fsyncs for each model of a recovery.
+    for node in fs::read_dir(path.join(ROTATION_DIRECTORY).join("nodes")).into_iter().flatten() {
+        let data_path = Path::new("nodes").join(node?.file_name()).join("data");
+        move_tree(&path.join(ROTATION_DIRECTORY).join(&data_path), &path.join(&data_path))?;
+    }
     copy_directory(&path.join(ROTATION_DIRECTORY), path, &[])
         .map(drop)
         .context("the new keys are only partly installed; remove the cause and repeat the command")?;
@@ -204,6 +213,23 @@ fn install_rotation(path: &Path) -> anyhow::Result<()> {
     sync_directory(path)?;
     fs::remove_dir_all(path.join(STAGING_DIRECTORY))?;
     Ok(())
+}
+
+/// Moves what exists of `source` over `target`, and keeps the other files there.
+fn move_tree(source: &Path, target: &Path) -> std::io::Result<()> {
+    if source.is_dir() {
+        fs::create_dir_all(target)?;
+        for entry in fs::read_dir(source)? {
+            let entry = entry?;
+            move_tree(&entry.path(), &target.join(entry.file_name()))?;
+        }
+        sync_directory(target)?;
+        sync_directory(target.parent().expect("target is in the cluster directory"))
+    } else if source.exists() {
+        fs::rename(source, target)
+    } else {
+        Ok(())
+    }
 }
 
 fn sync_tree(path: &Path) -> std::io::Result<()> {
@@ -313,7 +339,8 @@ impl ClusterDirectory {
             let directory = Path::new("nodes").join(&node.name).join("credentials");
             holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));
         }
-        let successor = self.authority.generate_successor(&self.path.join("root"));
+        let decision = fetch_last_decision(&self.authority, &members.addresses)?;
+        let successor = self.authority.generate_successor_after(&self.path.join("root"), decision);
         let (root, authority) = successor.context("a rotation needs the directory `root` in the cluster directory")?;
         let is_root_new = !self.authority.has_root();
         let cluster = Self { authority, ..self };

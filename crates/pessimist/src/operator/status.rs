@@ -27,6 +27,8 @@ struct Report {
     archive: Option<ArchiveHealth>,
     node_health: Vec<NodeReport>,
     site_problems: Vec<SiteProblem>,
+    /// Why no run of the active task can start.
+    task_problem: Option<String>,
     last_change: Option<Change>,
 }
 
@@ -54,6 +56,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         archive: find_archive(&node_health),
         node_health,
         site_problems: site_problems.collect(),
+        task_problem: client.list_tasks().await?.describe_lost_files(),
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
     };
@@ -76,6 +79,9 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
             let suffix = if names.len() < restore.awaited_sites.len() { " and others" } else { "" };
             writeln!(text, "Start {}{suffix}, or run `pessimist recover --force`.", names.join(", "))?;
         }
+    }
+    if let Some(problem) = &report.task_problem {
+        writeln!(text, "Problem: {problem}.")?;
     }
     writeln!(text, "\n{}", describe_release(status))?;
     if let Some(score) = report.released_score {

@@ -90,17 +90,20 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             return output.print_result(&result, || format!("Wrote {}", directory.display()));
         }
     }
-    let (TaskList { active, proposed }, sites) = tokio::try_join!(client.list_tasks(), client.list_sites())?;
+    let (TaskList { active, proposed, lost_bundles }, sites) =
+        tokio::try_join!(client.list_tasks(), client.list_sites())?;
+    let lost_tasks = active.iter().chain(&proposed).filter(|task| lost_bundles.contains(&task.bundle));
+    let problems: String = lost_tasks.map(|task| format!("\nProblem: {}.\n", task.describe_lost_files())).collect();
     let active = active.map(|revision| TaskReport::new(revision, &sites));
     let proposed: Vec<_> = proposed.into_iter().map(|revision| TaskReport::new(revision, &sites)).collect();
-    output.print_result(&json!({"active": active, "proposed": proposed}), || {
+    output.print_result(&json!({"active": active, "proposed": proposed, "lost_bundles": lost_bundles}), || {
         let active = active.as_ref().map_or("No task is active.\n".into(), |report| report.describe_task("active"));
-        proposed.iter().fold(active, |text, report| text + "\n" + &report.describe_task("proposed"))
+        proposed.iter().fold(active, |text, report| text + "\n" + &report.describe_task("proposed")) + &problems
     })
 }
 
 /// A proposal takes precedence over the active revision with the same name.
-fn select_task(TaskList { active, proposed }: TaskList, name: Option<&str>) -> anyhow::Result<TaskRevision> {
+fn select_task(TaskList { active, proposed, .. }: TaskList, name: Option<&str>) -> anyhow::Result<TaskRevision> {
     ensure!(name.is_some() || proposed.len() < 2, "{} tasks are proposed; name one", proposed.len());
     let revision = proposed.into_iter().chain(active).find(|task| name.is_none_or(|name| task.name == name));
     revision.with_context(|| match name {

@@ -14,8 +14,8 @@ use time::OffsetDateTime;
 use super::identity::CLOCK_SKEW_ALLOWANCE;
 use super::trust::{TrustBundle, parse_certificate};
 use super::{
-    CertificateInfo, Credentials, Generation, Identity, NODE_SERVER_NAME, PkiError, Role, Root, create_directory,
-    load_or_create_key, read_text, store_key,
+    CertificateInfo, Credentials, Generation, Identity, NODE_SERVER_NAME, PkiError, PrecedingDecision, Role, Root,
+    create_directory, load_or_create_key, read_text, store_key,
 };
 use crate::runtime::{convert_to_ms, get_now_ms};
 
@@ -69,12 +69,30 @@ impl Authority {
 
     /// Returns the authority that replaces this one, and the root that has signed it, which the caller must save first.
     pub fn generate_successor(&self, root_directory: &Path) -> Result<(Root, Self), PkiError> {
+        self.generate_successor_after(root_directory, None)
+    }
+
+    /// `decision` is the last one of a cluster that runs under this authority, which shows that no later epoch has begun.
+    pub fn generate_successor_after(
+        &self,
+        root_directory: &Path,
+        decision: Option<PrecedingDecision>,
+    ) -> Result<(Root, Self), PkiError> {
+        let generate_root = || Root::generate_after(Some(self), self.get_generation().get_next_rotation(), decision);
         if !self.has_root() && !Root::is_in_directory(root_directory) {
-            return Root::generate_after(Some(self), self.get_generation().get_next_rotation());
+            return generate_root();
         }
         let mut root = Root::load_directory(root_directory)?;
         root.record_authority(self)?;
-        root.issue_successor(Some(self), root.get_generation().get_next_rotation()).map(|authority| (root, authority))
+        // The root has signed the epoch of an abandoned recovery, or was created by it.
+        if decision.is_some() && root.get_generation().epoch > self.get_generation().epoch {
+            if !self.has_root() {
+                return generate_root();
+            }
+            root.trust = self.trust.clone();
+        }
+        let generation = root.get_generation().get_next_rotation();
+        root.issue_successor(Some(self), generation, decision).map(|authority| (root, authority))
     }
 
     /// Writes the certificates and `ca-key.pem`, which a replica needs in order to enrol and renew.

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::identity::decode_certificate;
 use super::trust::{TrustBundle, split_certificates};
 use super::{
-    BackupRecipient, CertificateInfo, EnrolmentToken, Generation, Identity, PkiError, Role, create_directory, read_text,
+    BackupRecipient, CertificateInfo, EnrolmentToken, Generation, Identity, PkiError, PrecedingDecision, Role,
+    create_directory, read_text,
 };
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
@@ -153,6 +154,11 @@ impl Credentials {
     /// Returns the generation of the trusted authority.
     pub fn get_generation(&self) -> Generation {
         self.0.trust.read().expect("lock is not poisoned").generation
+    }
+
+    /// Returns the generation of each authority that names a decision, with that decision.
+    pub fn list_preceding_decisions(&self) -> Vec<(Generation, PrecedingDecision)> {
+        self.get_trust().list_preceding_decisions()
     }
 
     /// Returns the argument of [`Self::install_authority`].

@@ -29,6 +29,14 @@ pub use token::EnrolmentToken;
 /// The DNS name in every node certificate, and in no other. Clients verify it instead of the host that they dialled.
 pub const NODE_SERVER_NAME: &str = "node.pessimist.invalid";
 
+/// The last decision of the running cluster at a rotation. The new authority names it, so that a ledger on earlier
+/// disks cannot continue under that authority.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PrecedingDecision {
+    pub index: u64,
+    pub hash: pessimist_ledger::Hash,
+}
+
 /// With rcgen's default, P-384, handshakes took over half of a loaded node's time.
 /// See journal/decisions/cluster/admission.md.
 fn generate_key() -> Result<rcgen::KeyPair, rcgen::Error> {

@@ -6,8 +6,8 @@ use pessimist_files::{PRIVATE_MODE, write_atomically};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 
 use super::authority::{AUTHORITY_LIFETIME, create_parameters, load_issuer};
-use super::trust::{ROOT_UNIT, TrustBundle, format_generation};
-use super::{Authority, BackupKey, Generation, PkiError, create_directory, generate_key, read_text};
+use super::trust::{DECISION_PREFIX, ROOT_UNIT, TrustBundle, format_generation};
+use super::{Authority, BackupKey, Generation, PkiError, PrecedingDecision, create_directory, generate_key, read_text};
 
 const KEY_FILE: &str = "root-key.pem";
 /// Bounds a node's handshake, which has each certificate that a predecessor has signed.
@@ -15,7 +15,7 @@ const MAX_CROSS_SIGNED_HISTORY: usize = 32;
 
 pub struct Root {
     /// Its current authority is the last one that this root has signed.
-    trust: TrustBundle,
+    pub(super) trust: TrustBundle,
     issuer: Issuer<'static, KeyPair>,
     backup_key: BackupKey,
 }
@@ -23,7 +23,7 @@ pub struct Root {
 impl Root {
     /// Creates the root and the first authority of a new cluster.
     pub fn generate_cluster() -> Result<(Self, Authority), PkiError> {
-        Self::generate_after(None, Generation::default())
+        Self::generate_after(None, Generation::default(), None)
     }
 
     /// Creates a root and an authority of `generation`. `predecessor` is the authority of a cluster without a root,
@@ -31,6 +31,7 @@ impl Root {
     pub fn generate_after(
         predecessor: Option<&Authority>,
         generation: Generation,
+        decision: Option<PrecedingDecision>,
     ) -> Result<(Self, Authority), PkiError> {
         let (key, backup_key) = (generate_key()?, BackupKey::generate_key());
         let mut parameters = create_issuer_parameters(ROOT_UNIT)?;
@@ -43,7 +44,7 @@ impl Root {
             None => parameters.self_signed(&key)?.pem(),
         };
         let issuer = Issuer::new(parameters, key);
-        let authority = sign_authority(&issuer, &history, generation, None)?;
+        let authority = sign_authority(&issuer, &history, generation, decision, None)?;
         Ok((Self { trust: authority.trust.clone(), issuer, backup_key }, authority))
     }
 
@@ -54,6 +55,16 @@ impl Root {
 
     pub fn compute_cluster_id(&self) -> String {
         self.trust.compute_cluster_id()
+    }
+
+    /// Tells whether the cluster has had this root from its creation, and so never ran release 0.3.0 or earlier.
+    pub fn has_first_authority(&self) -> bool {
+        self.trust.list_generations().any(|generation| generation == Generation::default())
+    }
+
+    /// Returns an authority that signs with the root's own key. The nodes of every generation accept its certificates.
+    pub fn into_authority(self) -> Authority {
+        Authority { trust: self.trust, issuer: self.issuer }
     }
 
     /// Learns of `authority`, which another copy of this root may have signed.
@@ -72,7 +83,7 @@ impl Root {
     }
 
     pub fn issue_authority(&mut self, generation: Generation) -> Result<Authority, PkiError> {
-        self.issue_successor(None, generation)
+        self.issue_successor(None, generation, None)
     }
 
     /// Agents of release 0.3.0 and earlier follow only the signature of `predecessor`, which later ones ignore.
@@ -80,12 +91,13 @@ impl Root {
         &mut self,
         predecessor: Option<&Authority>,
         generation: Generation,
+        decision: Option<PrecedingDecision>,
     ) -> Result<Authority, PkiError> {
         assert!(generation > self.get_generation(), "{generation} does not follow {}", self.get_generation());
         let history = &self.trust.history;
         let needs_signature = self.trust.find_root() != history.first() && history.len() < MAX_CROSS_SIGNED_HISTORY;
         let predecessor = predecessor.filter(|_| needs_signature).map(|authority| &authority.issuer);
-        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation, predecessor)?;
+        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation, decision, predecessor)?;
         self.trust = authority.trust.clone();
         Ok(authority)
     }
@@ -128,9 +140,14 @@ fn sign_authority(
     root: &Issuer<KeyPair>,
     history_pem: &str,
     generation: Generation,
+    decision: Option<PrecedingDecision>,
     predecessor: Option<&Issuer<KeyPair>>,
 ) -> Result<Authority, PkiError> {
     let (key, mut parameters) = (generate_key()?, create_issuer_parameters(&format_generation(generation))?);
+    if let Some(PrecedingDecision { index, hash }) = decision {
+        parameters.distinguished_name.push(DnType::LocalityName, format!("{DECISION_PREFIX}{index}"));
+        parameters.distinguished_name.push(DnType::OrganizationName, hash.to_string());
+    }
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let anchor_pem = parameters.self_signed(&key)?.pem();
     parameters.use_authority_key_identifier_extension = true;

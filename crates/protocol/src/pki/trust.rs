@@ -9,7 +9,7 @@ use rustls::pki_types::CertificateDer;
 use x509_parser::certificate::X509Certificate;
 
 use super::identity::decode_certificate;
-use super::{BackupRecipient, Generation, PkiError, read_text};
+use super::{BackupRecipient, Generation, PkiError, PrecedingDecision, read_text};
 
 const CURRENT_FILE: &str = "ca.pem";
 const HISTORY_FILE: &str = "ca-history.pem";
@@ -34,6 +34,17 @@ fn get_unit<'a>(certificate: &'a X509Certificate) -> Option<&'a str> {
 fn parse_generation(certificate: &X509Certificate) -> Option<Generation> {
     let (epoch, rotation) = get_unit(certificate)?.strip_prefix("generation ")?.split_once('.')?;
     Some(Generation { epoch: epoch.parse().ok()?, rotation: rotation.parse().ok()? })
+}
+
+/// Precedes `PrecedingDecision::index` in the locality of an authority's subject. The organization is the hash.
+pub(super) const DECISION_PREFIX: &str = "after decision ";
+
+fn parse_preceding_decision(der: &CertificateDer) -> Option<(Generation, PrecedingDecision)> {
+    let certificate = parse_certificate(der)?;
+    let subject = certificate.subject();
+    let index = subject.iter_locality().next()?.as_str().ok()?.strip_prefix(DECISION_PREFIX)?.parse().ok()?;
+    let hash = subject.iter_organization().next()?.as_str().ok()?.parse().ok()?;
+    Some((parse_generation(&certificate)?, PrecedingDecision { index, hash }))
 }
 
 fn is_root(der: &CertificateDer) -> bool {
@@ -209,6 +220,28 @@ impl TrustBundle {
         }
         let mut own_issuers = issuers.iter().chain(&self.history).filter(|der| is_signed_by(leaf, der));
         own_issuers.find_map(|der| verify_generation(der, root?))
+    }
+
+    pub(super) fn list_generations(&self) -> impl Iterator<Item = Generation> {
+        self.history.iter().filter_map(|der| parse_generation(&parse_certificate(der)?))
+    }
+
+    /// Tells whether a rotation, and not only a recovery, has followed the issuer of `leaf`. Its key may then be stolen.
+    pub(crate) fn is_issuer_rotated(&self, leaf: &CertificateDer, issuers: &[CertificateDer]) -> bool {
+        let last_rotation =
+            self.list_generations().filter(|generation| generation.rotation > 0).max().unwrap_or_default();
+        self.find_issuer_generation(leaf, issuers) < Some(last_rotation)
+    }
+
+    /// Returns the anchors of the certificates that are valid now: the current authority, and the root itself.
+    pub(crate) fn create_issuer_store(&self) -> Arc<RootCertStore> {
+        let mut roots = RootCertStore::clone(&self.current_root);
+        roots.add_parsable_certificates(self.find_root().cloned());
+        roots.into()
+    }
+
+    pub(super) fn list_preceding_decisions(&self) -> Vec<(Generation, PrecedingDecision)> {
+        self.history.iter().filter_map(parse_preceding_decision).collect()
     }
 
     pub(super) fn get_pem(&self) -> &str {

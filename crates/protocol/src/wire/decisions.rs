@@ -124,6 +124,9 @@ pub struct ReturnedDecisions {
     /// The site's last statement with roster entries, and its `restrictions`.
     #[serde(default)]
     pub statements: Vec<SignedStatement>,
+    /// From a site without a statement: the manifests and lists that release 0.2.0 or 0.3.0 has signed.
+    #[serde(default)]
+    pub signed_texts: Vec<String>,
 }
 
 /// The reply to `POST /v1/recovery/decisions`.
@@ -132,6 +135,8 @@ pub struct RecoveryInvitation {
     /// If true, the site moves to the authority, returns its models, and then reports.
     pub is_report_due: bool,
     pub epoch: u64,
+    /// `signed_texts` needs only the manifests after this one.
+    pub latest_version: Option<u64>,
     /// The contents of `ca.pem` and `ca-history.pem`.
     pub authority_pem: String,
     /// The rounds of the site's uploads that are pending in the restored state.

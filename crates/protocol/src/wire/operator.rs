@@ -143,6 +143,19 @@ pub struct TaskList {
     pub active: Option<TaskRevision>,
     /// Sorted by name.
     pub proposed: Vec<TaskRevision>,
+    /// The bundles among them whose files a recovery has lost.
+    #[serde(default)]
+    pub lost_bundles: Vec<Hash>,
+}
+
+impl TaskList {
+    /// Returns why no run of the active task can start, if a recovery has lost its files.
+    pub fn describe_lost_files(&self) -> Option<String> {
+        self.active
+            .as_ref()
+            .filter(|task| self.lost_bundles.contains(&task.bundle))
+            .map(TaskRevision::describe_lost_files)
+    }
 }
 
 /// The body of `PUT /v1/active-task`.

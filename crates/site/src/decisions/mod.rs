@@ -2,10 +2,11 @@
 
 mod log;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use pessimist_ledger::{SiteHistory, Statement, UploadStatus};
+use pessimist_ledger::{SiteHistory, Statement, UploadStatus, Version};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, OpaqueBytes, RecoveryInvitation, RecoveryReport, ReturnedDecisions,
@@ -20,12 +21,23 @@ use crate::storage::{Slot, Storage};
 
 /// Each search for the last record that the cluster shares goes back this many times as far as the one before.
 const SEARCH_FACTOR: u64 = 8;
+/// Keeps a request within the size of a log entry.
+const MANIFEST_PAGE_SIZE: usize = 100;
 
 fn create_request(chain: &StoredChain, records: Vec<OpaqueBytes>) -> ReturnedDecisions {
     ReturnedDecisions {
         latest: chain.latest.clone().map(|(statement, _)| SignedRecords { statement, records }),
         statements: chain.roster.iter().map(|(signed, _)| signed).chain(chain.restrictions.values()).cloned().collect(),
+        signed_texts: Vec::new(),
     }
+}
+
+/// Reads the lists of revocations that release 0.2.0 or 0.3.0 has stored.
+fn read_signed_lists(storage: &Storage) -> anyhow::Result<Vec<String>> {
+    let unfinished = storage.read_slot(Slot::RestoreRevocations)?.map(|(_, json)| serde_json::from_slice(&json));
+    let unfinished: BTreeMap<u64, String> = unfinished.transpose()?.unwrap_or_default();
+    let list = storage.read_slot(Slot::Revocations)?.map(|(_, text)| String::from_utf8(text.into())).transpose()?;
+    Ok(unfinished.into_values().chain(list).collect())
 }
 
 /// Fails if the cluster lacks the last decision that the site in `data_directory` has stored, which also stops it.
@@ -158,12 +170,37 @@ impl DecisionKeeper {
         storage: &Storage,
         highest_seen: Option<VersionMark>,
     ) -> anyhow::Result<()> {
-        let RecoveryInvitation { is_report_due, epoch, authority_pem, pending_rounds } =
+        let RecoveryInvitation { is_report_due, epoch, latest_version, authority_pem, pending_rounds } =
             self.send_chain(client).await?;
         if is_report_due {
             client.get_credentials().install_authority(&authority_pem)?;
             // An open connection could still reach the earlier cluster.
             client.discard_connections();
+            let (mut manifests, mut outcomes) = (Vec::new(), Vec::new());
+            let has_chain = self.lock_log().chain.latest.is_some();
+            read_history(&self.data_directory, client.get_credentials(), |record| {
+                match record {
+                    Record::Manifest(text)
+                        if !has_chain
+                            && Some(Version::parse_manifest(text.as_bytes())?.manifest.version) > latest_version =>
+                    {
+                        manifests.push(text);
+                    }
+                    Record::Upload(upload)
+                        if upload.status != UploadStatus::Pending && pending_rounds.contains(&upload.receipt.round) =>
+                    {
+                        outcomes.push(upload);
+                    }
+                    _ => {}
+                }
+                Ok(())
+            })?;
+            let lists = if has_chain { Vec::new() } else { read_signed_lists(storage)? };
+            for texts in manifests.chunks(MANIFEST_PAGE_SIZE).chain(lists.chunks(1)) {
+                client
+                    .return_decisions(&ReturnedDecisions { signed_texts: texts.into(), ..Default::default() })
+                    .await?;
+            }
             for slot in [Slot::ReleasedModel, Slot::LatestModel] {
                 let Some((version, model)) = storage.read_slot(slot)? else { continue };
                 match client.return_model(version, model).await {
@@ -171,16 +208,6 @@ impl DecisionKeeper {
                     result => result?,
                 }
             }
-            let mut outcomes = Vec::new();
-            read_history(&self.data_directory, client.get_credentials(), |record| {
-                if let Record::Upload(upload) = record
-                    && upload.status != UploadStatus::Pending
-                    && pending_rounds.contains(&upload.receipt.round)
-                {
-                    outcomes.push(upload);
-                }
-                Ok(())
-            })?;
             client.report_to_recovery(&RecoveryReport { epoch, highest_seen, history: self.history, outcomes }).await?;
             tracing::info!(epoch, "returned the decisions to the recovered cluster");
         }

@@ -8,7 +8,7 @@ release and a rollback, the history named the first withdrawal's version.
 **Fix.** The sentence requires that nothing is released. `fetch_releases`, which the pages and `releases list` share, gives a rollback to a
 withdrawal the version of the release before it.
 
-**Rejected.** Changing the record. Stored histories would stay wrong, and the target of the next rollback depends on it. So the API and
-ledger.json still show the repeated version.
+Since ledger version 5 the record itself names that version, so the API and ledger.json are right too. The fear that the next rollback depends on it was wrong: that
+follows `restored_release`. Records of earlier releases keep the repeated version.
 
 **Tests.** `test_release_after_a_withdrawal_is_not_described_as_withdrawn` and `test_rollback_to_a_withdrawal_names_the_version_that_it_took_back`.
