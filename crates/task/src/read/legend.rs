@@ -66,7 +66,8 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
     let find_name = |text: &str| columns.get(&normalize_phrase(text));
     let split_cell =
         |cell| if find_name(cell).is_some() { vec![cell] } else { str::split(cell, PUNCTUATION).collect() };
-    let mut tokens = Vec::new();
+    let (mut tokens, mut follows_number) = (Vec::new(), false);
+    let starts_with_name = row.first().is_some_and(|cell| find_name(trim_cell(cell)).is_some());
     for phrase in row.iter().map(|cell| trim_cell(cell)).flat_map(split_cell) {
         let words: Vec<_> = phrase.split_whitespace().map(|word| word.trim_end_matches('.')).collect();
         let mut start = 0;
@@ -74,8 +75,9 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
             let find_token = |end: usize| {
                 let (text, is_whole) = (words[start..end].join(" "), end - start == words.len());
                 let is_letter = text.len() == 1 && text != "%";
-                // In `45 MW`, the unit belongs to the number.
-                let is_unit = (is_whole || !is_letter) && !(start > 0 && is_number(words[start - 1]));
+                // In `45 MW` and `Peak load,45,MW`, the unit belongs to the number.
+                let is_unit =
+                    (is_whole || !is_letter) && !if start > 0 { is_number(words[start - 1]) } else { follows_number };
                 let token = match find_name(&text) {
                     Some(columns) => Token::Name(columns, is_whole),
                     None if is_unit && is_known_unit(&text) => {
@@ -92,6 +94,7 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
             tokens.extend(token);
             start = end.unwrap_or(start + 1);
         }
+        follows_number = !tokens.is_empty() && !starts_with_name && is_number(phrase.trim());
     }
     // A description may mention other columns.
     if tokens.iter().any(|token| matches!(token, Token::Name(_, true))) {

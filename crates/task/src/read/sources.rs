@@ -114,6 +114,10 @@ fn is_regular(intervals: &[f64], min_fraction: f64) -> bool {
 }
 
 impl LabelReadings {
+    fn has_clock(&self) -> bool {
+        is_regular(&self.intervals, 0.6)
+    }
+
     fn count_alternations(&self, is_counted: impl Fn(&Alternation) -> bool) -> usize {
         self.alternations.iter().filter(|alternation| is_counted(alternation)).count()
     }
@@ -142,9 +146,9 @@ impl LabelReadings {
     }
 }
 
-/// Returns the labels of two sources among `readings`, which have distinct and ascending times. A source has a reading
-/// at least every `max_interval` microseconds.
-fn find_sources(readings: &[Reading], kind: LabelKind, max_interval: i64) -> Option<[u32; 2]> {
+/// Returns the labels that alternate with others among `readings`, which have distinct and ascending times, and whether
+/// those times are regular. A source has a reading at least every `max_interval` microseconds.
+fn list_candidates(readings: &[Reading], max_interval: i64) -> (BTreeMap<u32, LabelReadings>, bool) {
     let mut labels = BTreeMap::<u32, LabelReadings>::new();
     for triple in readings.windows(3) {
         let [previous, reading @ Reading { time, value, label }, next] = *triple else { continue };
@@ -160,7 +164,7 @@ fn find_sources(readings: &[Reading], kind: LabelKind, max_interval: i64) -> Opt
         }));
     }
     // A meter that replaces another overlaps it only briefly.
-    let duration = readings.last()?.time - readings[0].time;
+    let duration = readings.last().map_or(0, |last| last.time - readings[0].time);
     labels.retain(|_, LabelReadings { intervals, alternations, .. }| {
         alternations.len() >= MIN_ALTERNATION_COUNT.max(intervals.len() / 2)
             && 4 * (alternations[alternations.len() - 1].time - alternations[0].time) >= duration
@@ -168,16 +172,21 @@ fn find_sources(readings: &[Reading], kind: LabelKind, max_interval: i64) -> Opt
     });
     let intervals: Vec<_> = readings.windows(2).map(|pair| (pair[1].time - pair[0].time) as f64).collect();
     let has_one_clock = labels.is_empty() || is_regular(&intervals, 0.8);
-    let has_clock = |own: &LabelReadings| is_regular(&own.intervals, 0.6);
+    labels.retain(|_, own| !has_one_clock || own.has_clock());
+    (labels, has_one_clock)
+}
+
+/// Returns the labels of two sources.
+fn find_sources(labels: &BTreeMap<u32, LabelReadings>, has_one_clock: bool, kind: LabelKind) -> Option<[u32; 2]> {
     // Readings that are seconds apart must agree better than those of a whole interval, or else may be of two sensors.
     let has_two_clocks = !has_one_clock
         && matches!(kind, LabelKind::Column(..))
         && labels.len() > 1
         && labels.values().all(|own| is_regular(&own.intervals, 0.8) && own.exceeds_own_change(0.9));
     let is_source = |own: &LabelReadings| match kind {
-        LabelKind::Level => has_clock(own) && own.exceeds_own_change(4.0),
-        _ if has_clock(own) => has_two_clocks || own.is_closer_to_itself() || own.has_offset(),
-        _ => !has_one_clock && own.exceeds_own_change(4.0),
+        LabelKind::Level => own.has_clock() && own.exceeds_own_change(4.0),
+        _ if own.has_clock() => has_two_clocks || own.is_closer_to_itself() || own.has_offset(),
+        _ => own.exceeds_own_change(4.0),
     };
     labels.iter().find(|(_, own)| is_source(own)).map(|(&label, own)| [label, own.alternations[0].other_label])
 }
@@ -231,7 +240,12 @@ pub(crate) fn check_sources(
                 assign_levels(&mut readings, grid);
             }
             let hold = settings.fields[index].hold_microseconds.min(HOUR_MICROSECONDS + grid.step);
-            let Some(mut labels) = find_sources(&readings, kind, hold.max(2 * grid.step)) else { continue };
+            let (candidates, has_one_clock) = list_candidates(&readings, hold.max(2 * grid.step));
+            // If every row has this field, no other field's rows have a candidate either.
+            if candidates.is_empty() && readings.len() == exported_rows.len() && !matches!(kind, LabelKind::Level) {
+                break;
+            }
+            let Some(mut labels) = find_sources(&candidates, has_one_clock, kind) else { continue };
             labels.sort_unstable();
             let sources = match kind {
                 LabelKind::Column(name, column) => {

@@ -229,6 +229,18 @@ fn two_meters_are_refused_at_any_rate_and_under_any_name() {
 }
 
 #[test]
+fn two_meters_of_one_tag_are_refused_in_a_long_layout() {
+    let rows = format_rows(|step, time| {
+        let others =
+            ["outdoor_temperature,3", "setpoint,80", "reward,-1"].map(|cells| format!("{time},{cells},plant\n"));
+        let load = get_load(step);
+        format!("{}{},load,{load},A1\n{},load,{},B2", others.concat(), time + 30, time + 180, load + 40.0)
+    });
+    let csv = format!("timestamp,tag,value,devEUI\n{rows}");
+    assert_refused(csv, "hold_seconds = 600", &[r#""A1" and "B2" in the column "devEUI""#]);
+}
+
+#[test]
 fn two_meters_are_refused_without_a_column_that_names_them() {
     let format_meter =
         |delay: i64, gain| (0..600_i64).map(|index| format_reading(300 * index + delay, gain, "")).collect();
@@ -333,8 +345,14 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
         "Unit,kW\nTag,grid\nUnit,MW\nTag,load",
     ];
     let uncertain_legends = ["The load is measured in MW.", "All power values in MW", "Power unit: MW"];
-    let unrelated_legends =
-        ["Design load: 45 MW", "grid,Import,MW", "Rated power,45,MW", "setpoint,Follows the load,°C"];
+    let unrelated_legends = [
+        "Design load: 45 MW",
+        "grid,Import,MW",
+        "Rated power,45,MW",
+        "Alarm limit,load,45,MW",
+        "Peak load,45,MW",
+        "setpoint,Follows the load,°C",
+    ];
     let cases = [(&certain_legends[..], Some(500.0)), (&uncertain_legends, None), (&unrelated_legends, Some(0.5))];
     for table in [crate::rows::convert_to_long_layout(&wide), wide.clone()] {
         for (legends, expected) in cases {
