@@ -33,9 +33,24 @@ Each line outside the table is split into phrases, and searched for the header's
 | Statement | Result |
 |---|---|
 | The name and the unit are whole phrases above the header, or in a block of `Tag` and `Unit` lines | Converted |
-| A sentence, one letter, a footer, a row of descriptions, or only a quantity, as in `Temperatures in °F` | Refused if it would change the values, until `unit` is declared |
-| A unit after a number, as in `Design load: 45 MW` | Ignored |
+| A sentence, one letter, a footer, a row of descriptions, a title above one tag, or no name, as in `Temperatures in °F` and `Units: °F` | Refused if it would change the values, until `unit` is declared |
+| A unit after a number, as in `Design load: 45 MW`, or beside an unknown name | Ignored |
 | A text column after a value, named after it, or between the time and the first value | Converted |
 | A text column that could belong to either neighbor | Refused in the same way |
 
 **Not built.** A legend in another sheet or file is not read.
+
+## Cost
+
+CPU seconds of `check-log` in development builds, on a loaded machine. The versions ran alternately, three times each, on 600,000 rows.
+
+| Log | 0.3.0 | Now |
+|---|---|---|
+| 20 columns, CSV | 2.98-3.07 | 3.00-3.94 |
+| 20 columns, Parquet | 2.03-2.37 | 2.01-2.49 |
+| Long layout with held values | 2.98-3.11 | 2.94-3.07 |
+| Five rows per step, with 12 unused flags, CSV | 2.89-3.15 | 3.11-5.14 |
+| The same in Parquet | 1.57-2.23 | 1.93-2.13 |
+
+The first version built a CSV parser for each row, and took 4 to 8 times as long. No test noticed; only this comparison did.
+These rules added about 600 lines. The reader's other heuristics stay, since each reads or refuses files in a way that 0.3.0 documents.

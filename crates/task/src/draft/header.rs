@@ -95,7 +95,9 @@ impl ExportHeader {
             (unit_index.map(|index| rows[index].clone()).unwrap_or_default(), rows[row_index].clone());
         units.resize(names.len(), String::new());
         let mut legend_names = Vec::new();
-        for (cell, legend_units) in units.iter_mut().zip(find_legend_units(&rows[..row_index], &names, names.len())) {
+        for (cell, legend_units) in
+            units.iter_mut().zip(find_legend_units(&rows[..row_index], &names, names.len(), false))
+        {
             legend_units.into_iter().filter(|unit| unit.is_certain).take(1).for_each(|unit| *cell = unit.symbol);
         }
         for (name, tag) in names.iter_mut().zip(read_legend_tags(&rows[..row_index], &rows[row_index])) {

@@ -319,7 +319,8 @@ impl Layout {
         let mut names: Vec<_> = self.names.iter().chain(settings.tags.iter().map(|tag| &tag.tag)).cloned().collect();
         // In `Tag,load`, the first word is no column of a long layout.
         self.groups[0].tag.into_iter().for_each(|column| names[column].clear());
-        let units = find_legend_units(rows, &names, self.names.len());
+        let has_one_tag = self.groups[0].tag.is_none() && self.list_value_columns().len() == 1 && self.names.len() <= 4;
+        let units = find_legend_units(rows, &names, self.names.len(), has_one_tag);
         self.legend_units.resize(settings.tags.len(), Vec::new());
         for (tag_index, earlier_units) in self.legend_units.iter_mut().enumerate() {
             let mut values = self.groups.iter().flat_map(|group| &group.values);

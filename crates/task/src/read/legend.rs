@@ -63,9 +63,15 @@ fn normalize_phrase(text: &str) -> String {
 
 /// `columns` has the indexes of each normalized name.
 fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> Vec<Token<'a>> {
-    let find_name = |text: &str| columns.get(&normalize_phrase(text));
-    let split_cell =
-        |cell| if find_name(cell).is_some() { vec![cell] } else { str::split(cell, PUNCTUATION).collect() };
+    let find_name = |text: &str| {
+        let name = normalize_phrase(text);
+        columns.get(&name).or_else(|| columns.get(name.strip_suffix("unit")?.trim_end_matches('.')))
+    };
+    let split_cell = |cell| {
+        let phrases =
+            str::split(cell, PUNCTUATION).flat_map(|text| text.split(" - ")).flat_map(|text| text.split(" / "));
+        if find_name(cell).is_some() { vec![cell] } else { phrases.collect() }
+    };
     let (mut tokens, mut follows_number) = (Vec::new(), false);
     let starts_with_name = row.first().is_some_and(|cell| find_name(trim_cell(cell)).is_some());
     for phrase in row.iter().map(|cell| trim_cell(cell)).flat_map(split_cell) {
@@ -114,8 +120,14 @@ fn find_block_unit_row(rows: &[Vec<String>], index: usize) -> Option<usize> {
 }
 
 /// Returns the units that `rows` outside the table state for each of `names`, which start with the header's
-/// `column_count` names. A unit belongs to the names before it in its line, or else to those after it.
-pub(crate) fn find_legend_units(rows: &[Vec<String>], names: &[String], column_count: usize) -> Vec<Vec<LegendUnit>> {
+/// `column_count` names. A unit belongs to the names before it in its line, or else to those after it. If the table
+/// `has_one_tag`, a unit without a name may be that tag's.
+pub(crate) fn find_legend_units(
+    rows: &[Vec<String>],
+    names: &[String],
+    column_count: usize,
+    has_one_tag: bool,
+) -> Vec<Vec<LegendUnit>> {
     let (mut columns, mut units) = (HashMap::<_, Vec<_>>::new(), vec![Vec::new(); names.len()]);
     names.iter().zip(0..).for_each(|(name, column)| columns.entry(normalize_phrase(name)).or_default().push(column));
     columns.remove("");
@@ -142,7 +154,9 @@ pub(crate) fn find_legend_units(rows: &[Vec<String>], names: &[String], column_c
                 let get_columns =
                     |token: &Token| if let Token::Name(columns, _) = token { columns.to_vec() } else { Vec::new() };
                 let owners = match name_tokens {
-                    [] if names_quantity(row, &unit.symbol) => (0..names.len()).collect(),
+                    [] if has_one_tag && unit.symbol.len() > 1 || may_apply_to_all(row, &unit.symbol) => {
+                        (0..names.len()).collect()
+                    }
                     _ => name_tokens.iter().flat_map(get_columns).collect::<Vec<_>>(),
                 };
                 owners.into_iter().for_each(|owner| units[owner].push(LegendUnit { is_certain, ..unit.clone() }));
@@ -158,12 +172,15 @@ pub(crate) fn find_legend_units(rows: &[Vec<String>], names: &[String], column_c
     units
 }
 
-/// Returns true for a line such as `Temperatures in °F`, whose unit may apply to every column of that quantity.
-fn names_quantity(row: &[String], symbol: &str) -> bool {
-    let (line, quantity) =
-        (row.join(" ").to_lowercase(), find_quantity(symbol).and_then(|name| name.rsplit(' ').next()));
+/// Returns true for a line such as `Temperatures in °F` or `Units: °F`, whose unit may apply to every column of its quantity.
+fn may_apply_to_all(row: &[String], symbol: &str) -> bool {
+    let line = row.join(" ").to_lowercase();
     let words = || line.split(PUNCTUATION).flat_map(str::split_whitespace);
-    quantity.is_some_and(|quantity| words().any(|word| word.starts_with(quantity))) && !words().any(is_number)
+    let has_word = |start: &str| words().any(|word| word.starts_with(start));
+    // A labelled row with a cell for each unit follows the columns instead.
+    (has_word("unit") || has_word("column")) && row[0].contains([':', '=']) && row[0].contains(symbol)
+        || find_quantity(symbol).and_then(|name| name.rsplit(' ').next()).is_some_and(has_word)
+            && !words().any(is_number)
 }
 
 /// Returns the unit that the only line such as `Unit: °F` or `Units,kW` among `rows` gives a file with one tag.

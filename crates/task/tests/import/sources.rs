@@ -69,6 +69,16 @@ fn a_file_with_one_tag_has_it_in_its_name() {
 }
 
 #[test]
+fn a_unit_in_the_title_of_a_file_with_one_tag_is_questioned() {
+    let others =
+        format!("timestamp,outdoor_temperature,setpoint,reward\n{}", format_rows(|_, time| format!("{time},3,80,-1")));
+    let rows = format_rows(|step, time| format!("{time},{}", get_load(step) / 1e3));
+    let files = [others, format!("Heat output (MW)\n\ntimestamp,load\n{rows}")];
+    assert!(import_files(TASK, &files, "").unwrap_err().to_string().contains("format.columns.load.unit"));
+    assert_loads(import_files(TASK, &files, "columns.load.unit = 'MW'"));
+}
+
+#[test]
 fn a_unit_applies_in_any_part_of_a_name_and_in_any_column() {
     let format_wide = |name: &str, suffix: &str| {
         let rows = format_rows(|step, time| format!("{time};3;80;-1;{}{suffix}", get_load(step) * 1e3));
@@ -339,12 +349,15 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
         "# load: MW",
         "2,load,MW",
         "MW,Load",
+        "load.unit=MW",
+        "load - Heat output - MW",
         "Units: outdoor_temperature=°C; load=MW",
         "Columns: load (MW), setpoint (°C)",
         "Tag,load\nUnit,MW\nTag,grid\nUnit,kW",
         "Unit,kW\nTag,grid\nUnit,MW\nTag,load",
     ];
-    let uncertain_legends = ["The load is measured in MW.", "All power values in MW", "Power unit: MW"];
+    let uncertain_legends =
+        ["The load is measured in MW.", "All power values in MW", "Power unit: MW", "Column 3: MW", "Units: °C / MW"];
     let unrelated_legends = [
         "Design load: 45 MW",
         "grid,Import,MW",
