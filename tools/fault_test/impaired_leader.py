@@ -37,4 +37,22 @@ async def stall_fsync(injector: Injector) -> None:
         flag_path.unlink()
 
 
-IMPAIRMENT_SCENARIOS: dict[str, Scenario] = {scenario.__name__: scenario for scenario in (cut_api_links, stall_fsync)}
+async def delay_fsync(injector: Injector) -> None:
+    """Each fsync of the leader takes seconds, but less than the 8 s after which its disk counts as failing."""
+    await injector.correct_clocks()
+    await injector.wait_for_repair()
+    leader = await injector.find_leader()
+    await injector.begin_fault([leader.name])
+    delay_path = leader.directory / "fsync-delay"
+    delay_path.write_bytes(bytes(injector.random.choice([2000, 5000])))
+    try:
+        async with injector.expect_completion("liveness", f"another leader than the slow {leader.name}"):
+            await injector.workload.wait_for_status(lambda status: status.get("leader") not in (None, leader.name))
+        await expect_new_round_published(injector, f"while the disk of {leader.name} is slow")
+    finally:
+        delay_path.unlink()
+
+
+IMPAIRMENT_SCENARIOS: dict[str, Scenario] = {
+    scenario.__name__: scenario for scenario in (cut_api_links, stall_fsync, delay_fsync)
+}

@@ -24,3 +24,17 @@ A fixed limit is wrong: when all disks are slow, an election only adds to the de
 Comparing the fastest with the slowest keeps a burst of uploads from moving the leadership. The price is that a disk with some fast writes in every 3 s is not found.
 
 **Test.** `test_leader_with_a_slow_disk_gives_up_the_leadership_and_its_sites`.
+
+## Results
+
+A night of 50 rounds with three replicas and six agents, on a loaded machine, in seconds. The delay began after round 2, and each night followed one without a delay.
+
+| Delay of each fsync on the leader | Before: without, with | Now: without, with |
+|---|---|---|
+| 60 and 100 ms | | 12.8, 9.8; 7.9, 10.4 |
+| 300 ms | 12.7, 78.7 | 13.0, 20.3; 8.3, 11.2 |
+| 1 s | | 12.6, 21.5; 12.1, 12.5 |
+| 3 s | | 8.0, 10.6 |
+| 7 s | 6.0, 15.3 | 12.6, 20.9; 13.1, 9.9 |
+
+The highest cost was 8.9 s, and the changing load alone moved a night by about 5 s. With 300 ms on all three replicas the leader stayed (one run).

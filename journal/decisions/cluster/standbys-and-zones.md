@@ -32,3 +32,15 @@ outside a zone that holds a minority. Requiring two zones would also stop a clus
 - Only voters' copies count.
 - The zone travels in the pings, and orders the candidates. Copies span two zones also where one zone has a majority, unless the other does not respond.
 - The leader picks the standby whose zone has the fewest replicas, and swaps healthy nodes too if that lowers the count. A replacement in a shared zone is thus undone when the lost zone returns.
+
+## Results
+
+Real processes on one machine, with three or six agents.
+
+| Fault | Result |
+|---|---|
+| The leader loses power beside a standby, three times | Replaced after 30.4 to 30.6 s. No round was refused |
+| Two of five replicas, the leader's zone, are killed once and paused twice | All 50 rounds were published: 20.3, 10.3 and 8.0 s, against 14.6, 15.5 and 7.3 s just before |
+| No fault, and two of three replicas share a zone | All 68 uploads had a copy in the other zone |
+
+**Tests.** `test_standby.py`, and `tests/standby.rs` of the consensus crate for old and empty disks.

@@ -24,6 +24,19 @@ pub fn compute_hedge_delay(size_bytes: u64) -> Duration {
     Duration::from_millis(2000 + size_bytes / 10_000)
 }
 
+/// Moves a node of another zone among the first `copy_count`, if it has the same rank as the first node.
+fn span_zones<T, R: PartialEq, Z: PartialEq>(
+    nodes: &mut [T],
+    copy_count: usize,
+    get_rank_and_zone: impl Fn(&T) -> (R, Z),
+) {
+    let Some((first_rank, first_zone)) = nodes.first().map(&get_rank_and_zone) else { return };
+    let index = nodes.iter().map(get_rank_and_zone).position(|(rank, zone)| rank == first_rank && zone != first_zone);
+    if let Some(index) = index.filter(|&index| (2..=index).contains(&copy_count)) {
+        nodes[copy_count - 1..=index].rotate_right(1);
+    }
+}
+
 impl Coordinator {
     /// Orders `nodes` for the blob `hash`: responsive ones first, then `preferred_ids`, then by rendezvous hashing.
     ///
@@ -49,13 +62,7 @@ impl Coordinator {
         copy_count: usize,
     ) -> Vec<Arc<Peer>> {
         let mut peers = self.rank_peers(nodes, hash, preferred_ids);
-        let Some(first) = peers.first() else { return peers };
-        let (zone, sort_key) = (self.find_zone(first), first.health.get_sort_key());
-        let remote_index =
-            peers.iter().position(|peer| peer.health.get_sort_key() == sort_key && self.find_zone(peer) != zone);
-        if let Some(index) = remote_index.filter(|index| (2..=*index).contains(&copy_count)) {
-            peers[copy_count - 1..=index].rotate_right(1);
-        }
+        span_zones(&mut peers, copy_count, |peer| (peer.health.get_sort_key(), self.find_zone(peer)));
         peers
     }
 
@@ -232,5 +239,27 @@ impl Coordinator {
             self.metrics.fetched_copies.inc();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_span_two_zones_unless_the_other_zone_does_not_respond() {
+        // Each letter is a node's zone, in upper case if the node does not respond.
+        for (zones, copy_count, expected) in [
+            ("aab", 2, "aba"),
+            ("aba", 2, "aba"),
+            ("aaB", 2, "aaB"),
+            ("aaabc", 3, "aabac"),
+            ("ab", 1, "ab"),
+            ("", 2, ""),
+        ] {
+            let mut nodes: Vec<_> = zones.chars().collect();
+            span_zones(&mut nodes, copy_count, |zone| (zone.is_uppercase(), zone.to_ascii_lowercase()));
+            assert_eq!(String::from_iter(nodes), expected);
+        }
     }
 }

@@ -19,6 +19,9 @@ Every variant published all 40 rounds. Each cell is the night in seconds, and th
 
 The equal share starved the slow sites although the time sufficed: it never lets one round wait long, so their work went stale.
 
+With six real agents, one of which was stopped 99% of the time, and 30 s for 40 rounds, three runs published 40, 13 and 10 rounds before the fix. Afterwards all three
+published 40, in 19 to 23 s, without that site.
+
 ## The limit
 
 No pace both doubles a night at most and merges every site in a third of the rounds. The scenario permits a site that is 20 times slower, on 1 Mbit/s.
