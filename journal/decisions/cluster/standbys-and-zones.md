@@ -44,3 +44,5 @@ Real processes on one machine, with three or six agents.
 | No fault, and two of three replicas share a zone | All 68 uploads had a copy in the other zone |
 
 **Tests.** `test_standby.py`, and `tests/standby.rs` of the consensus crate for old and empty disks.
+A script also ran 40 rounds of random faults on three replicas and two standbys: a voter dies, one to four more nodes are killed or lose power around the swap, and one
+disk is emptied or rolled back. They caused 47 swaps. No version changed or disappeared, the roles always settled, and `audit` passed.
