@@ -50,4 +50,4 @@ pub use error::Error;
 pub use exclusion::DEFAULT_EXCLUSION_DELAY;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};
-pub use storage::{LedgerView, apply_stored_log, get_runtime_directory, get_runtime_record_path};
+pub use storage::{LedgerView, SimulatedStorage, apply_stored_log, get_runtime_directory, get_runtime_record_path};

@@ -20,6 +20,10 @@ pub enum Promise {
     Liveness,
     /// Replicas that applied the same log hold the same ledger.
     Determinism,
+    /// After a power loss, a replica's storage opens and has every entry that it has acknowledged.
+    Durability,
+    /// A recovery keeps what the reporting sites have stored, and uses no number again that any site has seen.
+    Recovery,
     /// No release is untrained, and no run replaces a release of its policy with a worse version.
     Release,
     /// A scheduled night starts once.

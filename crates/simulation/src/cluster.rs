@@ -12,6 +12,7 @@ use pessimist_ledger::{
 use pessimist_protocol::wire::{PollRequest, SiteView};
 
 use crate::history::History;
+use crate::storage::ReplicaStorage;
 use crate::world::{PlantedBug, World};
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct Replica {
     pub id: NodeId,
     pub store: MemoryStore,
     pub applied_count: usize,
+    /// If present, it has the same entries as `store`, which it replaces after each crash.
+    pub storage: Option<ReplicaStorage>,
     /// With the round, for an upload.
     pub blobs: BTreeMap<Hash, Option<u64>>,
     pub is_crashed: bool,
@@ -109,6 +112,7 @@ impl Cluster {
                 .expect("the ledger is consistent");
         }
         replica.applied_count = self.log.len();
+        replica.storage.iter_mut().for_each(|storage| storage.store_log(&self.log));
         Some(())
     }
 

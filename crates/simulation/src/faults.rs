@@ -15,10 +15,12 @@ use pessimist_ledger::{
 use pessimist_site::state::Record;
 
 use crate::checker::{self, Export, Promise, Violation, verify};
-use crate::cluster::Replica;
+use crate::cluster::{Cluster, Replica};
+use crate::disaster::recover_cluster;
 use crate::driver::elect_leaders;
 use crate::scheduler::Task;
 use crate::site::{Disk, Site, SiteSpeed};
+use crate::storage::ReplicaStorage;
 use crate::world::{PlantedBug, START_TIME_MS, World, create_spec};
 
 const FAULT_PERIOD_MS: u64 = 300_000;
@@ -36,7 +38,16 @@ pub struct Coverage {
 
 /// Runs one seed and checks every promise.
 pub fn simulate_faults(seed: u64, planted_bug: Option<PlantedBug>) -> Result<Coverage, Violation> {
-    catch_unwind(|| Simulation::new(seed, planted_bug).run_phases())
+    run_seed(seed, planted_bug, false)
+}
+
+/// Like [`simulate_faults`], but the replicas run their real storage, and each crash is a power loss during a write.
+pub fn simulate_storage_faults(seed: u64, planted_bug: Option<PlantedBug>) -> Result<Coverage, Violation> {
+    run_seed(seed, planted_bug, true)
+}
+
+fn run_seed(seed: u64, planted_bug: Option<PlantedBug>, has_storage: bool) -> Result<Coverage, Violation> {
+    catch_unwind(|| Simulation { has_storage, ..Simulation::new(seed, planted_bug) }.run_phases())
         .unwrap_or_else(|_| Err(Violation { promise: Promise::NoPanic, detail: "see the panic message".into() }))
 }
 
@@ -48,6 +59,7 @@ struct Simulation {
     /// Old blob stores that a disk can be rolled back to.
     snapshots: Vec<BTreeMap<Hash, Option<u64>>>,
     counts: RefCell<BTreeMap<String, u64>>,
+    has_storage: bool,
 }
 
 impl Simulation {
@@ -68,7 +80,15 @@ impl Simulation {
         world.scheduler.spawn_task(elect_leaders(world.clone())).forget();
         world.scheduler.spawn_task(world.clone().maintain_blobs()).forget();
         let agents = sites.iter().map(|site| Some(site.start_agent(&world))).collect();
-        Self { pool, world, sites, agents, snapshots: vec![BTreeMap::new(); replica_count], counts: RefCell::default() }
+        Self {
+            pool,
+            world,
+            sites,
+            agents,
+            snapshots: vec![BTreeMap::new(); replica_count],
+            counts: RefCell::default(),
+            has_storage: false,
+        }
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -113,6 +133,7 @@ impl Simulation {
         let longest_gap_ms = world.draw_number(2000..=12_000);
         while world.scheduler.get_now_ms() < FAULT_PERIOD_MS {
             self.inject_fault();
+            self.cut_power()?;
             self.send_operator_command();
             self.run_for(world.draw_number(1..=longest_gap_ms));
         }
@@ -196,6 +217,52 @@ impl Simulation {
         };
         self.count_event(format!("fault: {name}"));
         self.count_event(format!("phase: {phase}"));
+    }
+
+    fn create_storage(&self) -> ReplicaStorage {
+        ReplicaStorage::new(self.world.draw_number(0..=u64::MAX), self.world.planted_bug)
+    }
+
+    /// Gives each crashed replica the ledger that its storage recovers, and each new disk its storage.
+    fn cut_power(&self) -> Result<(), Violation> {
+        let Cluster { replicas, log, .. } = &mut *self.world.cluster.borrow_mut();
+        for replica in replicas.iter_mut().filter(|_| self.has_storage) {
+            let storage = replica.storage.get_or_insert_with(|| self.create_storage());
+            if replica.is_crashed {
+                (replica.store, replica.applied_count) = self.recover_storage(storage, log)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn recover_storage(
+        &self,
+        storage: &mut ReplicaStorage,
+        log: &[Vec<u8>],
+    ) -> Result<(MemoryStore, usize), Violation> {
+        let result = storage.lose_power(log)?;
+        self.count_event("storage: power loss".into());
+        for (name, count) in [("lost", &mut storage.lost_write_count), ("torn", &mut storage.torn_write_count)] {
+            (0..std::mem::take(count)).for_each(|_| self.count_event(format!("storage: {name} write")));
+        }
+        Ok(result)
+    }
+
+    /// Recovers from the loss of all replicas, and repeats that on real storage that loses power meanwhile.
+    fn check_disaster(&self) -> Result<(), Violation> {
+        let sites: Vec<_> = self.sites.iter().map(|site| site.id.clone()).collect();
+        let recovery = recover_cluster(&self.world, &sites)?;
+        self.count_event(format!("recovery: {}", recovery.outcome));
+        if self.has_storage {
+            let (mut storage, entry_count) = (self.create_storage(), recovery.log.len());
+            for remaining_count in [40, 20, 10, 5, 2, 1, 0] {
+                self.recover_storage(&mut storage, &recovery.log[..entry_count.saturating_sub(remaining_count)])?;
+            }
+            storage.store_log(&recovery.log);
+            let (ledger, _) = self.recover_storage(&mut storage, &recovery.log)?;
+            verify!(Determinism, ledger == recovery.ledger, "the recovery diverged on real storage");
+        }
+        Ok(())
     }
 
     fn restart_site(&mut self, index: usize) {
@@ -333,6 +400,7 @@ impl Simulation {
                 (_, reason) => format!("upload: {:?}", reason.expect("every upload is resolved")),
             });
         }
+        self.check_disaster()?;
         Ok(Coverage { log_hash, counts: self.counts.take() })
     }
 }

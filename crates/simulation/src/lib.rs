@@ -1,16 +1,18 @@
 //! Tests of the promises that need no processes, sockets or disks.
 //!
 //! [`faults`] and [`stragglers`] run the real ledger, planner and agent decisions on a simulated clock, network and
-//! disks. They assume one agreed log, and [`recovery`] model-checks the part of that assumption that is not plain Raft.
+//! disks. A seed of the former can also run the real storage, and ends in a recovery. They assume one agreed log, and [`recovery`] model-checks the part of that assumption that is not plain Raft.
 
 mod checker;
 mod cluster;
+mod disaster;
 mod driver;
 pub mod faults;
 mod history;
 pub mod recovery;
 mod scheduler;
 mod site;
+mod storage;
 pub mod stragglers;
 mod world;
 

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use pessimist_ledger::RoundTiming;
 use pessimist_simulation::PlantedBug;
-use pessimist_simulation::faults::simulate_faults;
+use pessimist_simulation::faults::{simulate_faults, simulate_storage_faults};
 use pessimist_simulation::recovery::chain::ChainModel;
 use pessimist_simulation::recovery::membership::MembershipModel;
 use pessimist_simulation::recovery::stages::StageModel;
@@ -30,6 +30,9 @@ enum Command {
         seeds: Seeds,
         #[arg(long = "bug")]
         planted_bug: Option<PlantedBug>,
+        /// Run the replicas' real storage, with torn and lost writes. It is off by default, since it is far slower.
+        #[arg(long)]
+        storage: bool,
     },
     /// Measure the straggler policy, and print the worst value over the seeds.
     Stragglers {
@@ -64,7 +67,7 @@ impl Seeds {
 
 fn main() -> ExitCode {
     let has_passed = match Arguments::parse().command {
-        Command::Faults { seeds, planted_bug } => check_faults(seeds.to_range(), planted_bug),
+        Command::Faults { seeds, planted_bug, storage } => check_faults(seeds.to_range(), planted_bug, storage),
         Command::Stragglers { seeds, grace_percent } => {
             print_straggler_table(seeds.to_range(), RoundTiming { grace_percent, ..RoundTiming::default() });
             true
@@ -77,8 +80,9 @@ fn main() -> ExitCode {
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn check_faults(seeds: Range<u64>, planted_bug: Option<PlantedBug>) -> bool {
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, simulate_faults(seed, planted_bug))).collect();
+fn check_faults(seeds: Range<u64>, planted_bug: Option<PlantedBug>, has_storage: bool) -> bool {
+    let simulate_seed = if has_storage { simulate_storage_faults } else { simulate_faults };
+    let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, simulate_seed(seed, planted_bug))).collect();
     let (mut totals, mut failure_count) = (BTreeMap::<&str, u64>::new(), 0);
     for (seed, result) in &results {
         match result {

@@ -39,6 +39,12 @@ pub enum PlantedBug {
     UntrainedRelease,
     /// A new leader does not repeat the merge of a sealed round.
     AbandonedMerge,
+    /// A replica's disk confirms an fsync and writes nothing.
+    IgnoredFsync,
+    /// A replica compacts its log before its ledger is durable.
+    EarlyCompaction,
+    /// A site reports to a recovery without returning its records.
+    UnreturnedChain,
 }
 
 pub struct World {

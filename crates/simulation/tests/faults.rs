@@ -1,6 +1,6 @@
 //! A subset of the seeds that `pessimist-simulation faults` runs.
 
-use pessimist_simulation::faults::simulate_faults;
+use pessimist_simulation::faults::{simulate_faults, simulate_storage_faults};
 use pessimist_simulation::{PlantedBug, Promise};
 use rayon::prelude::*;
 
@@ -18,6 +18,9 @@ fn promises_hold_under_faults_in_every_phase() {
         "phase: between rounds",
         "fault: wiped disk",
         "fault: rolled-back disk",
+        "recovery: by force",
+        "recovery: with a majority",
+        "recovery: without waiting",
         "release: NotBetter",
         "release: Released",
         "release: Untrained",
@@ -30,6 +33,21 @@ fn promises_hold_under_faults_in_every_phase() {
         "upload: merged 2 versions late",
     ] {
         assert!(events.iter().any(|event| event == expected), "no seed reached {expected:?}");
+    }
+}
+
+#[test]
+fn promises_hold_on_real_storage_with_torn_and_lost_writes() {
+    let simulate_seed =
+        |seed| simulate_storage_faults(seed, None).unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
+    let results: Vec<_> = [0, 0, 1, 2, 3, 4, 5].into_par_iter().map(simulate_seed).collect();
+    assert_eq!(results[0], results[1]);
+    for name in ["storage: lost write", "storage: torn write"] {
+        assert!(results.iter().any(|coverage| coverage.counts.contains_key(name)), "no seed reached {name:?}");
+    }
+    for bug in [PlantedBug::IgnoredFsync, PlantedBug::EarlyCompaction] {
+        let violation = simulate_storage_faults(0, Some(bug)).unwrap_err();
+        assert_eq!(violation.promise, Promise::Durability, "{bug:?}: {violation:?}");
     }
 }
 
@@ -53,6 +71,7 @@ fn checkers_catch_a_planted_violation_of_each_promise() {
         (PlantedBug::OutdatedFleetScores, Promise::P5),
         (PlantedBug::UntrainedRelease, Promise::Release),
         (PlantedBug::AbandonedMerge, Promise::Liveness),
+        (PlantedBug::UnreturnedChain, Promise::Recovery),
     ] {
         let mut violations = (0..100).filter_map(|seed| simulate_faults(seed, Some(bug)).err());
         assert!(violations.any(|violation| violation.promise == promise), "{bug:?} was not caught as {promise:?}");

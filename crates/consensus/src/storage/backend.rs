@@ -16,7 +16,7 @@ const PAGE_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub struct VerifyingBackend {
-    file: FileBackend,
+    file: Box<dyn StorageBackend>,
     /// The lock makes a read that meets a lost page wait for the fsync's result.
     sync_state: Mutex<SyncState>,
     /// The CRC-32 of each page as it was last written, or first read by the integrity check at the opening.
@@ -25,15 +25,20 @@ pub struct VerifyingBackend {
 
 #[derive(Debug)]
 struct SyncState {
-    file: File,
+    /// Absent on a simulated disk.
+    file: Option<File>,
     /// The kernel reports a lost write once, but it stays lost.
     first_error: Option<io::Error>,
 }
 
 impl VerifyingBackend {
     pub fn new(file: File) -> io::Result<Self> {
-        let sync_state = SyncState { file: file.try_clone()?, first_error: None }.into();
-        Ok(Self { file: FileBackend::new(file), sync_state, checksums: Mutex::default() })
+        let sync_state = SyncState { file: Some(file.try_clone()?), first_error: None }.into();
+        Ok(Self { sync_state, ..Self::from_backend(Box::new(FileBackend::new(file))) })
+    }
+
+    pub fn from_backend(file: Box<dyn StorageBackend>) -> Self {
+        Self { file, sync_state: SyncState { file: None, first_error: None }.into(), checksums: Mutex::default() }
     }
 
     fn lock_checksums(&self) -> MutexGuard<'_, Vec<Option<u32>>> {
@@ -97,7 +102,10 @@ impl StorageBackend for VerifyingBackend {
     fn sync_data(&self) -> Result<(), BackendError> {
         let mut state = self.sync_state.lock().expect("no holder panics");
         if state.first_error.is_none() {
-            state.first_error = sync_file(&state.file).err();
+            state.first_error = match &state.file {
+                Some(file) => sync_file(file).err(),
+                None => self.file.sync_data().err().map(io::Error::other),
+            };
         }
         let copy_error = |error: &io::Error| BackendError::Io(io::Error::new(error.kind(), error.to_string()));
         state.first_error.as_ref().map(copy_error).map_or(Ok(()), Err)

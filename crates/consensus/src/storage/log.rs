@@ -79,8 +79,12 @@ pub struct LogStore {
 impl LogStore {
     /// Returns the ID of the first transaction.
     pub fn create_file(path: &Path, identity: Identity) -> StorageResult<u64> {
-        let transaction_id = rand::random();
-        Database::create_file(path)?.run_transaction(Durability::Immediate, |table| {
+        Self::initialize_database(&Database::create_file(path)?, identity)
+    }
+
+    pub(super) fn initialize_database(database: &Database, identity: Identity) -> StorageResult<u64> {
+        let transaction_id = generate_transaction_id();
+        database.run_transaction(Durability::Immediate, |table| {
             put_row(table, TRANSACTION_IDS_KEY, &encode_record(&[transaction_id; 2]))?;
             put_row(table, IDENTITY_KEY, &encode_record(&identity))
         })?;
@@ -93,7 +97,14 @@ impl LogStore {
         faults: FaultLatch,
         runtime_record: Arc<RuntimeRecord>,
     ) -> StorageResult<(Self, Identity)> {
-        let database = Database::open_file(path)?;
+        Self::open_database(Database::open_file(path)?, faults, runtime_record)
+    }
+
+    pub(super) fn open_database(
+        database: Database,
+        faults: FaultLatch,
+        runtime_record: Arc<RuntimeRecord>,
+    ) -> StorageResult<(Self, Identity)> {
         let table = database.open_read_table()?;
         let identity: Identity =
             table.get_record(IDENTITY_KEY)?.ok_or(Fault::Corrupt("the log has no identity".into()))?;
@@ -241,6 +252,11 @@ impl LogStore {
     }
 }
 
+/// The top bit fixes the length of the encoding, so that a seed of the simulation always gives the same pages.
+fn generate_transaction_id() -> u64 {
+    rand::random::<u64>() | 1 << 63
+}
+
 fn create_stopped_fault() -> Fault {
     Fault::Other("the log writer has stopped".into())
 }
@@ -254,7 +270,7 @@ fn run_writer(
 ) {
     let mut batch = Vec::new();
     while queue.blocking_recv_many(&mut batch, usize::MAX) > 0 {
-        let transaction_id: u64 = rand::random();
+        let transaction_id = generate_transaction_id();
         let previous_id = runtime_record.read_state(|state| state.transaction_id).unwrap_or(transaction_id);
         let result = faults.record_failure(database.run_transaction(Durability::Immediate, |table| {
             for write in &batch {

@@ -39,7 +39,8 @@ pub struct Database {
     /// Held from the start of a write until `read_table` shows it.
     write_lock: Mutex<()>,
     database: redb::Database,
-    file: File,
+    /// Absent on a simulated disk.
+    file: Option<File>,
     /// The file length at the last successful reservation.
     reserved_length: AtomicU64,
 }
@@ -75,16 +76,27 @@ impl Database {
         Ok(database)
     }
 
+    /// Opens the table on a simulated disk, or creates it on an empty one.
+    pub fn open_backend(backend: Box<dyn redb::StorageBackend>) -> StorageResult<Self> {
+        let database = Self::from_parts(VerifyingBackend::from_backend(backend), None)?;
+        database.run_transaction(Durability::None, |_| Ok(()))?;
+        Ok(database)
+    }
+
     fn from_file(file: File, path: &Path) -> StorageResult<Self> {
+        Self::from_parts(VerifyingBackend::new(file)?, Some(File::options().write(true).open(path)?))
+    }
+
+    fn from_parts(backend: VerifyingBackend, file: Option<File>) -> StorageResult<Self> {
         let database = redb::Builder::new()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create_with_backend(VerifyingBackend::new(file)?)?;
+            .create_with_backend(backend)?;
         let database = Self {
             read_table: Mutex::default(),
             write_lock: Mutex::default(),
             database,
-            file: File::options().write(true).open(path)?,
+            file,
             reserved_length: 0.into(),
         };
         database.reserve_space()?;
@@ -119,11 +131,10 @@ impl Database {
     }
 
     fn reserve_space(&self) -> StorageResult<()> {
-        let length = self.file.metadata()?.len();
+        let Some(file) = &self.file else { return Ok(()) };
+        let length = file.metadata()?.len();
         // A failure is no fault: the earlier reservation remains, and the next commit tries again.
-        if length != self.reserved_length.load(Ordering::Relaxed)
-            && allocate_blocks(&self.file, length + RESERVED_BYTES)
-        {
+        if length != self.reserved_length.load(Ordering::Relaxed) && allocate_blocks(file, length + RESERVED_BYTES) {
             self.reserved_length.store(length, Ordering::Relaxed);
         }
         Ok(())
