@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use pessimist_files::sync_file;
@@ -17,6 +18,8 @@ const PAGE_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct VerifyingBackend {
     file: Box<dyn StorageBackend>,
+    /// The length that redb has last set, or 0. The file can be longer.
+    length: AtomicU64,
     /// The lock makes a read that meets a lost page wait for the fsync's result.
     sync_state: Mutex<SyncState>,
     /// The CRC-32 of each page as it was last written, or first read by the integrity check at the opening.
@@ -38,7 +41,12 @@ impl VerifyingBackend {
     }
 
     pub fn from_backend(file: Box<dyn StorageBackend>) -> Self {
-        Self { file, sync_state: SyncState { file: None, first_error: None }.into(), checksums: Mutex::default() }
+        Self {
+            file,
+            length: 0.into(),
+            sync_state: SyncState { file: None, first_error: None }.into(),
+            checksums: Mutex::default(),
+        }
     }
 
     fn lock_checksums(&self) -> MutexGuard<'_, Vec<Option<u32>>> {
@@ -92,11 +100,19 @@ impl StorageBackend for VerifyingBackend {
     ///
     /// redb accepts a longer file, which a crash before its truncation leaves too, and reuses the excess as free pages.
     fn set_len(&self, length: u64) -> Result<(), BackendError> {
-        if length > self.file.len()? { self.file.set_len(length) } else { Ok(()) }
+        if length > self.file.len()? {
+            self.file.set_len(length)?;
+        }
+        self.length.store(length, Ordering::Release);
+        Ok(())
     }
 
+    /// With the file's own length, redb would take a growth for a truncation, which panics during a transaction.
     fn len(&self) -> Result<u64, BackendError> {
-        self.file.len()
+        match self.length.load(Ordering::Acquire) {
+            0 => self.file.len(),
+            length => Ok(length),
+        }
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
