@@ -137,13 +137,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
-- [partial-config-lifts-limits](bugs/open/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
-- [repaired-plant-keeps-veto-under-changed-task](bugs/open/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
@@ -254,6 +252,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
+- [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
@@ -390,6 +389,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
 - [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
 - [pages-omit-holds-and-stalls](bugs/fixed/site/bug-pages-omit-holds-and-stalls.md): The pages omitted a plant's hold, and called a stalled round running
+- [partial-config-lifts-limits](bugs/fixed/site/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits
 - [plant-page-denies-price](bugs/fixed/site/bug-plant-page-denies-price.md): The plant's page denied that an upload holds money
 - [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
@@ -400,6 +400,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
 - [removed-site-keeps-page](bugs/fixed/site/bug-removed-site-keeps-page.md): A site without a log kept the page about its removed policy
+- [repaired-plant-keeps-veto-under-changed-task](bugs/fixed/site/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task
 - [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
 - [report-shows-unsent-health](bugs/fixed/site/bug-report-shows-unsent-health.md): The report of `local` showed figures that the plants had not sent
 - [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed

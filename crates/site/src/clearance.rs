@@ -1,7 +1,10 @@
 //! What the merges' judgements of this site permit under one task.
 
+use std::cell::LazyCell;
+
 use pessimist_ledger::{Hash, Judgement};
 use pessimist_safety::{Verdict, VerdictKind};
+use pessimist_task::{Task, Variable};
 
 /// The policy file's metadata has this key if the plant's own statement replaced a clearance.
 pub(crate) const METER_VERIFIED_KEY: &str = "meter_verified";
@@ -14,6 +17,41 @@ pub(crate) struct Clearance {
     is_judged: bool,
     effect_signs: Option<Vec<i8>>,
     is_meter_verified: bool,
+}
+
+/// Ends each flag that a later merge has disproved: it has cleared the site under a task with the same signals, or more.
+///
+/// `judgements` are oldest first. `list_tasks` is called only if there is a flag before a clearance.
+pub(crate) fn end_disproved_flags(judgements: &mut [Judgement], list_tasks: impl FnOnce() -> Vec<Task>) {
+    let tasks = LazyCell::new(list_tasks);
+    // The hash omits `[columns]`, so it can stand for several tasks.
+    let find_tasks = |hash: Hash| Vec::from_iter(tasks.iter().filter(|task| task.compute_hash() == hash.to_string()));
+    for index in 0..judgements.len() {
+        let (flagged, later) = judgements[index..].split_first_mut().expect("index is in the slice");
+        let disproves_flag = |later: &&mut Judgement| {
+            let (flagged_tasks, later_tasks) = (find_tasks(flagged.task_hash), find_tasks(later.task_hash));
+            let is_covered = |task: &&Task| later_tasks.iter().all(|later| has_signals_of(later, task));
+            !flagged_tasks.is_empty() && !later_tasks.is_empty() && flagged_tasks.iter().all(is_covered)
+        };
+        let is_flagged = flagged.effect_signs.is_none() && flagged.finding.is_some();
+        let mut clearances = later.iter_mut().filter(|later| is_flagged && later.effect_signs.is_some());
+        if let Some(clearance) = clearances.rfind(disproves_flag) {
+            *flagged = Judgement { task_hash: flagged.task_hash, ..clearance.clone() };
+        }
+    }
+}
+
+/// Tells whether a merge under `task` examines every value that one under `other` does, with the actions in their order.
+fn has_signals_of(task: &Task, other: &Task) -> bool {
+    let list_signals = |variables: &[Variable]| {
+        let signals = variables.iter().cloned();
+        Vec::from_iter(signals.map(|variable| Variable { description: None, min: 0.0, max: 0.0, ..variable }))
+    };
+    let signals = [list_signals(&task.inputs), list_signals(&task.observations)];
+    let other_signals = [list_signals(&other.inputs), list_signals(&other.observations)];
+    (task.step_seconds, &task.columns, &task.reward) == (other.step_seconds, &other.columns, &other.reward)
+        && list_signals(&task.actions) == list_signals(&other.actions)
+        && signals.iter().zip(other_signals).all(|(own, other)| other.iter().all(|signal| own.contains(signal)))
 }
 
 fn create_adopted_verdict() -> Verdict {
@@ -96,6 +134,30 @@ mod tests {
             assert_eq!(actual, [expected, expected_if_verified], "{judgements:?} {effect}");
         }
         assert_eq!(judge_effect(&[], 1, -2.0, false), Uncleared);
+    }
+
+    #[test]
+    fn clearance_ends_the_flag_of_another_task_only_if_its_task_has_the_same_signals() {
+        let text = "name = 'a'\nstep_seconds = 300\ndiscount = 0.9\n[[actions]]\nname = 'inflow'\nmin = 0\nmax = 9\n\
+                    [[observations]]\nname = 'level'\nmin = 0\nmax = 5\n";
+        for (later_text, effect_signs, expected) in [
+            (text.replace("max = 9", "max = 8"), Some(1), Adopted),
+            (format!("{text}[[observations]]\nname = 'outflow'\nmin = 0\nmax = 5"), Some(1), Adopted),
+            (text.replace("max = 9", "max = 8"), None, Vetoed),
+            (text.replace("level", "outflow"), Some(1), Vetoed),
+            (format!("{text}[reward]\nexpression = 'level'"), Some(1), Vetoed),
+        ] {
+            let tasks = [text, &later_text].map(|text| Task::parse_toml(text).unwrap());
+            let hashes = tasks.each_ref().map(|task| task.compute_hash().parse().unwrap());
+            let mut judgements = [
+                Judgement { task_hash: hashes[0], ..create_judgement(0, Some("wrong_unit"), None) },
+                Judgement { task_hash: hashes[1], round: 1, ..create_judgement(0, None, effect_signs) },
+            ];
+            end_disproved_flags(&mut judgements, || tasks.into());
+            let mut verdict = create_adopted_verdict();
+            Clearance::new(&judgements, Some(hashes[0]), false).judge_verdict(&mut verdict, &[1.0]);
+            assert_eq!(verdict.kind, expected, "{later_text}");
+        }
     }
 
     #[test]

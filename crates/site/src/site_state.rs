@@ -12,6 +12,8 @@ use pessimist_protocol::wire::SiteView;
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
+use crate::clearance::end_disproved_flags;
+use crate::known_tasks::list_tasks;
 use crate::lease::{BootTime, LeaseDirectory, StoredLease};
 use crate::records::{read_record, write_record};
 use crate::upgrade::{has_earlier_format, import_earlier_state, remove_earlier_state};
@@ -206,7 +208,8 @@ impl StateStore {
             ..SiteState::default()
         };
         // The lease keeps the ledger's own hold, so that a later command can still replace an unconfirmed one.
-        let state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
+        let mut state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
+        end_disproved_flags(&mut state.judgements, || list_tasks(&self.config.data_directory));
         let (earlier_time, earlier_rollback) =
             self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
         let obtained_at = if view.is_restoring { earlier_time } else { Some(requested_at) };
