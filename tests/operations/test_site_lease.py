@@ -144,6 +144,34 @@ def test_withdrawal_survives_a_recovery_together_with_an_earlier_copy_of_the_sit
     assert replay_advice(cluster) is not None and show_policy(cluster)["withdrawn_at_ms"]
 
 
+def test_earlier_copy_of_a_site_waits_for_a_merge_if_a_recovery_lost_a_later_judgement(cluster):
+    def get_finding(name):
+        state = json.loads((cluster.root / name / "data/state.json").read_text())
+        return state["judgements"][-1]["finding"]
+
+    directory = cluster.root / "north/data"
+    for name in ("north", "south"):
+        cluster.add_site(name)
+    install_next_version(cluster)
+    create_backup(cluster)
+    cluster.stop_process("north")
+    shutil.copytree(directory, cluster.root / "copy")
+    cluster.start_agent("north")
+    cluster.wait_for_policy("south", cluster.complete_run()["released_version"])
+    cluster.reboot_site("north")
+    destroy_replicas(cluster, "abc")
+    shutil.rmtree(directory)
+    (cluster.root / "copy").rename(directory)
+    restore_cluster(cluster)
+    cluster.start_agent("north")
+    wait_until(lambda: get_finding("north") == "lost_in_recovery", "the veto")
+    wait_until(lambda: show_policy(cluster)["installed"]["verdict"] == "vetoed", "the vetoed policy")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    assert get_finding("south") != "lost_in_recovery"
+    cluster.complete_run()
+    wait_until(lambda: get_finding("north") != "lost_in_recovery", "the end of the veto")
+
+
 def test_enrol_lists_the_tasks_columns_and_check_log_names_any_other(cluster):
     path, text = cluster.root / "north/site.toml", SITE_CONFIG.partition("shared_columns")[0] + "[limits]\n"
     cluster.prepare_site("north")

@@ -54,6 +54,14 @@ fn has_signals_of(task: &Task, other: &Task) -> bool {
         && signals.iter().zip(other_signals).all(|(own, other)| other.iter().all(|signal| own.contains(signal)))
 }
 
+fn apply_finding(verdict: &mut Verdict, finding: Option<&str>) {
+    verdict.apply_diagnosis(finding);
+    if finding == Some(Judgement::LOST_FINDING) {
+        (verdict.kind, verdict.estimated_gain) = (VerdictKind::Vetoed, None);
+        verdict.reason = "a recovery has lost whether the last run flagged this plant; the next run decides".into();
+    }
+}
+
 fn create_adopted_verdict() -> Verdict {
     Verdict { kind: VerdictKind::Adopted, reason: String::new(), estimated_gain: None, reward_scale: 1.0 }
 }
@@ -65,7 +73,7 @@ impl Clearance {
         let findings = judgements[index.unwrap_or(0)..].iter().filter_map(|judgement| judgement.finding.as_deref());
         let rank_finding = |finding: &&str| {
             let mut verdict = create_adopted_verdict();
-            verdict.apply_diagnosis(Some(finding));
+            apply_finding(&mut verdict, Some(finding));
             verdict.kind
         };
         let findings = findings.filter(|finding| !(is_meter_verified && *finding == Verdict::OPPOSITE_EFFECT));
@@ -82,7 +90,7 @@ impl Clearance {
         if self.is_judged && self.effect_signs.is_none() && !self.is_meter_verified {
             verdict.apply_clearance(None, &[]);
         }
-        verdict.apply_diagnosis(self.finding.as_deref());
+        apply_finding(verdict, self.finding.as_deref());
     }
 
     /// Returns the most permissive verdict that [`Self::restrict_verdict`] leaves, unless that is an adoption.
@@ -97,7 +105,7 @@ impl Clearance {
         if !self.is_meter_verified {
             verdict.apply_clearance(self.effect_signs.as_deref(), mean_effects);
         }
-        verdict.apply_diagnosis(self.finding.as_deref());
+        apply_finding(verdict, self.finding.as_deref());
     }
 }
 

@@ -199,7 +199,13 @@ impl StateStore {
     /// Stores the answer to a poll that was sent at `requested_at`. A cluster that is being restored may lack a
     /// withdrawal, so it can only narrow the lease.
     pub(crate) fn record_lease(&self, lease: Lease, requested_at: BootTime, view: &SiteView) -> Result<()> {
-        let (known, Lease { mut versions, hold, judgements }) = (self.read_state(), lease);
+        let (known, Lease { mut versions, hold, mut judgements, lost_judgement }) = (self.read_state(), lease);
+        let (earlier_time, earlier_rollback) =
+            self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
+        // Without a lease since boot, the state file may be a copy from before that run.
+        let last_round = known.judgements.iter().chain(&judgements).map(|judgement| judgement.round).max();
+        let is_unknown = |lost: &Judgement| earlier_time.is_none() && last_round.is_some_and(|last| last < lost.round);
+        judgements.extend(lost_judgement.filter(|lost| self.needs_lease() && is_unknown(lost)));
         versions.retain(|hash| !(view.is_restoring && known.is_version_refused(*hash)));
         let reported = SiteState {
             hold: LocalHold { hold, is_confirmed: true },
@@ -210,8 +216,6 @@ impl StateStore {
         // The lease keeps the ledger's own hold, so that a later command can still replace an unconfirmed one.
         let mut state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
         end_disproved_flags(&mut state.judgements, || list_tasks(&self.config.data_directory));
-        let (earlier_time, earlier_rollback) =
-            self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
         let obtained_at = if view.is_restoring { earlier_time } else { Some(requested_at) };
         let rollback =
             view.release.filter(|release| release.restored_release.is_some()).map(|Release { release, .. }| {

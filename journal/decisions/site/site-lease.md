@@ -42,6 +42,6 @@ histories leave the same files, so no further file could fix it.
 - An earlier copy of the directory still has earlier budgets of the supervisor. Nothing detects that now.
 - A withdrawal that the cluster has not confirmed, followed by a reboot onto an earlier copy, leaves no trace. The command warns of it.
 - The lease of an earlier owner is not ended. It applies again if `data_directory` returns to that owner within 72 hours, in the same boot, and without an agent.
-- A [recovery together with an earlier copy of the site](../../bugs/open/bug-recovery-and-site-copy-lose-hold.md) loses a hold.
+- A [recovery together with an earlier copy of the site](../../bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md) loses a hold that no witness has stored.
 - No lease stops a program that reads `policy.onnx` itself.
 - A site that a restore has lost gets the same refusal as a revoked one, so it also ends its policy until it enrols again.

@@ -22,8 +22,8 @@ use crate::tables::{
 };
 use crate::{
     Blob, BlobKind, ChainHead, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation, Hash,
-    HoldReason, MAX_EPOCH, Manifest, Queries, Recovery, RecoveryCommand, RecoveryQueries, Release, Restore,
-    Restrictions, RosterEntry, Round, Row, RunStatus, Site, SiteStatus, VersionKind, decode_value, encode_value,
+    HoldReason, Judgement, MAX_EPOCH, Manifest, Queries, Recovery, RecoveryCommand, RecoveryQueries, Release, Restore,
+    Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, VersionKind, decode_value, encode_value,
 };
 
 const CANCELLATION_DETAIL: &str = "the cluster was restored";
@@ -179,8 +179,7 @@ impl Ledger<'_> {
             }
             self.replace_row(row)?;
         }
-        self.update_recovery(|recovery| recovery.is_complete = false)?;
-        let latest_version = self.state.latest_version;
+        let (latest_version, judged_run) = (self.state.latest_version, self.find_judged_run()?);
         for (record, bytes) in records {
             let mark = record.compute_mark(&bytes);
             let replaced_rows: Outcome<Vec<_>> = record.rows.into_iter().map(|row| self.replace_row(row)).collect();
@@ -192,6 +191,18 @@ impl Ledger<'_> {
             self.state = decided.with_local_fields(&self.state);
         }
         self.state.active_run = None;
+        let lost_run = self.find_judged_run()?.filter(|run| Some(run) != judged_run.as_ref());
+        let lost_judgement = lost_run.map(|Run { task_hash, run, first_round: round, .. }| Judgement {
+            task_hash,
+            run,
+            round,
+            finding: Some(Judgement::LOST_FINDING.into()),
+            effect_signs: None,
+        });
+        self.update_recovery(|recovery| {
+            recovery.is_complete = false;
+            recovery.lost_judgement = lost_judgement.or(recovery.lost_judgement.take());
+        })?;
         // An operator's withdrawal during this recovery has a higher number than every record.
         let last_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
         self.state.last_release = self.state.last_release.max(last_release.release);
@@ -199,6 +210,12 @@ impl Ledger<'_> {
             self.replace_merge_state(None)?;
         }
         Ok(())
+    }
+
+    /// Returns the last run whose judgements the sites were told.
+    fn find_judged_run(&self) -> Outcome<Option<Run>> {
+        let runs = self.store.list_runs(None, usize::MAX)?;
+        Ok(runs.into_iter().find(|run| run.status != RunStatus::Running && run.published_count > 0))
     }
 
     /// Returns the row as the chain had it.

@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 use crate::codec::{is_omitted, since_format_4};
 use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
 use crate::{
-    Blob, ChainHead, DecisionQueries, Generation, Hash, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
-    RosterEntry, Row, RunStatus, SiteId, StoreResult, Upload,
+    Blob, ChainHead, DecisionQueries, Generation, Hash, Judgement, LedgerState, LostDecision, Queries, ReadStore,
+    RecordMark, RosterEntry, Row, RunStatus, SiteId, StoreResult, Upload,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
@@ -96,6 +96,8 @@ pub(crate) struct Recovery {
     pub is_complete: bool,
     /// A site has seen a later release than the last recovered one, which may have been a withdrawal.
     pub has_unknown_release: bool,
+    /// See `Lease::lost_judgement`.
+    pub lost_judgement: Option<Judgement>,
     /// The generation and the records that its end has continued, unless it skipped numbers.
     pub continued_chain: Option<(Generation, RecordMark)>,
 }

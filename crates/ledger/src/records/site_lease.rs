@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::Table;
+use crate::tables::{RECOVERY, Table};
 use crate::{Hash, Queries, ReadStore, Release, SiteId, StoreResult, list_undone_releases};
 
 pub(crate) const SITE_HOLDS: Table<SiteId, SiteHold> = Table::new(70);
@@ -50,6 +50,8 @@ impl Judgement {
     pub const MIN_VOTER_COUNT: usize = 3;
     /// The finding for a site whose effects oppose `effect_signs`.
     pub const OPPOSITE_EFFECT: &str = "opposite_effect";
+    /// The finding of `Lease::lost_judgement`.
+    pub const LOST_FINDING: &str = "lost_in_recovery";
 }
 
 /// What may act at a site.
@@ -60,6 +62,9 @@ pub struct Lease {
     pub hold: SiteHold,
     /// The last one under each task, from the runs that have ended, oldest first.
     pub judgements: Vec<Judgement>,
+    /// Stands for the last run whose judgements a recovery has lost. An earlier copy of a site cannot rule out a flag there.
+    #[serde(default)]
+    pub lost_judgement: Option<Judgement>,
 }
 
 pub(crate) fn load_judgements(store: &(impl ReadStore + ?Sized), site: &SiteId) -> StoreResult<Vec<Judgement>> {
@@ -128,6 +133,7 @@ pub trait SiteLeaseQueries: ReadStore {
             versions: list_permitted_versions(self, releases, stored_releases)?,
             hold: self.get_site_hold(site)?,
             judgements: self.list_judgements(site)?,
+            lost_judgement: RECOVERY.get_record(self, &())?.and_then(|recovery| recovery.lost_judgement),
         })
     }
 }
