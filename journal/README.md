@@ -33,6 +33,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones
+- [storage-simulation](decisions/cluster/storage-simulation.md): The seeded simulation runs the real storage and recovery
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
 - [task-bundle](decisions/cluster/task-bundle.md): The task is an immutable object in the ledger
 - [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster
@@ -141,7 +142,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
-- [recovery-and-site-copy-lose-hold](bugs/open/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site loses the plant's withdrawal (open)
+- [recovery-from-lagging-disk](bugs/open/bug-recovery-from-lagging-disk.md): A recovery from one disk ignores what only another has (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
@@ -396,6 +397,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
 - [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
 - [read-only-disk-keeps-withdrawn-policy](bugs/fixed/site/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted
+- [recovery-and-site-copy-lose-hold](bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site lost the plant's withdrawal
 - [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy

@@ -31,3 +31,33 @@ The test of a hung `TMPDIR` had no successor. It is back, and passes: the run no
 | Fuzzed manifests get 400 or 409 | Fuzzed decisions get any status below 500, but must leave the chain unchanged |
 | An abandoned restore yields to the working cluster | [Fixed](../bugs/fixed/cluster/bug-abandoned-restore.md) since |
 | `test_false_returned_task_is_bounded_…` | Its route is gone. Tasks return in signed records, which the fuzz test covers |
+
+## The deleted restore tests, read in full
+
+Another reader compared each assertion of the ledger's `restore.rs`, `second_restore.rs` and `signing.rs`, the consensus crate's `succession.rs`, `test_late_site.py`, and the restore tests that were removed from
+other files. Scenarios without a successor are now in the ledger's `recovery/scenarios.rs` and `recovery/earlier_releases.rs`. Seven behaviors had been lost with their tests.
+
+| Old check | State before this reading | Now |
+|---|---|---|
+| `restore_begins_again_for_a_site_that_the_backup_lacks` | Lost. Its Python twin passed only if the later site won a race, and otherwise lost versions and a suspension | Fixed; the twin runs both orders |
+| `restored_release_is_withheld_…_for_good_if_a_site_knows_a_later_one` | Lost. `releases resume` offered a release that may have been withdrawn | Fixed |
+| `suspension_in_the_backup_outlasts_a_lost_enrolment_…` | Lost for a late site. The next enrolment made the site active | Fixed |
+| `returned_list_keeps_a_token_from_after_the_restore` | Lost for a late site | Fixed |
+| `revocation_ends_the_wait_for_a_site_that_the_backup_lacks` | Lost. `sites revoke` did not know the site | Fixed |
+| `release_after_the_backup_returns_only_with_its_model` | Such a release now returns, and a rollback to it failed for good | A rollback skips it |
+| `override_continues_from_the_most_recent_log`, and two variants | Lost | [Partly open](../bugs/open/bug-recovery-from-lagging-disk.md) |
+| Waiting for suspended and re-enrolled sites, impossible and unreported outcomes, repeated rollbacks, withdrawals without versions or under a reused number, late sites after two recoveries, the first release's tokens, the active task | Kept, but unchecked | Checked |
+| Signatures of manifests and lists | [Lost with their code](../bugs/fixed/cluster/bug-recovery-ignores-released-lists.md) | Fixed |
+
+Accepted without a successor: attestations, whose mechanism is gone; races between restores and running replicas, since `recover` touches no replica and no replica follows another epoch; and a worker's
+admission after a restore, which is now that of a new node. A forced recovery without any site records the nights since its backup as missed, which they may not have been.
+
+`test_clearance.py` has a successor for each test of `test_late_site.py`.
+
+## The lease's tests
+
+| Test | Verdict |
+|---|---|
+| `test_site_lease.py` | Accepted. The refusals are checked by their causes, and beside a state in which the policy acts. They use the replay of `advise`; expiry is checked only in `policy_store/tests.rs` |
+| `test_release_whose_task_a_restore_lost_…` | Accepted. It dropped the step in which a repeated release still lacks its task, since the chain now returns the run. The refusal itself is still required |
+| `test_withdrawal_ends_only_while_both_directories_are_reachable`, `test_torn_outbox_…` and the rebuilding of a deleted directory | Accepted. The ledger has the hold, so the second copy is gone, and a missing state file now always holds |

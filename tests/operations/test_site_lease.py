@@ -147,7 +147,7 @@ def test_withdrawal_survives_a_recovery_together_with_an_earlier_copy_of_the_sit
 def test_earlier_copy_of_a_site_waits_for_a_merge_if_a_recovery_lost_a_later_judgement(cluster):
     def get_finding(name):
         state = json.loads((cluster.root / name / "data/state.json").read_text())
-        return state["judgements"][-1]["finding"]
+        return next((judgement["finding"] for judgement in reversed(state["judgements"])), None)
 
     directory = cluster.root / "north/data"
     for name in ("north", "south"):

@@ -16,6 +16,10 @@ a cluster on old disks went unnoticed.
   stride would exceed 2^53.
 - **Backups are encrypted with HPKE** for a public key in the root certificate. A replica can write a backup, but not read one.
 
+- **A site that no report named begins the recovery again,** while its end is the last record. That record is taken back, and its rows enter the next end. A waiting period
+  would cover no offline site. Neither the model below nor the seeded simulation reaches this step; the ledger's tests and a cluster test do.
+- **A rotation names the last decision,** and its predecessor's certificates count only for keys that the ledger or another site knows.
+
 ## Evidence
 
 `pessimist-simulation chain` explores three sites exhaustively. It found a flaw in the first design, in 13 steps: sites trained before they had stored the epoch's

@@ -34,6 +34,11 @@ impl LedgerView {
         self.faults.record_failure(read_applied_state(&self.table))
     }
 
+    /// Orders the ledgers of one epoch as Raft orders their logs.
+    pub fn get_log_position(&self) -> Result<impl Ord + use<>, crate::Error> {
+        Ok(self.get_applied_state()?.last_log_id)
+    }
+
     pub(crate) fn get_archive_state(&self) -> StorageResult<Option<ArchiveState>> {
         self.faults.record_failure(self.table.get_record(ARCHIVE_KEY))
     }

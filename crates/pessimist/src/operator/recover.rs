@@ -30,6 +30,9 @@ pub struct Arguments {
     /// The replicas, which must all start. The default is those of SOURCE. Sites dial the earlier addresses
     #[arg(value_name = "NAME=HOST:PORT")]
     replicas: Vec<NodeAddress>,
+    /// A copy of each further replica's data directory that has survived. The most recent one replaces SOURCE
+    #[arg(long = "other-disk", value_name = "DIRECTORY", requires = "source")]
+    other_disks: Vec<PathBuf>,
     /// Only rehearse the recovery and audit SOURCE; this contacts no node and needs only root/backup-key.txt
     #[arg(long, conflicts_with_all = ["replicas", "epoch"])]
     verify: bool,
@@ -85,10 +88,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 .print_result(&json!({"is_restoring": false}), || "No recovery is in progress now.".into());
         };
         let root_directory = arguments.directory.join("root");
-        let source = match source {
+        let mut source = match source {
             Source::Archive(location) => RecoverySource::open_archive(location, &root_directory).await?,
             Source::Directory(path) => RecoverySource::open_path(path, &root_directory)?,
         };
+        let rank_source = |RecoverySource { ledger, .. }: &RecoverySource| {
+            anyhow::Ok((ledger.get_state()?.epoch, ledger.get_log_position()?))
+        };
+        for path in &arguments.other_disks {
+            let other = RecoverySource::open_path(path, &root_directory)?;
+            if rank_source(&other)? > rank_source(&source)? {
+                source = other;
+            }
+        }
         if arguments.verify {
             verify_source(&source, arguments.output).await
         } else {
