@@ -61,6 +61,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [closed-loop](decisions/supervisor/closed-loop.md): What limits the closed loop
 - [comfort-violations](decisions/supervisor/comfort-violations.md): Comfort violations from delayed effects
 - [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
+- [loss-smoother](decisions/supervisor/loss-smoother.md): The loss is estimated by a Kalman smoother
 - [measured-savings](decisions/supervisor/measured-savings.md): Measuring a saving for any period
 - [soft-sensors](decisions/supervisor/soft-sensors.md): Soft sensors
 - [supervisor](decisions/supervisor/supervisor.md): One supervisor instead of the trial's search
@@ -121,26 +122,20 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
-- [cost-spikes-are-clamped](bugs/open/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spend the loss budget (open)
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
-- [daily-tariff-pauses-advice](bugs/open/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff pauses good advice (open)
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [irregular-meter-hides-loss](bugs/open/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hides a loss (partly open)
-- [low-price-widens-loss-budget](bugs/open/bug-low-price-widens-loss-budget.md): A price far below the log's widens the loss budget (open)
 - [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
-- [noise-pauses-advice](bugs/open/bug-noise-pauses-advice.md): Noise pauses advice that saves little, or delays a pause (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
-- [rare-gaps-give-false-saving](bugs/open/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks give a false saving (open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-from-lagging-disk](bugs/open/bug-recovery-from-lagging-disk.md): A recovery from one disk ignores what only another has (partly open)
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
@@ -154,7 +149,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
-- [stop-within-a-step-is-free](bugs/open/bug-stop-within-a-step-is-free.md): A stop that ends before the next step spends no allowance (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
@@ -535,6 +529,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [control-ignores-unit-in-tag-name](bugs/fixed/supervisor/bug-control-ignores-unit-in-tag-name.md): `control` ignored the unit in a tag's name (control-ignores-unit-in-tag-name)
 - [control-ignores-violation-after-outage](bugs/fixed/supervisor/bug-control-ignores-violation-after-outage.md): A violation started no fallback if `control` had missed the first half of its step (control-ignores-violation-after-outage)
 - [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
+- [cost-spikes-are-clamped](bugs/fixed/supervisor/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spent the loss budget
+- [daily-tariff-pauses-advice](bugs/fixed/supervisor/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff paused good advice
 - [drifting-sensor](bugs/fixed/supervisor/bug-drifting-sensor.md): A drifting sensor gives a false margin
 - [dry-run-with-constant-setpoint](bugs/fixed/supervisor/bug-dry-run-with-constant-setpoint.md): A constant setpoint made a dry run look followed
 - [edited-limits-ignored](bugs/fixed/supervisor/bug-edited-limits-ignored.md): Running advice ignored edited limits (E37)
@@ -547,6 +543,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer
 - [held-long-feed-sums-uneven-steps](bugs/fixed/supervisor/bug-held-long-feed-sums-uneven-steps.md): A held long feed summed rewards over uneven steps
 - [ignored-advice-spends-violation-budget](bugs/fixed/supervisor/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget
+- [irregular-meter-hides-loss](bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hid a loss
 - [late-mount-erases-trial-state](bugs/fixed/supervisor/bug-late-mount-erases-trial-state.md): `control` that started before its disk was mounted overwrote the trial's state
 - [late-mount-gap-ends-fallback](bugs/fixed/supervisor/bug-late-mount-gap-ends-fallback.md): A late data disk and a gap in the rows ended a fallback
 - [late-poll](bugs/fixed/supervisor/bug-late-poll.md): A late poll was recorded as the start of its step (late-poll-backdates-meter)
@@ -561,12 +558,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [live-spreadsheet-days](bugs/fixed/supervisor/bug-live-spreadsheet-days.md): Live spreadsheet days were read as Unix seconds
 - [live-state-lost-on-restart](bugs/fixed/supervisor/bug-live-state-lost-on-restart.md): A restart of live advice lost part of its state
 - [live-wide-rows-not-held](bugs/fixed/supervisor/bug-live-wide-rows-not-held.md): `hold_seconds` did not hold wide live rows
+- [low-price-widens-loss-budget](bugs/fixed/supervisor/bug-low-price-widens-loss-budget.md): A price far below the log's widened the loss budget
 - [many-series-save-per-row](bugs/fixed/supervisor/bug-many-series-save-per-row.md): Every series' step stored the state of all series
 - [minute-feed-invalidates-meter](bugs/fixed/supervisor/bug-minute-feed-invalidates-meter.md): A one-minute feed with a meter that is read once a step had no reward
 - [missed-withdrawal-keeps-trust-region](bugs/fixed/supervisor/bug-missed-withdrawal-keeps-trust-region.md): A missed withdrawal kept the trust region
 - [missing-reading-spends-violation-budget](bugs/fixed/supervisor/bug-missing-reading-spends-violation-budget.md): Blank readings spent the violation budget
 - [new-block-length-misreports-saving](bugs/fixed/supervisor/bug-new-block-length-misreports-saving.md): After a change of `block_hours`, `savings` reported half of the saving
 - [next-tasks-amplitude-stops-advice](bugs/fixed/supervisor/bug-next-tasks-amplitude-stops-advice.md): The next task's trial amplitude stops live advice
+- [noise-pauses-advice](bugs/fixed/supervisor/bug-noise-pauses-advice.md): Noise paused advice that saved little, or delayed a pause
 - [offset-ramp-ignores-base-off-grid](bugs/fixed/supervisor/bug-offset-ramp-ignores-base-off-grid.md): An offset's absolute ramp ignored its base between grid times
 - [old-policy-unsupervised](bugs/fixed/supervisor/bug-old-policy-unsupervised.md): A policy of 0.2.0 acted unsupervised, or was misreported
 - [on-change-setpoint-breaks-ramp](bugs/fixed/supervisor/bug-on-change-setpoint-breaks-ramp.md): A setpoint that is sent on change broke the ramp
@@ -579,6 +578,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-of-a-site-without-a-log](bugs/fixed/supervisor/bug-policy-of-a-site-without-a-log.md): `local` kept the policy of a site whose log was removed
 - [prorated-sub-step-rows-hide-loss](bugs/fixed/supervisor/bug-prorated-sub-step-rows-hide-loss.md): Prorating rows within a step lost rewards, and hid a loss
 - [punctual-row](bugs/fixed/supervisor/bug-punctual-row.md): One punctual row erased a trial's record (punctual-row-erases-trial-record)
+- [rare-gaps-give-false-saving](bugs/fixed/supervisor/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks gave a false saving
 - [recorded-setpoint](bugs/fixed/supervisor/bug-recorded-setpoint.md): A recorded row held another step's setpoint (shadow-records-next-setpoint, K26)
 - [reference-error-hides-loss](bugs/fixed/supervisor/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss
 - [repeated-live-rows-drop-history](bugs/fixed/supervisor/bug-repeated-live-rows-drop-history.md): Repeated live rows discard the history of the lags
@@ -604,6 +604,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
 - [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)
 - [stepwise-meter-hides-loss](bugs/fixed/supervisor/bug-stepwise-meter-hides-loss.md): A meter that is read every 15 minutes made the loss budgets 16 times as large
+- [stop-within-a-step-is-free](bugs/fixed/supervisor/bug-stop-within-a-step-is-free.md): A stop that ended before the next step spent no allowance
 - [supervisor-blind-while-disabled](bugs/fixed/supervisor/bug-supervisor-blind-while-disabled.md): The supervisor saw nothing while `enable` was off
 - [trial-bypassed-safeguards](bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md): A trial bypassed the safeguards
 - [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series

@@ -77,14 +77,14 @@ def advisor(binary, fleet, tmp_path):
         yield process
 
 
-@pytest.mark.parametrize("penalty", [1, pytest.param(100, marks=expect_open_bug("cost-spikes-are-clamped"))])
+@pytest.mark.parametrize("penalty", [1, 30, 100])
 def test_a_daily_cost_spike_under_advice_loses_under_5_percent(plant, advisor, penalty):
     loss = plant.run_days(14, advisor.request_advice, lambda step: penalty * (step % STEPS_PER_DAY == 100))
     if loss > 0.05:
         pytest.fail(f"the loss is {loss:.1%} with penalty {penalty}")
 
 
-@pytest.mark.parametrize("price", [1, pytest.param(0.25, marks=expect_open_bug("low-price-widens-loss-budget"))])
+@pytest.mark.parametrize("price", [1, 0.25])
 def test_harmful_advice_loses_under_5_percent_at_any_price(plant, advisor, price):
     plant.price = price
     loss = plant.run_days(14, advisor.request_advice, lambda _: 0.1)
@@ -92,7 +92,6 @@ def test_harmful_advice_loses_under_5_percent_at_any_price(plant, advisor, price
         pytest.fail(f"the loss is {loss:.1%} with price {price}")
 
 
-@expect_open_bug("rare-gaps-give-false-saving")
 def test_savings_reports_no_saving_for_a_loss_in_rare_unknown_steps(binary, plant, advisor, tmp_path):
     loss = plant.run_days(30, advisor.request_advice, lambda step: 3.0 * (step % 600 < 24), is_penalty_logged=False)
     assert loss > 0
@@ -113,7 +112,6 @@ def test_advice_keeps_a_constraints_edited_bound(plant, advisor, tmp_path):
         pytest.fail(f"{violation_count} steps violate the edited bound, and the loss is {loss:.1%}")
 
 
-@expect_open_bug("stop-within-a-step-is-free")
 def test_stops_within_a_step_stay_within_their_allowance(plant, advisor):
     stop_times = []
 

@@ -32,7 +32,7 @@ A reader who wrote none of the changes compared ec42743 with 88b5b7d. The old te
 
 ## Loosened, with the old bound as an expected failure
 
-A coarse meter's advised fraction went from 0.9 to 0.7, and an unaligned meter's loss from 3% to 5%. [Both are open](../bugs/open/bug-noise-pauses-advice.md).
+A coarse meter's advised fraction went from 0.9 to 0.7, and an unaligned meter's loss from 3% to 5%. [Both are fixed since](../bugs/fixed/supervisor/bug-noise-pauses-advice.md).
 
 ## The fault test
 

@@ -267,8 +267,10 @@ impl Advisor {
         if order == StepOrder::Superseded {
             return Err(Fallback::Declined("a later step has begun".into()));
         }
-        if !row.is_running && order == StepOrder::New {
-            self.apply_event(Event::Stopped { is_confirmed: row.problem.is_none() });
+        let is_confirmed = row.problem.is_none();
+        if !row.is_running && (order == StepOrder::New || is_confirmed && self.state.series[&row.series].accepts_stop())
+        {
+            self.apply_event(Event::Stopped { is_confirmed });
         }
         let result = self.observe_outcome(row, order == StepOrder::New);
         if now.is_some_and(|now| !self.is_current(row, now)) {

@@ -49,6 +49,13 @@ impl Spline {
         features[start + index..][..2].copy_from_slice(&[factor * (1.0 - fraction), factor * fraction]);
     }
 
+    /// Beyond the knots, the many features no longer cancel, and have predicted 30 times the cost.
+    fn limit_extrapolation(&self, observation: &mut [f32]) {
+        let (min, max) = (self.knots[0], self.knots[self.knots.len() - 1]);
+        let (value, margin) = (&mut observation[self.observation_index], 0.2 * (max - min));
+        *value = value.clamp((min - margin) as f32, (max + margin) as f32);
+    }
+
     /// Maps the range of the knots to [-1, 1].
     fn normalize_value(&self, observation: &[f32]) -> f64 {
         let (min, max) = (self.knots[0], self.knots[self.knots.len() - 1]);
@@ -86,9 +93,11 @@ impl Covariates {
     /// Returns the disturbance features, and sigmoids of fixed projections of all disturbances. Those describe
     /// interactions, such as that of a tank's timer with the price.
     pub fn list_extended_features(&self, observation: &[f32]) -> Vec<f64> {
-        let mut features = Vec::with_capacity(256);
-        self.append_disturbance_features(observation, &mut features);
+        let mut observation = observation.to_vec();
         let splines = self.dominant.iter().map(|[fine, _]| fine).chain(&self.others);
+        splines.clone().for_each(|spline| spline.limit_extrapolation(&mut observation));
+        let (observation, mut features) = (&observation[..], Vec::with_capacity(256));
+        self.append_disturbance_features(observation, &mut features);
         let values = std::iter::once(0.5).chain(splines.map(|spline| spline.normalize_value(observation)));
         let mut sums = [0.0; PROJECTION_COUNT];
         values.zip(PROJECTIONS.iter()).for_each(|(value, weights)| add_scaled(&mut sums, weights, value));

@@ -5,9 +5,16 @@ use pessimist_stats::{LeastSquares, compute_quantile};
 
 /// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
 const RELATIVE_PENALTY: f64 = 1e-4;
+/// The same for a detail. Consecutive rows are alike, so a few hours in a new season could otherwise determine it.
+const DETAIL_PENALTY: f64 = 0.1;
 
 /// Returns the coefficients for `examples` of features and a target. Outliers are clipped, so faults hardly move them.
 pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> Vec<f64> {
+    fit_with_details(examples, usize::MAX)
+}
+
+/// [`fit_robustly`], where the features from `detail_index` on are shrunk strongly.
+pub(crate) fn fit_with_details(examples: impl Iterator<Item = (Vec<f64>, f64)>, detail_index: usize) -> Vec<f64> {
     let examples: Vec<_> = examples.collect();
     let Some(feature_count) = examples.first().map(|(features, _)| features.len()).filter(|&count| count > 0) else {
         return Vec::new();
@@ -16,7 +23,11 @@ pub(crate) fn fit_robustly(examples: impl Iterator<Item = (Vec<f64>, f64)>) -> V
     let targets = DVector::from_fn(examples.len(), |row, _| examples[row].1);
     let mut gram = features.transpose() * &features;
     // A feature that is always 0 gets the coefficient 0.
-    gram.set_diagonal(&gram.map_diagonal(|entry| if entry > 0.0 { entry * (1.0 + RELATIVE_PENALTY) } else { 1.0 }));
+    for index in 0..feature_count {
+        let (entry, penalty) =
+            (&mut gram[(index, index)], if index < detail_index { RELATIVE_PENALTY } else { DETAIL_PENALTY });
+        *entry = if *entry > 0.0 { *entry * (1.0 + penalty) } else { 1.0 };
+    }
     let Some(solver) = LeastSquares::factorize_gram(gram) else { return vec![0.0; feature_count] };
     let mut coefficients = DVector::zeros(feature_count);
     for clipped_level in [1.0, 0.9, 0.9, 0.9] {

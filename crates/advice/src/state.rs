@@ -39,6 +39,11 @@ impl SupervisorState {
         match event {
             Event::Terms(terms) => {
                 self.series.values_mut().for_each(|accounts| accounts.apply_event(&self.terms, step_index, event));
+                for name in &terms.loops {
+                    if !self.series.is_empty() && !self.series.contains_key(name) && !self.terms.loops.contains(name) {
+                        self.open_accounts(name, false);
+                    }
+                }
                 return self.terms.clone_from(terms);
             }
             Event::Blocks(blocks) => self.trial = self.complete_trial(Some((**blocks).clone())),
@@ -50,6 +55,18 @@ impl SupervisorState {
         }
     }
 
+    /// Opens the accounts of `name`. Unless it `is_separate`, it may be any running loop under a new name, and takes over
+    /// the largest spending among them.
+    fn open_accounts(&mut self, name: &str, is_separate: bool) {
+        let mut accounts = Accounts::default();
+        let latest_index = self.series.values().filter_map(|other| other.step_index).max();
+        let is_running = |other: &&Accounts| other.step_index.map(|index| index + 1) >= latest_index;
+        for other in self.series.values().filter(|_| !is_separate).filter(is_running) {
+            accounts.merge_spending(other);
+        }
+        self.series.insert(name.into(), accounts);
+    }
+
     /// Returns the series whose spending a step of `series` continues. A name that is new or has had a gap may be that
     /// of the same loop, unless it is declared as a separate one.
     pub(crate) fn find_predecessor(&self, series: &str, step_index: i64) -> Option<&String> {
@@ -59,7 +76,16 @@ impl SupervisorState {
     }
 
     fn prepare_step(&mut self, series: &str, step_index: i64) {
-        let predecessor = self.find_predecessor(series, step_index).and_then(|name| self.series.get(name)).cloned();
+        let predecessor_name = self.find_predecessor(series, step_index).cloned();
+        let has_samples = self.series.get(series).is_some_and(|accounts| accounts.loss.has_samples());
+        let predecessor = predecessor_name.and_then(|name| self.series.get_mut(&name)).map(|accounts| {
+            let copy = accounts.clone();
+            // The samples move on with the loop, unless both series run.
+            if !has_samples && accounts.step_index < Some(step_index) {
+                accounts.loss.discard_samples();
+            }
+            copy
+        });
         self.complete_advice(series);
         if !self.series.contains_key(series) {
             if self.series.len() >= MAX_SERIES_COUNT {
@@ -68,7 +94,7 @@ impl SupervisorState {
                 self.complete_advice(&oldest_name);
                 self.series.remove(&oldest_name);
             }
-            self.series.insert(series.into(), Accounts::default());
+            self.open_accounts(series, self.terms.loops.iter().any(|name| name == series));
         }
         if let Some((accounts, predecessor)) = self.series.get_mut(series).zip(predecessor) {
             accounts.continue_series(&predecessor);

@@ -216,6 +216,10 @@ impl Controller {
     fn check_poll_row(&mut self, step_start: Timestamp, values: &[(&str, f64)]) -> anyhow::Result<Option<String>> {
         let row = self.reader.evaluate_poll(step_start, &self.series, values);
         if !row.is_running {
+            // The plant may run again before the next step.
+            if self.record.get_pending_row().is_some_and(|pending| pending.timestamp == step_start) {
+                self.advisor.preview_row_at(&row, step_start);
+            }
             return Ok(row.problem.or(Some(NOT_RUNNING_REASON.into())));
         }
         let mut constraints = row.constraints.iter().zip(self.reader.get_constraint_bounds());

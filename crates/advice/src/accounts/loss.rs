@@ -1,26 +1,31 @@
 //! The loss against the plant's own controller, in hours of the plant's mean cost.
 //!
-//! The cost reference only reduces noise. Its *level*, the mean relative residual under the own controller, is measured
-//! in each baseline block. Advised hours are first charged against the level of the block before them. The block after
-//! them settles that charge, with a level that moves from the one to the other.
+//! The cost reference only reduces noise. Up to the latest baseline block, advice is charged the [`Smoother`]'s estimate,
+//! which later blocks revise. Since that block, it is charged every rise of the cost, until the next block shows the
+//! cause. So a suspected loss costs a baseline block, and only a measured one a long pause.
+
+use std::collections::VecDeque;
+use std::f64::consts::TAU;
 
 use serde::{Deserialize, Serialize};
 
-use super::Terms;
+use super::smoother::{self, Sample, Smoother};
+use super::{Reward, Terms};
 use crate::calibration::Residual;
+use crate::regression::add_scaled;
 use crate::settings::HOURS_PER_DAY;
 use crate::trial::{GROUP_BLOCK_COUNT, OPENING_BLOCK_COUNT};
 
 /// 1.5% of 14 days, and the fraction of the cost by which it refills.
 const CAPACITY: f64 = 5.0;
 const REFILL_RATE: f64 = 0.01;
+/// The longest pause for the fortnight's budget is 15 days.
+const MAX_DEBT: f64 = 1.5 * CAPACITY;
 /// 0.3% of a year.
 const YEARLY_CAPACITY: f64 = 26.0;
 const YEARLY_REFILL_RATE: f64 = 0.002;
 /// Above this fraction of the capacity nothing grows, and a spent budget stays spent.
 const RESUME_FRACTION: f64 = 0.8;
-/// The standard deviation by which the level is expected to move in a day, beside the log's.
-const MIN_DAILY_DRIFT: f64 = 0.02;
 /// A trial pauses for this long after the own controller's cost was far from its level.
 const UNRELIABLE_HOURS: f64 = 6.0;
 /// The smallest losses of an hour that shrink the trust region, and that return control.
@@ -38,67 +43,85 @@ struct Debts {
     recent_loss: f64,
 }
 
-/// Sums over consecutive measured steps. All are in hours of the mean cost, but for the durations.
+/// Sums over the steps of one [`Sample`], in hours of the mean cost but for the durations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Charge {
     hours: f64,
+    /// In which advice may have affected the plant.
     advised_hours: f64,
-    /// Against the earlier level.
-    loss: f64,
-    /// The predicted cost, by which a change of the level scales, and the cost to which a loss is relative.
-    weight: f64,
-    #[serde(default)]
     cost: f64,
+    /// Including a spike, unlike the sample's.
+    residual: f64,
+    /// The actual cost as a fraction of the predicted one, up to 1. The budgets are fractions of the actual cost.
+    price_factor: f64,
     expected_loss: f64,
     noise_allowance: f64,
+    /// The fortnight's and the year's debt that another series or journal has handed over.
+    inherited_debts: Option<[f64; 2]>,
 }
 
-impl Debts {
-    fn add_charge(&mut self, charge: &Charge, level_change: f64) {
-        let loss = charge.loss - level_change * charge.weight;
-        let amount = loss + charge.expected_loss;
-        self.fortnight += amount - charge.noise_allowance - REFILL_RATE * charge.hours;
-        self.fortnight = self.fortnight.clamp(0.0, CAPACITY / RESUME_FRACTION);
-        self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).max(-YEARLY_CAPACITY);
-        if charge.cost > 0.0 {
-            self.recent_loss += charge.advised_hours / RECENT_HOURS * (loss / charge.cost - self.recent_loss);
-        }
+impl Charge {
+    /// One wrong reading must not spend the year's budget. A spike of gain is never credited.
+    fn get_spike(&self, sample: &Sample) -> f64 {
+        (self.residual - sample.residual).clamp(0.0, 0.75 * YEARLY_CAPACITY)
     }
 }
 
-/// A Kalman filter for the level's change since it was last settled. Where the reference is precise, one baseline block
-/// decides. With a coarse meter, earlier blocks keep a part of their weight.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct LevelChange {
-    mean: f64,
-    variance: f64,
-    /// The own controller's steps since the plant settled.
-    step_count: usize,
+impl Debts {
+    fn add_charge(&mut self, charge: &Charge, loss: f64) {
+        if let Some([fortnight, year]) = charge.inherited_debts {
+            (self.fortnight, self.year) = (self.fortnight.max(fortnight), self.year.max(year));
+        }
+        let loss = f64::from(charge.advised_hours > 0.0) * loss;
+        let amount = loss + charge.price_factor * charge.expected_loss;
+        self.fortnight += amount / charge.price_factor - charge.noise_allowance - REFILL_RATE * charge.hours;
+        self.fortnight = self.fortnight.clamp(0.0, MAX_DEBT);
+        self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).max(-YEARLY_CAPACITY);
+        let weight = (charge.hours / RECENT_HOURS).min(1.0);
+        self.recent_loss += weight * (loss / charge.cost - charge.advised_hours / charge.hours * self.recent_loss);
+    }
+
+    fn exceeds_capacity(&self, fraction: f64) -> bool {
+        self.year > YEARLY_CAPACITY - (1.0 - fraction) * CAPACITY || self.fortnight > fraction * CAPACITY
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LossAccount {
-    /// Of the latest baseline block, under the current reference. Before the first, the log's newest rows stand in.
-    level: Option<f64>,
-    level_change: LevelChange,
-    /// As of the latest baseline block, and with `open_charges`.
-    settled: Debts,
+    smoother: Smoother,
+    /// One for each of the smoother's samples.
+    charges: VecDeque<Charge>,
+    /// The steps since the latest of them, which ended with the step `sampled_step_index`.
+    next_sample: Sample,
+    next_charge: Charge,
+    sampled_step_index: Option<i64>,
+    /// Before the first of `charges`, as of the latest baseline block, and now.
+    expired: Debts,
+    measured: Debts,
     debts: Debts,
-    /// One for each hour since that block.
-    open_charges: Vec<Charge>,
+    /// Whether `measured` exceeds a budget, and whether `debts` has done so since that block.
     is_spent: bool,
+    is_loss_suspected: bool,
+    /// Until a baseline block has measured the level under the current reference, the log's newest rows stand in.
+    has_measured_level: bool,
+    /// The own controller's steps since the plant settled, and the advised hours since they were last enough.
+    own_step_count: usize,
+    unmeasured_hours: f64,
     /// How often a baseline block has confirmed that the budget is spent.
     pub confirmed_loss_count: usize,
-    /// How often a baseline block has settled charges, and whether the latest showed a higher price instead of a loss.
-    #[serde(default)]
+    /// How often a baseline block has followed advice, and whether the latest showed a higher price instead of a loss.
     pub settlement_count: usize,
-    #[serde(default)]
     pub has_price_risen: bool,
     /// A moving average of the relative gain that the nights expected.
     expected_gain: f64,
     /// Moving averages of the relative loss.
     hourly_loss: f64,
     daily_loss: f64,
+    /// Moving averages of the actual cost's magnitude, the predicted one's, and twice the mean cost, above which
+    /// a prediction is more probably wrong than the price low.
+    daily_costs: [f64; 3],
+    /// A moving average of whether advice acts. It lags as the plant does.
+    settled_share: f64,
     /// The hours for which the reference still counts as too poor to detect a loss.
     unreliable_hours: f64,
 }
@@ -117,149 +140,226 @@ pub(crate) struct LossTrend {
 impl LossAccount {
     /// Starts from the debts of a supervisor that kept no journal. Its credit is not carried over.
     pub fn from_debts(fortnight: f64, year: f64, is_spent: bool) -> Self {
-        let debts = Debts { fortnight, year: year.max(0.0), recent_loss: 0.0 };
-        Self { settled: debts, debts, is_spent, ..Self::default() }
+        let debts = Debts { fortnight, year: year.max(0.0), ..Debts::default() };
+        Self { expired: debts, measured: debts, debts, is_spent, ..Self::default() }
     }
 
-    pub fn get_level(&self, terms: &Terms) -> f64 {
-        self.level.unwrap_or(terms.reference.bias)
+    fn get_levels(&self, terms: &Terms) -> [f64; 2] {
+        let levels = [smoother::LEVEL, smoother::OFFSET].map(|index| self.smoother.baseline[index]);
+        if self.has_measured_level { levels } else { [terms.reference.bias, 0.0] }
+    }
+
+    fn get_level(&self, terms: &Terms) -> f64 {
+        self.get_levels(terms)[0]
     }
 
     /// Returns an hour's loss from which the trust region shrinks, and that from which control returns. Each is a
     /// multiple of the reference's hourly error, and at least a fraction of the cost. A higher price scales both.
-    fn get_thresholds(&self, terms: &Terms) -> [f64; 2] {
-        [(4.0, MIN_WARNING_LOSS), (5.0, MIN_ALARM_LOSS)].map(|(factor, min_loss): (f64, f64)| {
-            (1.0 + self.get_level(terms).max(0.0)) * min_loss.max(factor * terms.reference.hourly_error)
-        })
+    fn get_thresholds(&self, terms: &Terms, min_error: f64) -> [f64; 2] {
+        let error = terms.reference.hourly_error.max(min_error);
+        [(4.0, MIN_WARNING_LOSS), (5.0, MIN_ALARM_LOSS)]
+            .map(|(factor, min_loss): (f64, f64)| (1.0 + self.get_level(terms).max(0.0)) * min_loss.max(factor * error))
     }
 
-    /// Accounts for one step, whose `residual` must be finite. Returns whether it is a sudden loss under advice.
-    pub fn add_step(
-        &mut self,
-        terms: &Terms,
-        residual: Residual,
-        interval_step_count: usize,
-        is_charged: bool,
-    ) -> bool {
-        /// Where the predicted cost is near 0, the reference's error is not proportional to it.
-        const MIN_LEVEL_WEIGHT: f64 = 0.5;
-        let residual = Residual { bias_weight: residual.bias_weight.max(MIN_LEVEL_WEIGHT), ..residual };
-        let Residual { relative_loss, relative_cost, bias_weight } = residual;
-        let (step_hours, level, [_, alarm_loss]) =
-            (terms.get_step_hours(), self.get_level(terms), self.get_thresholds(terms));
-        // One wrong meter reading must not spend the budget. A real loss of this size returns control at once.
-        let reading_hours = step_hours * interval_step_count.max(terms.reference.window_step_count) as f64;
-        let limit = 2.0 * alarm_loss / reading_hours.min(1.0);
-        let loss = (relative_loss - bias_weight * level).clamp(-limit, limit);
-        self.hourly_loss += step_hours * (loss - self.hourly_loss);
+    fn get_price_factor(&self) -> f64 {
+        const MIN_PRICE_FACTOR: f64 = 0.05;
+        let [actual, predicted, limit] = self.daily_costs;
+        if actual < predicted.min(limit) { (actual / predicted.min(limit)).max(MIN_PRICE_FACTOR) } else { 1.0 }
+    }
+
+    /// Accounts for the step `step_index`, whose residual must be finite. Returns whether it is a sudden loss under advice.
+    pub fn add_step(&mut self, terms: &Terms, step_index: i64, reward: &Reward) -> bool {
+        /// A baseline block has half a block of settled steps, of which a few may lack a reward.
+        const MIN_BASELINE_FRACTION: f64 = 0.8;
+        const SAMPLES_PER_BLOCK: f64 = 5.0;
+        let &Reward { residual, interval_step_count, is_charged, .. } = reward;
+        let (hours, [_, alarm_loss]) =
+            (terms.get_step_hours(), self.get_thresholds(terms, self.smoother.get_reading_deviation()));
+        let step = self.describe_step(terms, step_index, reward);
+        let mut baseline = smoother::Vector::default();
+        baseline[smoother::DAILY..].copy_from_slice(&self.smoother.baseline[smoother::DAILY..]);
+        baseline[smoother::LEVEL..smoother::ERROR].copy_from_slice(&self.get_levels(terms));
+        // Until its sample ends, a step that may be a wrong reading counts only as far as it returns control.
+        let reading_hours = hours * interval_step_count.max(terms.reference.window_step_count) as f64;
+        let (cost, limit) = (residual.relative_cost * hours, 2.0 * alarm_loss / reading_hours.min(1.0));
+        let loss = ((step.residual - step.predict_baseline(&baseline)) / cost).clamp(-limit, limit);
+        self.hourly_loss += hours * (loss - self.hourly_loss);
         self.daily_loss += terms.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
-        self.unreliable_hours = (self.unreliable_hours - step_hours).max(0.0);
+        self.unreliable_hours = match !is_charged && self.hourly_loss.abs() > self.get_thresholds(terms, 0.0)[1] {
+            true => UNRELIABLE_HOURS,
+            false => (self.unreliable_hours - hours).max(0.0),
+        };
+        let is_alarm = is_charged && self.hourly_loss > alarm_loss;
 
-        let cost = relative_cost * step_hours;
-        let daily_variance = (0.5 * terms.reference.daily_error).powi(2) + MIN_DAILY_DRIFT.powi(2);
-        self.level_change.variance += daily_variance * step_hours / HOURS_PER_DAY;
-        if is_charged {
-            self.level_change.step_count = 0;
-            self.charge_advised_step(terms, cost * loss, cost * bias_weight, cost);
-        } else {
-            if self.hourly_loss.abs() > alarm_loss {
-                self.unreliable_hours = UNRELIABLE_HOURS;
-            }
-            self.add_charge(Charge { hours: step_hours, ..Charge::default() });
-            self.measure_level(terms, loss, residual);
+        let predicted_cost = residual.relative_prediction * cost;
+        for (mean, value) in
+            self.daily_costs.iter_mut().zip([predicted_cost + step.residual, predicted_cost, 2.0 * hours])
+        {
+            *mean += terms.compute_gain(HOURS_PER_DAY) * (value.abs() - *mean);
         }
-        self.is_spent = self.exceeds_capacity();
-        is_charged && self.hourly_loss > alarm_loss
+        let charge = self.create_charge(terms, cost, is_charged);
+        self.debts.add_charge(&charge, cost * loss);
+        self.unmeasured_hours += charge.advised_hours;
+        self.own_step_count = if is_charged { 0 } else { self.own_step_count + 1 };
+        let (sample, sum) = (&mut self.next_sample, &mut self.next_charge);
+        add_scaled(&mut sample.loadings, &step.loadings, 1.0);
+        sample.has_baseline &= reward.later_step_count + 1 < interval_step_count;
+        sample.has_baseline |= self.own_step_count as f64 >= MIN_BASELINE_FRACTION * terms.settling_step_count as f64;
+        (sum.hours, sum.advised_hours) = (sum.hours + hours, sum.advised_hours + charge.advised_hours);
+        (sum.cost, sum.residual) = (sum.cost + cost, sum.residual + step.residual);
+        sum.expected_loss += charge.expected_loss;
+        sum.noise_allowance += charge.noise_allowance;
+        // A sample ends with an update of the meter.
+        let sample_hours = (terms.get_block_hours() / SAMPLES_PER_BLOCK).max(1.0);
+        let is_due = sum.hours > sample_hours - hours / 2.0 || sample.has_baseline && self.unmeasured_hours > 0.0;
+        if is_due && reward.later_step_count == 0 {
+            self.complete_sample(terms, step_index);
+        }
+        self.is_loss_suspected |= is_charged && self.debts.exceeds_capacity(1.0);
+        is_alarm
     }
 
-    fn exceeds_capacity(&self) -> bool {
-        let capacity = if self.is_spent { RESUME_FRACTION * CAPACITY } else { CAPACITY };
-        self.debts.year > YEARLY_CAPACITY || self.debts.fortnight > capacity
+    fn describe_step(&mut self, terms: &Terms, step_index: i64, reward: &Reward) -> Sample {
+        /// The time constants within which a plant has settled.
+        const SETTLING_FACTOR: f64 = 3.0;
+        let Residual { relative_loss, relative_cost, relative_prediction } = reward.residual;
+        let (cost, share) = (relative_cost * terms.get_step_hours(), f64::from(reward.was_advised));
+        self.settled_share += SETTLING_FACTOR / terms.settling_step_count as f64 * (share - self.settled_share);
+        let mut loadings = smoother::Vector::default();
+        loadings[smoother::EFFECT] = share;
+        loadings[smoother::SWITCH] = f64::from(reward.is_charged) * (share - self.settled_share);
+        loadings[smoother::SWITCH_NOISE] = loadings[smoother::SWITCH].abs();
+        loadings[smoother::ADVICE_ERROR] = reward.is_charged.into();
+        let weight = relative_prediction.abs();
+        (loadings[smoother::LEVEL], loadings[smoother::OFFSET]) = (weight, 1.0 - weight);
+        (loadings[smoother::ERROR], loadings[smoother::NOISE]) = (1.0, 1.0);
+        let angle = TAU * (step_index as f64 * terms.step_microseconds as f64 / 86_400e6).fract();
+        let pattern = [relative_cost.recip() - 1.0, angle.cos(), angle.sin()].map(|value| share * value);
+        loadings[smoother::EFFECT_PATTERN..smoother::LEVEL].copy_from_slice(&pattern);
+        // The harmonics of a tariff's steps fall with their order.
+        for (pair, order) in loadings[smoother::DAILY..].chunks_mut(2).zip((1..).map(f64::from)) {
+            pair.copy_from_slice(&<[f64; 2]>::from((order * angle).sin_cos()).map(|value| weight * value / order));
+        }
+        Sample { residual: cost * relative_loss, loadings: loadings.map(|loading| cost * loading), ..Sample::default() }
     }
 
     /// An expected loss is charged beside the measured one, which noise may hide.
-    fn charge_advised_step(&mut self, terms: &Terms, loss: f64, weight: f64, cost: f64) {
+    fn create_charge(&self, terms: &Terms, cost: f64, is_charged: bool) -> Charge {
         /// The relative loss that may be taken for noise while the nights expect a gain.
         const MAX_NOISE_ALLOWANCE: f64 = 0.03;
-        /// A lower level is more often an error of the reference than a price.
-        const MIN_PRICE_FACTOR: f64 = 0.7;
         let (hours, trend) = (terms.get_step_hours(), self.assess_trend(terms));
-        let allowance = f64::from(trend.has_gain) * terms.reference.daily_error.min(self.expected_gain);
-        // The budgets are fractions of the actual cost where that is below the reference's.
-        let scale = (1.0 + self.get_level(terms)).clamp(MIN_PRICE_FACTOR, 1.0).recip();
-        self.add_charge(Charge {
+        let allowance = f64::from(is_charged && trend.has_gain) * terms.reference.daily_error.min(self.expected_gain);
+        let advised_hours = f64::from(is_charged) * hours;
+        Charge {
             hours,
-            advised_hours: hours,
-            loss: scale * loss,
-            weight: scale * weight,
-            cost: scale * cost,
-            expected_loss: trend.expected_loss * hours,
+            advised_hours,
+            cost,
+            price_factor: self.get_price_factor(),
+            expected_loss: trend.expected_loss * advised_hours,
             noise_allowance: cost * allowance.clamp(0.0, MAX_NOISE_ALLOWANCE),
-        });
-    }
-
-    fn add_charge(&mut self, charge: Charge) {
-        self.debts.add_charge(&charge, 0.0);
-        match self.open_charges.last_mut() {
-            None if charge.advised_hours == 0.0 => self.settled = self.debts,
-            Some(sum) if sum.hours < 1.0 - charge.hours / 2.0 => {
-                sum.hours += charge.hours;
-                sum.advised_hours += charge.advised_hours;
-                sum.loss += charge.loss;
-                sum.weight += charge.weight;
-                sum.cost += charge.cost;
-                sum.expected_loss += charge.expected_loss;
-                sum.noise_allowance += charge.noise_allowance;
-            }
-            _ => self.open_charges.push(charge),
+            ..Charge::default()
         }
     }
 
-    /// Takes the `loss` of a step of the own controller. Enough of those settle the open charges.
-    fn measure_level(&mut self, terms: &Terms, loss: f64, Residual { relative_cost, bias_weight, .. }: Residual) {
-        /// A baseline block has half a block of settled steps, of which a few may lack a reward.
-        const MIN_SAMPLE_FRACTION: f64 = 0.8;
-        /// The reference's errors last for hours, so those steps' mean has its hourly error, and at least this.
-        const MIN_SAMPLE_ERROR: f64 = 0.02;
-        /// One block is noisy, so a spent budget counts as confirmed only after a pause of this many samples, or a day.
-        const CONFIRMATION_SAMPLE_COUNT: usize = 6;
-        let LevelChange { mean, variance, step_count } = &mut self.level_change;
-        // What looked like a new effect of the advice may be a new price.
-        if *step_count == 0 {
-            *variance += (self.daily_loss - self.settled.recent_loss).powi(2);
+    /// Hands the latest steps to the smoother, and charges all of its samples again.
+    fn complete_sample(&mut self, terms: &Terms, step_index: i64) {
+        let mut sample = std::mem::take(&mut self.next_sample);
+        let charge = Charge { price_factor: self.get_price_factor(), ..std::mem::take(&mut self.next_charge) };
+        let elapsed_hours = self.sampled_step_index.replace(step_index).map(|index| step_index - index);
+        let elapsed_hours = elapsed_hours.map_or(f64::MAX, |step_count| step_count as f64 * terms.get_step_hours());
+        sample.elapsed_hours = elapsed_hours.max(charge.hours).min(smoother::MAX_GAP_HOURS);
+        let previous = self.smoother.samples.back();
+        let sign = previous.map_or(1.0, |previous| -previous.loadings[smoother::READING]);
+        (sample.loadings[smoother::READING], sample.loadings[smoother::READING + 1]) = (sign, -sign);
+        sample.loadings[smoother::NOISE] /= charge.hours.sqrt();
+        if previous.is_none() {
+            sample.conversion = Some([terms.reference.bias, 0.0]);
         }
-        let error = terms.reference.hourly_error.max(MIN_SAMPLE_ERROR);
-        let step_variance = error.powi(2) * terms.settling_step_count as f64 / relative_cost;
-        let gain = *variance * bias_weight / (*variance * bias_weight.powi(2) + step_variance);
-        *mean += gain * (loss - bias_weight * *mean);
-        (*variance, *step_count) = (*variance * (1.0 - gain * bias_weight), *step_count + 1);
-        let (change, step_count) = (*mean, *step_count);
-        let min_step_count = (MIN_SAMPLE_FRACTION * terms.settling_step_count as f64) as usize;
-        if step_count < min_step_count || !self.open_charges.is_empty() && !step_count.is_multiple_of(min_step_count) {
-            return;
+        let (has_baseline, earlier_level) = (sample.has_baseline, self.get_level(terms));
+        self.smoother.samples.push_back(sample);
+        self.charges.push_back(charge);
+        self.clip_spikes(terms);
+
+        let estimates = self.smoother.estimate_losses(&terms.reference, charge.price_factor);
+        let measured_count =
+            self.smoother.samples.iter().rposition(|sample| sample.has_baseline).map_or(0, |index| index + 1);
+        let (mut first_debts, samples, spike_share) =
+            (self.expired, self.smoother.samples.iter(), self.compute_spike_share());
+        (self.measured, self.debts) = (self.expired, self.expired);
+        for (index, ((sample, charge), estimate)) in samples.zip(&self.charges).zip(estimates).enumerate() {
+            let loss = if index < measured_count { estimate.posterior } else { estimate.provisional };
+            self.debts.add_charge(charge, loss + spike_share * charge.get_spike(sample));
+            first_debts = if index == 0 { self.debts } else { first_debts };
+            self.measured = if index < measured_count { self.debts } else { self.measured };
         }
-        if !self.open_charges.is_empty() {
-            self.debts = self.settled;
-            for (charge, fraction) in self.open_charges.iter().zip(interpolate_change(&self.open_charges, change)) {
-                self.debts.add_charge(charge, fraction * change);
-            }
-            if self.exceeds_capacity() && step_count < CONFIRMATION_SAMPLE_COUNT * min_step_count {
-                return;
-            }
-            self.confirmed_loss_count += usize::from(self.exceeds_capacity());
+        if self.smoother.remove_expired_sample() {
+            self.expired = first_debts;
+            self.charges.pop_front();
+        }
+        if has_baseline {
+            self.settle_budgets(terms, earlier_level);
+        }
+    }
+
+    /// Hides from the smoother how far each of the two latest samples lies outside its neighbors, unless that is noise.
+    fn clip_spikes(&mut self, terms: &Terms) {
+        let [_, alarm_loss] = self.get_thresholds(terms, 0.0);
+        let margin = (self.get_price_factor() * alarm_loss).max(4.0 * self.smoother.get_hourly_deviation());
+        let samples = &mut self.smoother.samples;
+        for index in samples.len().saturating_sub(2)..samples.len() {
+            let earlier = index.checked_sub(1).map(|index| samples[index].residual / self.charges[index].cost);
+            let earlier = earlier.unwrap_or(terms.reference.bias);
+            let later = self.charges.get(index + 1).map_or(earlier, |charge| charge.residual / charge.cost);
+            let Charge { residual, cost, hours, .. } = self.charges[index];
+            let clipped = residual.clamp(cost * earlier.min(later), cost * earlier.max(later));
+            let is_spike = (residual - clipped).abs() > cost * margin / hours.min(1.0);
+            samples[index].residual = if is_spike { clipped } else { residual };
+        }
+    }
+
+    /// Returns the fraction of the spikes under advice that those of the own controller do not explain.
+    fn compute_spike_share(&self) -> f64 {
+        /// The own controller's few hours give only a rough rate.
+        const RATE_FACTOR: f64 = 2.0;
+        let mut sums = [[0.0, f64::MIN_POSITIVE]; 2];
+        for (sample, charge) in self.smoother.samples.iter().zip(&self.charges) {
+            add_scaled(
+                &mut sums[usize::from(charge.advised_hours > 0.0)],
+                &[charge.get_spike(sample), charge.hours],
+                1.0,
+            );
+        }
+        let [own_rate, advised_rate] = sums.map(|[spike, hours]| spike / hours);
+        if advised_rate > RATE_FACTOR * own_rate { 1.0 - RATE_FACTOR * own_rate / advised_rate } else { 0.0 }
+    }
+
+    /// Follows a sample that has measured the level.
+    fn settle_budgets(&mut self, terms: &Terms, earlier_level: f64) {
+        let was_spent = self.is_spent;
+        self.is_spent = self.measured.exceeds_capacity(if self.is_spent() { RESUME_FRACTION } else { 1.0 });
+        self.confirmed_loss_count += usize::from(self.is_spent && !was_spent);
+        (self.is_loss_suspected, self.has_measured_level) = (false, true);
+        let change = self.get_level(terms) - earlier_level;
+        self.hourly_loss -= change;
+        if std::mem::take(&mut self.unmeasured_hours) > 0.0 {
             self.settlement_count += 1;
-            self.has_price_risen = change > MIN_WARNING_LOSS && self.debts.recent_loss < 0.0;
-            (self.settled, self.open_charges) = (self.debts, Vec::new());
-            (self.hourly_loss, self.daily_loss) = (self.hourly_loss - change, self.debts.recent_loss);
+            self.has_price_risen = change > MIN_WARNING_LOSS && self.measured.recent_loss < 0.25 * change;
+            self.daily_loss = self.measured.recent_loss;
         }
-        (self.level, self.level_change.mean) = (Some(self.get_level(terms) + change), 0.0);
     }
 
     /// Converts the level to another reference, under which a level `b` is `offset + scale * b`. Without a
     /// `conversion`, it must be measured again.
-    pub fn convert_level(&mut self, conversion: Option<[f64; 2]>) {
-        self.level = self.level.zip(conversion).map(|(level, [offset, scale])| offset + scale * level);
-        self.level_change.mean *= conversion.map_or(0.0, |[_, scale]| scale);
+    pub fn convert_level(&mut self, terms: &Terms, step_index: i64, conversion: Option<[f64; 2]>) {
+        if self.next_charge.hours > 0.0 {
+            self.complete_sample(terms, step_index - 1);
+        }
+        self.has_measured_level &= conversion.is_some();
+        let [offset, scale] = conversion.filter(|_| self.has_measured_level).unwrap_or([terms.reference.bias, 0.0]);
+        let [earlier_offset, earlier_scale] = self.next_sample.conversion.unwrap_or([0.0, 1.0]);
+        self.next_sample.conversion = Some([offset + scale * earlier_offset, scale * earlier_scale]);
+        self.smoother.baseline[smoother::LEVEL..smoother::ERROR].iter_mut().for_each(|level| *level *= scale);
+        self.smoother.baseline[smoother::LEVEL] += offset;
     }
 
     pub fn add_expected_gain(&mut self, terms: &Terms, relative_gain: f64) {
@@ -273,7 +373,7 @@ impl LossAccount {
         const LOSS_SEVERITY: f64 = 3.0;
         const MIN_LOSS_SEVERITY: f64 = 0.03;
         // A change of the price looks like a loss or a gain until the next baseline block, so both must agree.
-        let [settled_loss, latest_loss] = [self.settled, self.debts].map(|debts| debts.recent_loss);
+        let [settled_loss, latest_loss] = [self.measured, self.debts].map(|debts| debts.recent_loss);
         let (measured_loss, measured_gain) = (settled_loss.min(latest_loss), -settled_loss.max(latest_loss));
         let is_gain_clear = measured_gain > MIN_CLEAR_GAIN + terms.reference.daily_error;
         let expected_loss = f64::from(!is_gain_clear) * (-self.expected_gain).max(0.0);
@@ -281,7 +381,7 @@ impl LossAccount {
         let has_loss = evident_loss > YEARLY_REFILL_RATE;
         let has_gain = !has_loss && (self.expected_gain > YEARLY_REFILL_RATE || measured_gain > 0.0);
         // Against the day's level, since a saving would hide the first signs of unmet demand.
-        let [warning_loss, _] = self.get_thresholds(terms);
+        let [warning_loss, _] = self.get_thresholds(terms, 0.0);
         let mut severity = (self.hourly_loss - self.daily_loss - warning_loss) / (2.0 * warning_loss);
         if has_loss || (measured_loss > 0.0 && !has_gain) {
             severity = severity.max(MIN_LOSS_SEVERITY).max(LOSS_SEVERITY * evident_loss);
@@ -291,67 +391,47 @@ impl LossAccount {
     }
 
     pub fn has_clear_saving(&self) -> bool {
-        self.settled.year < -0.5 * YEARLY_CAPACITY && self.debts.fortnight < (1.0 - RESUME_FRACTION) * CAPACITY
+        self.measured.year < -0.5 * YEARLY_CAPACITY && self.debts.fortnight < (1.0 - RESUME_FRACTION) * CAPACITY
     }
 
     pub fn is_spent(&self) -> bool {
-        self.is_spent
+        self.is_spent || self.is_loss_suspected
     }
 
-    pub fn is_reference_unreliable(&self) -> bool {
-        self.unreliable_hours > 0.0
+    /// Exploration also needs the own controller's recent cost to be near its level.
+    pub fn is_reference_unreliable(&self, has_exploration: bool) -> bool {
+        /// Under errors as large as the cost, a loss of a quarter takes months to show.
+        const MAX_ERROR: f64 = 1.0;
+        has_exploration && self.unreliable_hours > 0.0 || self.smoother.get_error_deviation() > MAX_ERROR
     }
 
     /// Returns whether advice has lasted longer than any schedule allows, because no baseline block could be measured.
     /// The log's level lasts only for the opening blocks, since the plant may have changed.
     pub fn is_baseline_overdue(&self, terms: &Terms) -> bool {
-        let block_count = if self.level.is_some() { 4 * GROUP_BLOCK_COUNT - 1 } else { OPENING_BLOCK_COUNT };
-        let max_hours = block_count as f64 * 2.0 * terms.settling_step_count as f64 * terms.get_step_hours();
-        self.open_charges.iter().map(|charge| charge.advised_hours).sum::<f64>() > max_hours
+        let block_count = if self.has_measured_level { 4 * GROUP_BLOCK_COUNT - 1 } else { OPENING_BLOCK_COUNT };
+        self.unmeasured_hours > block_count as f64 * terms.get_block_hours()
+    }
+
+    pub fn has_samples(&self) -> bool {
+        !self.charges.is_empty()
+    }
+
+    /// Makes the debts final, so that an idle series takes little space.
+    pub fn discard_samples(&mut self) {
+        let Self { debts, is_spent, is_loss_suspected, confirmed_loss_count, .. } = *self;
+        let (expired, measured) = (debts, debts);
+        *self = Self { expired, measured, debts, is_spent, is_loss_suspected, confirmed_loss_count, ..Self::default() };
     }
 
     /// Takes the larger of each debt.
     pub fn merge_debts(&mut self, other: &Self) {
-        let [fortnight, year] = [other.debts.fortnight - self.debts.fortnight, other.debts.year - self.debts.year];
-        for debts in [&mut self.settled, &mut self.debts] {
-            (debts.fortnight, debts.year) = (debts.fortnight + fortnight.max(0.0), debts.year + year.max(0.0));
+        let Debts { fortnight, year, .. } = other.debts;
+        if fortnight > self.debts.fortnight || year > self.debts.year {
+            (self.debts.fortnight, self.debts.year) = (self.debts.fortnight.max(fortnight), self.debts.year.max(year));
+            let earlier = self.next_charge.inherited_debts.unwrap_or([fortnight, year]);
+            self.next_charge.inherited_debts = Some([earlier[0].max(fortnight), earlier[1].max(year)]);
         }
         self.is_spent |= other.is_spent;
+        self.is_loss_suspected |= other.is_loss_suspected;
     }
-}
-
-/// Returns, for each of `charges`, the fraction of the level's `change` that had occurred by then.
-///
-/// The level may have drifted, or jumped in any hour, as with a new price. The result is the mean of these paths,
-/// weighted by how well each explains the losses beside a constant effect of the advice. It is linear if the losses
-/// favor none.
-fn interpolate_change(charges: &[Charge], change: f64) -> Vec<f64> {
-    /// The reference's errors are independent about this many hours apart.
-    const CORRELATION_HOURS: f64 = 6.0;
-    let count = charges.len();
-    // Path `count + 1` is the drift. Any other jumps before the charge with its index.
-    let get_fraction = |path: usize, index: usize| match path > count {
-        true => (index as f64 + 0.5) / count as f64,
-        false => f64::from(index >= path),
-    };
-    let compute_variance = |path: usize| {
-        let mut sums = [f64::MIN_POSITIVE, 0.0, 0.0];
-        for (index, charge) in charges.iter().enumerate().filter(|(_, charge)| charge.cost > 0.0) {
-            let effect = (charge.loss - change * get_fraction(path, index) * charge.weight) / charge.cost;
-            sums = [0, 1, 2].map(|power| sums[power] + charge.cost * effect.powi(power as i32));
-        }
-        (sums[2] / sums[0] - (sums[1] / sums[0]).powi(2)).max(1e-12)
-    };
-    let variances: Vec<_> = (0..count + 2).map(compute_variance).collect();
-    let min_variance = variances.iter().copied().fold(f64::MAX, f64::min);
-    let weigh_path = |(path, variance): (usize, &f64)| {
-        let prior = if path > count { 1.0 } else { 1.0 / (count + 1) as f64 };
-        prior * (min_variance / variance).powf(0.5 * count as f64 / CORRELATION_HOURS)
-    };
-    let weights: Vec<_> = variances.iter().enumerate().map(weigh_path).collect();
-    let total_weight: f64 = weights.iter().sum();
-    let average_paths = |index: usize| {
-        weights.iter().enumerate().map(|(path, weight)| weight * get_fraction(path, index)).sum::<f64>() / total_weight
-    };
-    (0..count).map(average_paths).collect()
 }

@@ -3,6 +3,7 @@
 
 mod allowances;
 mod loss;
+mod smoother;
 mod terms;
 
 pub(crate) use allowances::Allowance;
@@ -31,19 +32,41 @@ pub(crate) enum Event {
     /// The record's step begins.
     Step,
     /// The plant is not running or, unless `is_confirmed`, a sensor's fault may hide that it is.
-    Stopped { is_confirmed: bool },
+    Stopped {
+        is_confirmed: bool,
+    },
     /// A row of the record's step violates a constraint, or cannot evaluate it.
-    Violation { allowance: Allowance, cause: String, fallback_step_count: usize },
-    /// The residual of an earlier step. It is the mean over an interval of steps if the meter is slow.
-    Reward { residual: Residual, interval_step_count: usize, is_charged: bool },
+    Violation {
+        allowance: Allowance,
+        cause: String,
+        fallback_step_count: usize,
+    },
+    Reward(Reward),
     /// The reward of an earlier step will stay unknown.
-    UnknownReward { was_advised: bool },
+    UnknownReward {
+        was_advised: bool,
+    },
     /// Another cost reference applies from now on. See [`LossAccount::convert_level`].
-    Reference { id: u64, conversion: Option<[f64; 2]> },
+    Reference {
+        id: u64,
+        conversion: Option<[f64; 2]>,
+    },
     /// The step gets setpoints.
     Advice(Advice),
     /// The step's setpoints have certainly not reached the plant.
     Revocation,
+}
+
+/// The outcome of an earlier step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reward {
+    /// The mean over the steps that one update of the meter settles, and how many of them follow this one.
+    pub residual: Residual,
+    pub interval_step_count: usize,
+    pub later_step_count: usize,
+    /// Whether advice may have affected the step, and whether it got advice itself.
+    pub is_charged: bool,
+    pub was_advised: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +101,8 @@ pub(crate) struct Accounts {
     pub advice: Option<Advice>,
     /// 1 if the previous step got advice. It is `None` before the first advice.
     steps_since_advice: Option<usize>,
+    /// Whether a stop has been charged to the latest advised step.
+    has_stopped: bool,
     /// The steps, from the current one, in which the own controller must act, and the cause.
     fallback_step_count: usize,
     fallback_cause: String,
@@ -121,6 +146,11 @@ impl Accounts {
         is_recent && !self.violated_steps[usize::from(allowance == Allowance::Violation)].contains_value(step_index)
     }
 
+    /// Returns whether a stop would be charged now. Each advised step is charged at most one.
+    pub fn accepts_stop(&self) -> bool {
+        self.has_advice_within(1) && !self.has_stopped
+    }
+
     /// Returns whether the current step or one of the `step_count` before it got advice.
     pub fn has_advice_within(&self, step_count: usize) -> bool {
         self.advice.is_some() || self.steps_since_advice.is_some_and(|count| count <= step_count)
@@ -139,7 +169,10 @@ impl Accounts {
             Event::Epoch => self.reset_clock(),
             Event::Step => self.begin_step(terms, step_index),
             Event::Stopped { .. } if !self.has_advice_within(1) => {}
-            Event::Stopped { is_confirmed: true } => self.allowances.charge_amount(Allowance::Stop, 1.0),
+            Event::Stopped { is_confirmed: true } => {
+                self.allowances.charge_amount(Allowance::Stop, self.accepts_stop().into());
+                self.has_stopped = true;
+            }
             Event::Stopped { is_confirmed: false } => {
                 self.allowances.charge_amount(Allowance::UnreadableConstraint, step_hours)
             }
@@ -156,10 +189,10 @@ impl Accounts {
                 }
                 self.start_fallback(cause.clone(), *fallback_step_count, self.is_exposed(terms));
             }
-            &Event::Reward { residual, interval_step_count, is_charged } => {
+            Event::Reward(reward) => {
                 self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
                 self.allowances.refill_step(terms, Allowance::UnknownReward);
-                if self.loss.add_step(terms, residual, interval_step_count, is_charged) {
+                if self.loss.add_step(terms, step_index - 1 - reward.later_step_count as i64, reward) {
                     self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
                 }
             }
@@ -169,9 +202,9 @@ impl Accounts {
             }
             &Event::Reference { id, conversion } => {
                 self.reference_id = id;
-                self.loss.convert_level(conversion);
+                self.loss.convert_level(terms, step_index, conversion);
             }
-            Event::Advice(advice) => self.advice = Some(advice.clone()),
+            Event::Advice(advice) => self.has_stopped &= self.advice.replace(advice.clone()).is_some(),
             Event::Revocation => self.advice = None,
         }
     }
@@ -229,8 +262,8 @@ impl Accounts {
         if has_exploration && self.unmetered_hours > 1.0 {
             return Err(Fallback::Declined("the reward is unknown, so a trial could not detect a loss".into()));
         }
-        let unreliable_reason = (has_exploration && self.loss.is_reference_unreliable())
-            .then_some("the reward's prediction error is too large to detect a loss; check the equipment");
+        let unreliable_reason = self.loss.is_reference_unreliable(has_exploration)
+            .then_some("the reward's prediction error is too large to detect a loss; check the equipment, or log what moves the cost");
         let reason = unreliable_reason.or(self.get_pause_reason(terms));
         reason.map_or(Ok(()), |reason| Err(Fallback::Baseline(reason.into())))
     }
@@ -246,8 +279,13 @@ impl Accounts {
 
     /// Continues `earlier`, which may be the same loop under another name.
     pub fn continue_series(&mut self, earlier: &Self) {
-        if self.step_index.is_none() && self.steps_since_advice.is_none() {
-            (self.loss, self.reference_id) = (earlier.loss.clone(), earlier.reference_id);
+        let is_new = self.step_index.is_none() && self.steps_since_advice.is_none();
+        if is_new || !self.loss.has_samples() && earlier.loss.has_samples() {
+            let inherited = std::mem::replace(&mut self.loss, earlier.loss.clone());
+            self.loss.merge_debts(&inherited);
+            self.reference_id = earlier.reference_id;
+        }
+        if is_new {
             self.steps_since_advice = earlier.advice.as_ref().map(|_| 0).or(earlier.steps_since_advice);
         }
         self.merge_spending(earlier);

@@ -60,6 +60,10 @@ impl Terms {
         self.steps_per_hour.recip()
     }
 
+    pub fn get_block_hours(&self) -> f64 {
+        2.0 * self.settling_step_count as f64 * self.get_step_hours()
+    }
+
     /// Returns the gain per step of a moving average with a time constant of `hours`.
     pub fn compute_gain(&self, hours: f64) -> f64 {
         (hours * self.steps_per_hour).max(1.0).recip()

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RECENT_ROW_COUNT, subsample_rows};
 use crate::covariates::Covariates;
-use crate::regression::{compute_dot, fit_robustly};
+use crate::regression::{compute_dot, fit_robustly, fit_with_details};
 use crate::settings::HOURS_PER_DAY;
 use crate::trial::{ObservationScale, partition_observations};
 
@@ -39,8 +39,8 @@ pub(crate) struct Residual {
     pub relative_loss: f64,
     /// The step's predicted cost as a fraction of the mean cost.
     pub relative_cost: f64,
-    /// The effect on `relative_loss` of doubling the prices.
-    pub bias_weight: f64,
+    /// The negated predicted reward, as a fraction of the same cost. Doubling the prices adds it to `relative_loss`.
+    pub relative_prediction: f64,
 }
 
 impl Residual {
@@ -56,7 +56,7 @@ impl Residual {
         Self {
             relative_loss: compute_weighted_mean(|residual| residual.relative_loss),
             relative_cost,
-            bias_weight: compute_weighted_mean(|residual| residual.bias_weight),
+            relative_prediction: compute_weighted_mean(|residual| residual.relative_prediction),
         }
     }
 }
@@ -92,8 +92,8 @@ impl CostReference {
         let mean_cost =
             Some(compute_mean(examples.iter().map(|example| example.1.abs()))).filter(|&cost| cost > 0.0)?;
         let covariates = Covariates::new(&examples, scales);
-        let coefficients =
-            fit_robustly(examples.iter().map(|&(state, reward)| (covariates.list_extended_features(state), reward)));
+        let examples = examples.iter().map(|&(state, reward)| (covariates.list_extended_features(state), reward));
+        let coefficients = fit_with_details(examples, 1 + covariates.count_dominant_knots());
         let mut reference = Self {
             covariates,
             coefficients,
@@ -193,7 +193,7 @@ impl CostReference {
         Residual {
             relative_loss: (prediction + stored - reward) / cost,
             relative_cost: cost / self.mean_cost,
-            bias_weight: prediction.abs() / cost,
+            relative_prediction: -prediction / cost,
         }
     }
 }

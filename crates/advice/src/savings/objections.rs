@@ -6,13 +6,16 @@ use std::fmt;
 use std::ops::Range;
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_stats::compute_mean;
+use pessimist_stats::{LeastSquares, compute_mean};
 
 use super::SavingsEstimator;
 use super::prediction::PredictedWindow;
+use crate::trial::GROUP_BLOCK_COUNT;
 
 /// In standard errors. It is high, since each reading of the saving repeats the tests.
 const MIN_SCORE: f64 = 3.5;
+/// A smaller fraction of unknown steps explains no saving, unless they cost many times the usual.
+const MIN_DIFFERENCE: f64 = 0.002;
 
 /// Why there is no figure.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,10 +78,62 @@ impl SavingsEstimator<'_> {
         blocks
     }
 
-    /// Compares the blocks' unknown fractions by their ranks, so that an outage masks no smaller, regular difference.
     pub(super) fn check_unknown_steps(&self, period: &Range<i64>) -> Result<(), Objection> {
-        /// A smaller difference explains no saving, unless those steps cost many times the usual.
-        const MIN_DIFFERENCE: f64 = 0.002;
+        self.check_regular_gaps(period)?;
+        self.check_rare_gaps(period)
+    }
+
+    /// Too few baseline blocks could prove that rare gaps depend on the policy. So the own controller must have had as
+    /// many, in those blocks or outside the trial, unless they are too short to hold the saving.
+    ///
+    /// The longest gaps count as outages, and so does any that outlasts a group of blocks.
+    fn check_rare_gaps(&self, period: &Range<i64>) -> Result<(), Objection> {
+        /// What an unknown step may have cost beyond the usual, as a multiple of that.
+        const MAX_EXTRA_COST: f64 = 4.0;
+        let Self { log, assignments, .. } = self;
+        // The steps outside the trial, in the baseline's blocks, and in those of the policy within `period`.
+        let classify_step = |series_index: usize, time: i64| match assignments.find_assignment(series_index, time) {
+            None => Some(0),
+            Some(assignment) if assignment.is_policy => period.contains(&time).then_some(2),
+            Some(_) => Some(1),
+        };
+        let (mut step_counts, mut gaps) = ([0.0; 3], <[Vec<f64>; 3]>::default());
+        for (index, segment) in log.segments.iter().enumerate() {
+            let times = &log.timestamps[segment.start_row..segment.end_row];
+            for class in times.iter().filter_map(|&time| classify_step(segment.series_index, time)) {
+                step_counts[class] += 1.0;
+            }
+            let next = log.segments.get(index + 1).filter(|next| next.series_index == segment.series_index);
+            let start = times[times.len() - 1];
+            if let Some(length) = next.map(|next| log.timestamps[next.start_row] - start)
+                && let Some(class) = classify_step(segment.series_index, start + assignments.step_microseconds)
+                && length <= GROUP_BLOCK_COUNT * assignments.schedule.block_microseconds
+            {
+                gaps[class].push(length as f64 / assignments.step_microseconds as f64);
+            }
+        }
+        // Each fraction comes with its standard error.
+        let [history, baseline, policy] = [0, 1, 2].map(|class| {
+            gaps[class].sort_by(f64::total_cmp);
+            let outage_count = if class == 2 { 2 } else { 1 };
+            gaps[class].truncate(gaps[class].len().saturating_sub(outage_count));
+            let lengths = DVector::from_column_slice(&gaps[class]);
+            [lengths.sum(), lengths.norm()].map(|sum| sum / (step_counts[class] + lengths.sum()).max(1.0))
+        });
+        let excess = policy[0] - (history[0] + 2.0 * history[1]).max(baseline[0] + 2.0 * baseline[1]);
+        let windows = self.windows.iter().map(|(predicted, _)| predicted).filter(|predicted| {
+            predicted.assignment.is_policy && period.contains(&predicted.window.start_microseconds)
+        });
+        let [reward, expected_reward] =
+            windows.fold([0.0; 2], |[reward, expected], PredictedWindow { window, prediction, .. }| {
+                [reward + window.reward, expected + prediction + self.bias * window.rows.len() as f64]
+            });
+        let could_explain = excess > MIN_DIFFERENCE && MAX_EXTRA_COST * excess > (reward / expected_reward - 1.0).abs();
+        if could_explain { Err(Objection::UnknownSteps([baseline[0], policy[0]])) } else { Ok(()) }
+    }
+
+    /// Compares the blocks' unknown fractions by their ranks, so that an outage masks no smaller, regular difference.
+    fn check_regular_gaps(&self, period: &Range<i64>) -> Result<(), Objection> {
         let duration = self.assignments.schedule.block_microseconds;
         let step_count = (duration / self.assignments.step_microseconds) as f64;
         let blocks = self.group_windows().into_iter().filter(|((_, index), _)| period.contains(&(index * duration)));
@@ -133,9 +188,11 @@ impl SavingsEstimator<'_> {
         let mut gram = features.tr_mul(&features);
         // The ridge term admits constant and repeated features.
         gram.set_diagonal(&gram.map_diagonal(|entry| entry * (1.0 + 1e-9) + 1e-12));
-        let Some(inverse) = gram.cholesky().map(|factor| factor.inverse()) else { return Ok(()) };
-        let coefficients = &inverse * features.tr_mul(&targets);
-        let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count * inverse[(0, 0)];
+        let Some(solver) = LeastSquares::factorize_gram(gram) else { return Ok(()) };
+        let coefficients = solver.compute_coefficients(&features.tr_mul(&targets));
+        let inverse_column =
+            solver.compute_coefficients(&DVector::from_fn(features.ncols(), |row, _| f64::from(row == 0)));
+        let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count * inverse_column[0];
         let fall = -coefficients[0] / (targets.mean() - coefficients[0] * features.column(0).mean());
         let is_lower = freedom_count >= 8.0 && -coefficients[0] > MIN_SCORE * variance.sqrt() && fall > MAX_FALL;
         if is_lower { Err(Objection::LowerDelivery(name.into(), fall)) } else { Ok(()) }

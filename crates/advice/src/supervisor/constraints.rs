@@ -72,7 +72,6 @@ impl Supervisor {
         settings: &Settings,
         calibration: &Calibration,
         action_index: usize,
-        offsets: &[f64],
     ) -> (f64, f64) {
         let (mut severity, mut factor) = (f64::MIN, 1.0_f64);
         for (margin, profile, guarding_action) in self.list_margins(calibration) {
@@ -83,7 +82,7 @@ impl Supervisor {
                 Some(_) => severity = severity.max(attribution * f64::from(margin.get_clearance() <= 0.0)),
                 None => {
                     severity = severity.max(attribution * (1.0 - margin.get_clearance()).min(1.0));
-                    factor = factor.min(1.0 - attribution * (1.0 - margin.get_growth_factor(offsets).max(0.0)));
+                    factor = factor.min(1.0 - attribution * (1.0 - margin.get_growth_factor()));
                 }
             }
         }

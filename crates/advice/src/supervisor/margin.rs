@@ -64,6 +64,8 @@ pub(super) struct Margin {
     /// Whether the latest reading was beyond the sensor's range on a bounded side.
     #[serde(default)]
     is_beyond_range: bool,
+    #[serde(default)]
+    growth_reduction: f64,
 }
 
 impl Margin {
@@ -135,7 +137,18 @@ impl Margin {
 
     /// Growth slows as the offsets use up the own controller's distance, since their effect may be delayed. What the
     /// barrier could withdraw from `offsets` does not count as used.
-    pub fn get_growth_factor(&self, offsets: &[f64]) -> f64 {
+    /// A baseline block restores the distance for a while, so the factor recovers only over several of them.
+    pub fn update_growth_factor(&mut self, settings: &Settings, offsets: &[f64]) {
+        let recovery = settings.compute_gain(5.0 * HOURS_PER_DAY);
+        self.growth_reduction =
+            (self.growth_reduction - recovery).max(1.0 - self.compute_growth_factor(offsets).max(0.0).powi(2));
+    }
+
+    pub fn get_growth_factor(&self) -> f64 {
+        1.0 - self.growth_reduction
+    }
+
+    fn compute_growth_factor(&self, offsets: &[f64]) -> f64 {
         let ample_distance = (AMPLE_CLEARANCE * self.buffer).max(AMPLE_FRACTION * self.own_distance.unwrap_or(0.0));
         let reversible = (-self.predict_change(offsets)).max(0.0);
         self.get_trusted_distance()

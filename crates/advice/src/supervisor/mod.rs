@@ -244,6 +244,7 @@ impl Supervisor {
     fn adapt_region(&mut self, Step { settings, calibration, terms, accounts, .. }: Step, previous: &PreviousStep) {
         let advised = previous.action.iter().flatten().zip(&previous.baseline);
         let offsets: Vec<_> = advised.map(|(action, baseline)| f64::from(action - baseline)).collect();
+        self.margins.iter_mut().for_each(|margin| margin.update_growth_factor(settings, &offsets));
         let counts = [accounts.fallback_count, accounts.loss.confirmed_loss_count];
         let earlier_counts = self.harm_counts.replace(counts).unwrap_or(counts);
         if counts[1] > earlier_counts[1] {
@@ -254,7 +255,7 @@ impl Supervisor {
         let loss_severity = f64::from(previous.action.is_some() || has_new_harm) * trend.severity;
         for (index, &offset) in self.offsets.recent.iter().enumerate() {
             let weight = if self.is_guarded(settings, calibration, index) { GUARDED_LOSS_WEIGHT } else { 1.0 };
-            let (margin_severity, margin_factor) = self.assess_margins(settings, calibration, index, &offsets);
+            let (margin_severity, margin_factor) = self.assess_margins(settings, calibration, index);
             let (severity, factor) =
                 (margin_severity.max(weight * loss_severity), margin_factor.min(trend.growth_factor));
             if has_new_harm && severity > MIN_HARM_SEVERITY {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::Event;
+use crate::accounts::{Event, Reward};
 use crate::calibration::{CostReference, Residual};
 use crate::settings::Settings;
 
@@ -52,6 +52,8 @@ impl BaselineStates {
     /// Returns the event that keeps the expected cost of the latest baseline block under `reference`, whose prices may
     /// differ from those of `level_id`, the accounts' reference.
     pub fn follow_reference(&mut self, reference: &CostReference, level_id: u64) -> Option<Event> {
+        /// A lower predicted cost says little about the prices.
+        const MIN_COST_FRACTION: f64 = 0.3;
         let id = reference.compute_id();
         let earlier_id = std::mem::replace(&mut self.reference_id, id);
         let (mut change, mut earlier_cost, mut cost) = (0.0, 0.0, 0.0);
@@ -61,7 +63,9 @@ impl BaselineStates {
                 (change + *prediction - earlier, earlier_cost + earlier.abs(), cost + prediction.abs());
         }
         // A new task or a lost cache has no such observations.
-        let conversion = (earlier_id == level_id && cost > 0.0).then(|| [change / cost, earlier_cost / cost]);
+        let padding = (MIN_COST_FRACTION * reference.mean_cost * self.states.len() as f64 - cost).max(0.0);
+        let conversion = [change, earlier_cost + padding].map(|sum| sum / (cost + padding));
+        let conversion = (earlier_id == level_id && cost > 0.0).then_some(conversion);
         (level_id != id).then_some(Event::Reference { id, conversion })
     }
 }
@@ -98,12 +102,12 @@ impl RewardTracker {
         let first_open_index = rewards.last_key_value().map_or(i64::MIN, |(index, _)| index + 1);
         let open_indexes =
             first_open_index.max(row.step_index + 1 - row.reward_delay_step_count as i64)..row.step_index;
-        let (mut events, mut residuals, mut is_charged) = (Vec::new(), Vec::new(), false);
+        let (mut events, mut residuals, mut steps) = (Vec::new(), Vec::new(), Vec::new());
         for (index, step) in std::mem::take(&mut self.unsettled_steps) {
             if let Some(&reward) = rewards.get(&index) {
                 let relative_loss = step.residual.relative_loss - f64::from(reward) / step.cost;
                 residuals.push(Residual { relative_loss, ..step.residual });
-                is_charged |= step.is_charged;
+                steps.push(step);
             } else if open_indexes.contains(&index) {
                 self.unsettled_steps.insert(index, step);
             } else {
@@ -111,10 +115,13 @@ impl RewardTracker {
             }
         }
         let interval_step_count = residuals.len();
-        for mean in residuals.first().iter().flat_map(|_| vec![Residual::compute_mean(&residuals); interval_step_count])
-        {
+        let means = residuals.first().map(|_| Residual::compute_mean(&residuals)).into_iter().cycle();
+        for ((index, UnsettledStep { is_charged, was_advised, .. }), mean) in steps.into_iter().enumerate().zip(means) {
+            let later_step_count = interval_step_count - 1 - index;
             events.push(match self.average_residual(mean, reference.count_window_steps()) {
-                Some(residual) => Event::Reward { residual, interval_step_count, is_charged },
+                Some(residual) => {
+                    Event::Reward(Reward { residual, interval_step_count, later_step_count, is_charged, was_advised })
+                }
                 None => Event::UnknownReward { was_advised: is_charged },
             });
         }

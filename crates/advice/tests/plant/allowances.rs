@@ -134,6 +134,20 @@ fn stops_that_advice_causes_stay_within_an_allowance() {
 }
 
 #[test]
+fn a_stop_is_charged_once_from_any_row_of_its_step() {
+    for is_running_at_next_step in [true, false] {
+        let (mut plant, mut advisor) = start_active_trial();
+        plant.run_steps(1, |row| {
+            let decision = advisor.decide_row(row);
+            (0..3).for_each(|_| drop(advisor.decide_row(&Row { is_running: false, ..row.clone() })));
+            decision
+        });
+        plant.run_steps(1, |row| advisor.decide_row(&Row { is_running: is_running_at_next_step, ..row.clone() }));
+        assert!((0.99..=1.0).contains(&read_allowances(&advisor)[3]), "{:?}", read_allowances(&advisor));
+    }
+}
+
+#[test]
 fn advice_continues_at_a_plant_that_declares_its_own_violations() {
     for (period, violating_step_count) in [(STEPS_PER_DAY, 6), (7 * STEPS_PER_DAY, 36)] {
         let violate = |row: &Row| replace_constraint(row, -1.0 - 0.01 * (row.step_index % 17) as f32);

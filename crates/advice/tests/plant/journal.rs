@@ -377,3 +377,21 @@ fn a_simulation_that_starts_again_gets_advice_and_changes_no_account() {
     });
     assert!(expected.0 == 50 && replayed == expected, "{replayed:?}");
 }
+
+#[test]
+fn a_renamed_loop_keeps_its_spent_budget() {
+    for later_loops in ["['north']", "['boiler']", "['north', 'boiler']", "[]"] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        plant.advice_cost = 1.0;
+        let [_, decisions] =
+            [("['north']", "north", 3), (later_loops, "boiler", 1)].map(|(loops, series, day_count)| {
+                let supervisor = toml::from_str(&format!("loops = {loops}")).unwrap();
+                let options = LiveOptions { supervisor, ..LiveOptions::default() };
+                let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
+                let decide_row = |row: &Row| advisor.decide_row(&Row { series: series.into(), ..row.clone() });
+                plant.run_steps(day_count * STEPS_PER_DAY, decide_row)
+            });
+        assert_eq!(count_status(&decisions, Status::Ok), 0, "loops = {later_loops}");
+    }
+}

@@ -1,6 +1,6 @@
 //! A loss is measured against the baseline blocks, whatever the cost reference expects.
 
-use pessimist_advice::{Advisor, Status};
+use pessimist_advice::{Advisor, Decision, Status};
 use pessimist_safety::VerdictKind::{Adopted, Vetoed};
 use pessimist_task::Row;
 
@@ -162,5 +162,75 @@ fn a_new_series_name_each_day_or_each_weekday_gets_no_new_loss_budget() {
         });
         let loss = -plant.true_saving / (28.0 * price * MEAN_DAILY_COST);
         assert!(loss < 0.035, "name_count {name_count}, price {price}: {loss}");
+    }
+}
+
+/// Runs under a tariff of 0.8 and 1.2 in turn. Returns the decisions and the relative loss.
+fn run_under_tariff(plant: &mut Plant, advisor: &mut Advisor, day_count: usize) -> (Vec<Decision>, f64) {
+    let earlier_saving = plant.true_saving;
+    let run_half_day = |index: usize| {
+        plant.price = [0.8, 1.2][index % 2];
+        plant.run_steps(STEPS_PER_DAY / 2, |row| advisor.decide_row(row))
+    };
+    let decisions = (0..2 * day_count).flat_map(run_half_day).collect();
+    (decisions, (earlier_saving - plant.true_saving) / (day_count as f64 * MEAN_DAILY_COST))
+}
+
+#[test]
+fn an_unlogged_night_tariff_pauses_no_advice_and_hides_no_loss() {
+    for delay_step_count in [0, 50, 100] {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        plant.run_steps(delay_step_count, |row| advisor.decide_row(row));
+        let (decisions, _) = run_under_tariff(&mut plant, &mut advisor, 56);
+        let count = count_interruptions(&decisions);
+        assert!(count < decisions.len() / 20, "delay_step_count {delay_step_count}: {count} interruptions");
+        plant.advice_cost = 0.6;
+        let (_, loss) = run_under_tariff(&mut plant, &mut advisor, 14);
+        assert!(loss < 0.035, "delay_step_count {delay_step_count}: the loss is {loss}");
+    }
+}
+
+#[test]
+fn a_loss_stays_within_the_budget_at_a_price_far_below_the_logs() {
+    for price in [0.5, 0.25, 0.1] {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        plant.price = price;
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor, 0.1);
+        assert!(loss < 0.05, "the loss exceeds 5% with price {price}: {loss}");
+    }
+}
+
+#[test]
+fn repeated_cost_spikes_spend_the_budget_unless_the_own_controller_has_them_too() {
+    for (period, extra_cost, is_caused) in
+        [(288, 180.0, true), (288, 600.0, true), (1000, 600.0, true), (288, 600.0, false)]
+    {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        let (mut was_advised, mut loss) = (false, 0.0);
+        let decisions = plant.run_steps(42 * STEPS_PER_DAY, |row| {
+            let spike = f64::from(row.step_index % period == 100 && (was_advised || !is_caused)) * extra_cost;
+            loss += spike / (42.0 * MEAN_DAILY_COST);
+            let decision =
+                advisor.decide_row(&Row { previous_reward: row.previous_reward - spike as f32, ..row.clone() });
+            was_advised = decision.reason.is_none();
+            decision
+        });
+        let advised_count = count_status(&decisions[28 * STEPS_PER_DAY..], Status::Ok);
+        assert!(
+            if is_caused { loss < 0.035 } else { advised_count > 5 * STEPS_PER_DAY },
+            "{period} {extra_cost}: {loss} {advised_count}"
+        );
+    }
+}
+
+#[test]
+fn one_wrong_reading_spends_no_budget() {
+    for error in [-300.0, 1e4] {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        plant.run_until_advice(&mut advisor);
+        plant.run_steps(1, |row| advisor.decide_row(&Row { previous_reward: error, ..row.clone() }));
+        assert!(count_interruptions(&plant.run_days(5, &mut advisor)) < 3 * 12, "{error}");
+        let loss = measure_fortnight_loss(&mut plant, &mut advisor, 0.1);
+        assert!(loss < 0.03, "the loss exceeds 3% after the reward {error}: {loss}");
     }
 }

@@ -1,5 +1,5 @@
 //! The district-heating template at a plant whose fuel meter lacks a new reading in some steps. One step's fuel costs
-//! more than an hour of the template's avoidable cost. See `journal/bugs/open/bug-irregular-meter-hides-loss.md`.
+//! more than an hour of the template's avoidable cost. See `journal/bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md`.
 
 use std::f64::consts::TAU;
 
@@ -279,12 +279,8 @@ fn a_meter_whose_intervals_change_after_the_log_hides_no_loss() {
     assert_loss_is_metered([Periodic(1), Stalling(6)], 1);
 }
 
-/// See `journal/bugs/open/bug-noise-pauses-advice.md`.
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_meter_that_becomes_unaligned_after_the_log_hides_no_loss() {
-    let [harmful] = run_advice([Periodic(12), Unaligned], 1, None, [0.02]);
-    assert!(harmful.loss < 0.05, "{harmful:?}");
     assert_loss_is_metered([Periodic(12), Unaligned], 1);
 }
 
@@ -337,13 +333,11 @@ fn blanks_between_the_updates_of_a_meter_hide_no_loss_from_a_trial() {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_daily_meter_hides_no_loss() {
     assert_loss_is_metered([Periodic(STEPS_PER_DAY); 2], 1);
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 3%")]
 fn a_meter_that_becomes_coarse_after_the_log_hides_no_loss() {
     for seed in 1..5 {
         let [harmful] = run_advice([Periodic(1), Coarse(2.0)], seed, None, [0.02]);
@@ -360,7 +354,6 @@ fn a_rounded_meter_that_advances_in_every_step_hides_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the loss exceeds 4%")]
 fn a_boiler_whose_rests_no_disturbance_explains_hides_no_loss() {
     for seed in 201..204 {
         let [harmful] = run_advice([Resting(1); 2], seed, None, [0.02]);

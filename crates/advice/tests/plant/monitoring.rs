@@ -82,6 +82,11 @@ fn a_policy_without_a_calibration_acts_only_with_that_of_a_newer_one() {
 fn a_violation_beyond_the_sensors_range_is_reported() {
     let (mut plant, config) = (Plant::new(""), toml::from_str("violation_percent = 5").unwrap());
     let mut advisor = Advisor::with_config(&TASK, &plant.reader, Some(&create_trial_config()), &config).unwrap();
+    // Unless the own controller has had such gaps too, their cost could explain the saving.
+    for step in 0..20 * STEPS_PER_DAY {
+        plant.stuck_reading = (step % 144 < 12).then_some((2, 50.0));
+        plant.run_steps(1, |_| Decision::decline_row(1, None));
+    }
     crate::supervisor::set_policy(&mut advisor, &encode_minimum_policy());
     plant.run_days(3, &mut advisor);
     for _ in 0..20 {

@@ -34,7 +34,7 @@ stepwise rewards was not used, since it also holds for any reward near 0, where 
 policy whose loss the supervisor cannot meter (10 to 22% in 28 days), and a daily pump meter blur the whole reward. Only intervals of at most an hour now mark
 a meter, so such plants behave as before the fix. The next tester saw the same loss (8 to 20%) with hourly readings that jitter by 60 s
 (`hourly-meter-jitter-hides-loss`), so at most 0.2% of the intervals may be longer. `other_meters_keep_their_rewards` shows both. The supervisor now
-[measures between updates](../../open/bug-irregular-meter-hides-loss.md), so it no longer needs that limit. The limit remains, since that test asserts it for jitter.
+[measures between updates](../supervisor/bug-irregular-meter-hides-loss.md), so it no longer needs that limit. The limit remains, since that test asserts it for jitter.
 
 That limit also prevents a hidden loss of 13% with a resolution of 2 MWh at spring load. It costs adoptions (`rare-long-interval-stops-adoption`): 1 of 9 plants with that meter
 adopted, and 2 of 9 whose hourly meter misses 0.5% of its readings.

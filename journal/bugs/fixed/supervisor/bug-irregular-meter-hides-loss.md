@@ -1,9 +1,9 @@
-# A slow, coarse or irregular meter hides a loss (partly open)
+# A slow, coarse or irregular meter hid a loss
 
-**Known issue (harm to a plant).** Advice that burns 2% more fuel can lose more than the budgets allow: 4 to 14% in 28 days with a daily
+Advice that burned 2% more fuel could lose more than the budgets allow: 4 to 14% in 28 days with a daily
 meter, up to 5% with one that becomes coarser than in the log, and up to 6% with a boiler whose rests no disturbance explains.
 
-Found by the testers of the [hourly meter's fix](../fixed/import/bug-hourly-meter-misleads-learner.md), and by the developer's table below.
+Found by the testers of the [hourly meter's fix](../import/bug-hourly-meter-misleads-learner.md), and by the developer's table below.
 
 **Symptom.** With the district-heating template, advice that burns 2% more fuel loses up to 31% of the cost in 28 days. The budgets allow about 1.75%.
 
@@ -73,13 +73,15 @@ cannot tell a rest from a stall, but their consumption can.
 | Before | 2.4 | 5 seeds | 19.6 | 97.8 |
 | After | 2.1 | 2 seeds | 13.9 | 98.2 |
 
-Both remaining runs were paused for over half of their steps, and the worse one loses 8.8% with an exact meter too, which suggests [an error of the reference](../fixed/supervisor/bug-reference-error-hides-loss.md).
+Both remaining runs were paused for over half of their steps, and the worse one loses 8.8% with an exact meter too, which suggests [an error of the reference](../supervisor/bug-reference-error-hides-loss.md).
 Eight other exact or finely rounded meters changed by at most 0.1 points in the mean of 16 seeds, with and without a trial. A reward without a main meter keeps the median of steps. Hourly means made `Resting(1)` worse
 (9.9% to 10.4%, and 1.9% to 2.5% in a trial), and daily means left it losing up to 16.5% with half of the advice. The test is `a_rounded_meter_that_advances_in_every_step_hides_no_loss`.
 
-**Tests.** `crates/advice/tests/plant/meters.rs`. The expected failures are `a_daily_meter_hides_no_loss`, `a_meter_that_becomes_coarse_after_the_log_hides_no_loss` and
-`a_boiler_whose_rests_no_disturbance_explains_hides_no_loss`. The further costs have none of their own.
+**Tests.** `crates/advice/tests/plant/meters.rs`.
 
 **With the resampler,** counters are interpolated in the reader, and the calibration has no meter profile. Losses in percent on the seeds 1 to 3, measured before late
 updates were merged: `Periodic(288)` 4.1, 7.2 and 14.1; `Periodic(1)`, then `Coarse(2.0)` 5.3, 4.3 and 3.1; `Resting(1)` 4.5, 4.6 and 2.3; `Resting(12)` 4.3, 6.3 and 1.0.
-A daily reading spans several blocks, so no baseline block measures the level. Blocks of several of the meter's intervals would, and are not built.
+A daily reading spans several blocks, so no baseline block measured the level.
+
+**Fix.** In [the smoother](../../../decisions/supervisor/loss-smoother.md), a reading is one sample with the advised fraction of its steps, and the meter's noise is learned from the live rows.
+A boiler whose rests nothing explains gets no advice, with that reason: its errors are twice the cost, and no rule could tell its loss from its noise.
