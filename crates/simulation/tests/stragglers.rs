@@ -52,6 +52,16 @@ fn slow_sites_cost_no_round_of_a_night_that_may_last_twice_as_long_as_without_th
     let duration_ms = Some((1000.0 * max_seconds) as u64);
     let night = measure_night_within(Scenario::FewSlow, 0, RoundTiming::default(), duration_ms).unwrap();
     assert!(night.published_count == 40 && night.night_seconds <= max_seconds, "{night:?}");
+    assert!(night.min_merged_share > 0.0, "{night:?}");
+}
+
+#[test]
+fn finish_by_time_that_suffices_leaves_slow_sites_a_third_of_the_rounds() {
+    let night = measure_night_within(Scenario::FewSlow, 0, RoundTiming::default(), Some(400_000)).unwrap();
+    assert!(
+        night.published_count == 40 && night.min_merged_share >= 1.0 / 3.0 && night.wasted_share < 0.01,
+        "{night:?}"
+    );
 }
 
 #[test]

@@ -24,6 +24,9 @@ reading's level as the label. A label is a candidate if most of its readings fol
 **Limits.** Two meters that alternate at even intervals, and differ by less than their noise, have the same rows as one signal that two hosts log in turn. They are merged.
 Two hosts that poll one noisy sensor at uneven offsets, and name themselves in a column, are refused for the opposite reason, until `duplicates` is set.
 
+Two meters that take turns on one clock, for several rows or at random, have the rows of two boilers under one meter, and are merged too. A flag whose period is at most two steps,
+and which moves a reading, is refused. [A second reading](../../measurements/second-reading-of-import-gate-and-smoother.md) added jitter and slow meters.
+
 `init` still chooses by name the column about which it asks. For any other, `check-log` names the column and its cells.
 
 ## Units

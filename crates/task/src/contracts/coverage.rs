@@ -85,6 +85,10 @@ impl ExportPeriod {
     }
 }
 
+fn is_inside_file(files: &[&FileCoverage], (start, end): Period) -> bool {
+    files.iter().any(|file| file.period.0 <= start && end <= file.period.1)
+}
+
 impl Coverage {
     /// `rows` are those of one series, sorted by time and not yet merged.
     pub fn new(table: &Table, rows: Range<usize>, settings: &Settings, get_file_index: impl Fn(usize) -> u32) -> Self {
@@ -129,13 +133,11 @@ impl Coverage {
     pub fn propose_contracts(&self, has_empty_file: bool, settings: &Settings, proposal: &mut Signals) {
         let files = self.gap_fields.first().map_or(Vec::new(), |&index| self.list_export_files(index));
         let file_duration = files.iter().map(|file| file.period.1 - file.period.0).min().unwrap_or(0);
-        let is_inside_file =
-            |(start, end): Period| files.iter().any(|file| file.period.0 <= start && end <= file.period.1);
         // A gap between two files that could hold a third is a lost export, even if that recurs.
         let is_stop = |&&(start, end): &&Period| {
             let is_long = end - start > MAX_GAP_STEP_COUNT * settings.step_microseconds;
             is_long
-                && (is_inside_file((start, end)) || end - start < file_duration)
+                && (is_inside_file(&files, (start, end)) || end - start < file_duration)
                 && is_recurring((start, end), &self.gaps)
         };
         let stop_seconds = self.gaps.iter().filter(is_stop).map(|(start, end)| (end - start) as f64 / 1e6);
@@ -146,7 +148,7 @@ impl Coverage {
         let is_pause = |&&(start, end): &&Period| {
             (MAX_GAP_STEP_COUNT * step + settings.tolerance_microseconds + 1..=MAX_PAUSE_MICROSECONDS + step)
                 .contains(&(end - start))
-                && is_inside_file((start, end))
+                && is_inside_file(&files, (start, end))
         };
         let pause_seconds = self.gaps.iter().filter(is_pause).map(|(start, end)| ((end - start) as f64 / 1e6).ceil());
         if pause_seconds.clone().count() >= MIN_PAUSE_COUNT {
@@ -176,7 +178,12 @@ impl Coverage {
     ) -> Vec<LostUpdate> {
         let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
         let hold = settings.find_shortest_hold_microseconds();
-        let max_gap = signals.max_gap_seconds.map_or(MAX_GAP_STEP_COUNT * step, |seconds| (seconds * 1e6) as i64);
+        // A proposed limit describes the pauses within files. A gap between two files is a lost export.
+        let files = self.gap_fields.first().map_or(Vec::new(), |&index| self.list_export_files(index));
+        let find_max_gap = |gap: Period| {
+            let signals = if is_inside_file(&files, gap) { signals } else { &settings.declared_signals };
+            signals.max_gap_seconds.map_or(MAX_GAP_STEP_COUNT * step, |seconds| (seconds * 1e6) as i64)
+        };
         // Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
         let measure_repeated_time = |(start, end): Period| {
             let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds());
@@ -192,7 +199,7 @@ impl Coverage {
                 ended_holds.0.entry(period).or_default().insert(field_index);
             };
             for &gap @ (start, end) in &self.gaps {
-                let is_long = end - start > max_gap.max(hold) + tolerance + measure_repeated_time(gap);
+                let is_long = end - start > find_max_gap(gap).max(hold) + tolerance + measure_repeated_time(gap);
                 if is_long && !is_stop(gap) && self.is_interrupted(field_index, gap) {
                     // The export before a gap extends until its next row is due.
                     end_hold(gap, start + (hold + tolerance).max(step - 1));

@@ -10,7 +10,7 @@ use crate::draft::matching::split_words;
 use crate::units::{StatedUnit, find_quantity, is_known_unit, is_unit_cell, strip_unit};
 
 /// These characters separate the phrases of a cell.
-const PUNCTUATION: [char; 14] = [',', ';', ':', '=', '|', '\t', '#', '"', '(', ')', '[', ']', '{', '}'];
+const PUNCTUATION: [char; 17] = [',', ';', ':', '=', '|', '\t', '#', '"', '\'', '(', ')', '[', ']', '{', '}', '<', '>'];
 /// The longest name that is found within a sentence.
 const MAX_NAME_WORD_COUNT: usize = 4;
 
@@ -67,13 +67,21 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
         let name = normalize_phrase(text);
         columns.get(&name).or_else(|| columns.get(name.strip_suffix("unit")?.trim_end_matches('.')))
     };
+    // ISO 80000 writes `load/MW`, but a slash is also part of units and tags.
+    let split_quotient = |text| match str::split_once(text, '/') {
+        Some((name, unit)) if find_name(name).is_some() && is_known_unit(unit.trim()) => vec![name, unit],
+        _ => vec![text],
+    };
     let split_cell = |cell| {
         let phrases =
             str::split(cell, PUNCTUATION).flat_map(|text| text.split(" - ")).flat_map(|text| text.split(" / "));
-        if find_name(cell).is_some() { vec![cell] } else { phrases.collect() }
+        if find_name(cell).is_some() { vec![cell] } else { phrases.flat_map(split_quotient).collect() }
     };
     let (mut tokens, mut follows_number) = (Vec::new(), false);
     let starts_with_name = row.first().is_some_and(|cell| find_name(trim_cell(cell)).is_some());
+    // In a numbered entry such as `AI3,load,300,MW`, a number may be an interval or a range instead.
+    let is_entry = row.iter().any(|cell| find_name(trim_cell(cell)).is_some())
+        && row.iter().filter(|cell| cell.contains(|character: char| character.is_ascii_digit())).count() > 1;
     for phrase in row.iter().map(|cell| trim_cell(cell)).flat_map(split_cell) {
         let words: Vec<_> = phrase.split_whitespace().map(|word| word.trim_end_matches('.')).collect();
         let mut start = 0;
@@ -82,12 +90,12 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
                 let (text, is_whole) = (words[start..end].join(" "), end - start == words.len());
                 let is_letter = text.len() == 1 && text != "%";
                 // In `45 MW` and `Peak load,45,MW`, the unit belongs to the number.
-                let is_unit =
-                    (is_whole || !is_letter) && !if start > 0 { is_number(words[start - 1]) } else { follows_number };
+                let is_unit = (is_whole || !is_letter)
+                    && !if start > 0 { is_number(words[start - 1]) } else { follows_number && !is_entry };
                 let token = match find_name(&text) {
                     Some(columns) => Token::Name(columns, is_whole),
                     None if is_unit && is_known_unit(&text) => {
-                        Token::Unit(LegendUnit { symbol: text, is_certain: is_whole && !is_letter })
+                        Token::Unit(LegendUnit { symbol: text, is_certain: is_whole && !is_letter && !follows_number })
                     }
                     None => return None,
                 };
@@ -177,9 +185,11 @@ fn may_apply_to_all(row: &[String], symbol: &str) -> bool {
     let line = row.join(" ").to_lowercase();
     let words = || line.split(PUNCTUATION).flat_map(str::split_whitespace);
     let has_word = |start: &str| words().any(|word| word.starts_with(start));
+    let has_label = UNIT_COLUMN_NAMES.into_iter().chain(["column", "value"]).any(has_word);
+    let follows_preposition = row.iter().any(|cell| cell.contains(&format!(" in {symbol}")));
     // A labelled row with a cell for each unit follows the columns instead.
-    (has_word("unit") || has_word("column")) && row[0].contains([':', '=']) && row[0].contains(symbol)
-        || find_quantity(symbol).and_then(|name| name.rsplit(' ').next()).is_some_and(has_word)
+    has_label && row[0].contains([':', '=']) && row[0].contains(symbol)
+        || (follows_preposition || find_quantity(symbol).and_then(|name| name.rsplit(' ').next()).is_some_and(has_word))
             && !words().any(is_number)
 }
 

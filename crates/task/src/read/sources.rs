@@ -93,6 +93,8 @@ struct Reading {
 struct Alternation {
     time: i64,
     other_label: u32,
+    /// The time from the previous reading of all to the next.
+    span: f64,
     /// The changes from the previous reading with the same label, from the previous one of all, and to the next.
     own_change: f64,
     entry_change: f64,
@@ -111,6 +113,15 @@ fn is_regular(intervals: &[f64], min_fraction: f64) -> bool {
     let median = compute_quantile(intervals.iter().copied(), 0.5);
     let count = intervals.iter().filter(|&interval| 10.0 * (interval - median).abs() <= median).count();
     count as f64 >= min_fraction * intervals.len() as f64
+}
+
+/// Returns true if `intervals` are those of one clock with jitter. The uneven intervals of two clocks cancel in pairs.
+fn has_jitter(intervals: &[f64]) -> bool {
+    let measure_spread = |count: usize| {
+        let sums = intervals.windows(count).map(|window| window.iter().sum::<f64>());
+        compute_quantile(sums.clone(), 0.9) - compute_quantile(sums, 0.1)
+    };
+    measure_spread(1) <= compute_quantile(intervals.iter().copied(), 0.5).min(1.5 * measure_spread(2))
 }
 
 impl LabelReadings {
@@ -147,8 +158,12 @@ impl LabelReadings {
 }
 
 /// Returns the labels that alternate with others among `readings`, which have distinct and ascending times, and whether
-/// those times are regular. A source has a reading at least every `max_interval` microseconds.
-fn list_candidates(readings: &[Reading], max_interval: i64) -> (BTreeMap<u32, LabelReadings>, bool) {
+/// those times are regular. A source has a reading at least every `max_interval` microseconds, or every
+/// `max_extra_interval` if its readings come between the usual ones, which those of a state do not.
+fn list_candidates(
+    readings: &[Reading],
+    [max_interval, max_extra_interval]: [i64; 2],
+) -> (BTreeMap<u32, LabelReadings>, bool) {
     let mut labels = BTreeMap::<u32, LabelReadings>::new();
     for triple in readings.windows(3) {
         let [previous, reading @ Reading { time, value, label }, next] = *triple else { continue };
@@ -158,6 +173,7 @@ fn list_candidates(readings: &[Reading], max_interval: i64) -> (BTreeMap<u32, La
         own.alternations.extend((previous.label != label).then_some(Alternation {
             time,
             other_label: previous.label,
+            span: (next.time - previous.time) as f64,
             own_change: value - latest.value,
             entry_change: value - previous.value,
             exit_change: next.value - value,
@@ -168,10 +184,15 @@ fn list_candidates(readings: &[Reading], max_interval: i64) -> (BTreeMap<u32, La
     labels.retain(|_, LabelReadings { intervals, alternations, .. }| {
         alternations.len() >= MIN_ALTERNATION_COUNT.max(intervals.len() / 2)
             && 4 * (alternations[alternations.len() - 1].time - alternations[0].time) >= duration
-            && compute_quantile(intervals.iter().copied(), 0.5) <= max_interval as f64
     });
     let intervals: Vec<_> = readings.windows(2).map(|pair| (pair[1].time - pair[0].time) as f64).collect();
-    let has_one_clock = labels.is_empty() || is_regular(&intervals, 0.8);
+    labels.retain(|_, own| {
+        let interval = compute_quantile(own.intervals.iter().copied(), 0.5) as i64;
+        let span = compute_quantile(own.alternations.iter().map(|entry| entry.span), 0.5);
+        let is_extra = || own.has_clock() && span < 1.5 * compute_quantile(intervals.iter().copied(), 0.5);
+        interval <= max_interval || interval <= max_extra_interval && is_extra()
+    });
+    let has_one_clock = labels.is_empty() || is_regular(&intervals, 0.8) || has_jitter(&intervals);
     labels.retain(|_, own| !has_one_clock || own.has_clock());
     (labels, has_one_clock)
 }
@@ -239,8 +260,9 @@ pub(crate) fn check_sources(
             if let LabelKind::Level = kind {
                 assign_levels(&mut readings, grid);
             }
-            let hold = settings.fields[index].hold_microseconds.min(HOUR_MICROSECONDS + grid.step);
-            let (candidates, has_one_clock) = list_candidates(&readings, hold.max(2 * grid.step));
+            let max_extra_interval = HOUR_MICROSECONDS + grid.step;
+            let max_interval = settings.fields[index].hold_microseconds.min(max_extra_interval).max(2 * grid.step);
+            let (candidates, has_one_clock) = list_candidates(&readings, [max_interval, max_extra_interval]);
             // If every row has this field, no other field's rows have a candidate either.
             if candidates.is_empty() && readings.len() == exported_rows.len() && !matches!(kind, LabelKind::Level) {
                 break;

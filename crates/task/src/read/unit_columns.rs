@@ -39,7 +39,7 @@ pub(super) fn list_unit_candidates(layout: &Layout, is_text: impl Fn(usize) -> b
         let is_alone = value.tag_index.is_none() || values.len() == 1 && count <= MAX_EXTRA_COLUMN_COUNT;
         let end = (value_column + 1..count).find(|&column| !is_free[column]).unwrap_or(count);
         let previous_column = (0..value_column).rfind(|&column| !is_free[column]);
-        let is_unit_name = |&column: &usize| is_free[column] && UNIT_COLUMN_NAMES.contains(&names[column].as_str());
+        let is_unit_name = |&column: &usize| UNIT_COLUMN_NAMES.iter().any(|name| names[column].contains(name));
         let columns =
             (value_column + 1..end).chain((previous_column.map_or(0, |column| column + 1)..value_column).rev());
         let mut columns: Vec<_> = columns.chain((0..count).filter(|column| is_unit_name(column) || is_alone)).collect();
@@ -97,6 +97,12 @@ impl UncertainUnits {
             if distinct_cells.iter().any(|cell| is_letter(cell) && !is_known_unit(cell)) {
                 self.flag_columns.insert(column);
             }
+            // Beside `JK` and `AB`, `MW` may be an operator's initials.
+            let is_mixed = !is_long
+                && distinct_cells
+                    .iter()
+                    .filter_map(|cell| StatedUnit::from_cell(cell))
+                    .any(|unit| !is_known_unit(unit.symbol));
             let find_unit = |cell: &'a str| {
                 let is_known = |unit: &StatedUnit| unit.is_certain && is_known_unit(unit.symbol);
                 let in_brackets =
@@ -105,7 +111,7 @@ impl UncertainUnits {
                     StatedUnit::from_cell(cell).filter(is_known).or_else(in_brackets).filter(is_known)?;
                 // Among several values, a unit of another quantity belongs to another one.
                 (is_alone || task_unit.is_some_and(|task_unit| find_conversion(symbol, task_unit).is_ok()))
-                    .then_some((cell, StatedUnit { symbol, is_certain: is_certain && !is_letter(symbol) }))
+                    .then_some((cell, StatedUnit { symbol, is_certain: is_certain && !is_mixed && !is_letter(symbol) }))
             };
             let units: HashMap<_, _> = distinct_cells.into_iter().filter_map(find_unit).collect();
             columns.extend((!units.is_empty()).then_some((candidate, UnitColumn { column, cells, units })));

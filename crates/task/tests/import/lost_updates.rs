@@ -463,3 +463,14 @@ fn a_logger_that_often_pauses_within_its_file_ends_no_hold() {
         }
     }
 }
+
+#[test]
+fn pauses_within_a_file_excuse_no_lost_export() {
+    let [first, second, third, fourth, fifth] =
+        [0..8, 14..22, 28..30, 36..50, 56..100].map(|steps| create_long_csv(steps, ""));
+    let earlier = [first, second, third, fourth].concat();
+    for format in FORMATS {
+        assert!(is_setpoint_held(&[earlier.clone() + &fifth], format), "{format}");
+        assert!(!is_setpoint_held(&[earlier.clone(), fifth.clone()], format), "{format}");
+    }
+}

@@ -217,7 +217,7 @@ fn two_meters_are_refused_at_any_rate_and_under_any_name() {
     let lossy_times = list_times(300, 70).filter(|&time| draw_noise(time + 1) < 0.5).collect();
     let random_times = |offset| (0..172_800).filter(|time| draw_noise(time + offset) > 0.993).collect();
     // Each case has the times of both meters, and the second one's gain.
-    let cases: [(Vec<_>, Vec<_>, _); 7] = [
+    let cases: [(Vec<_>, Vec<_>, _); 9] = [
         (list_times(300, 0).collect(), list_times(300, 150).collect(), 1.05),
         (list_times(300, 0).collect(), list_times(300, 20).collect(), 1.0),
         (list_times(60, 0).collect(), list_times(900, 30).collect(), 3.0),
@@ -225,6 +225,8 @@ fn two_meters_are_refused_at_any_rate_and_under_any_name() {
         (list_times(300, 0).collect(), list_times(288, 1).collect(), 1.1),
         (list_times(300, 0).collect(), lossy_times, 1.1),
         (random_times(1_000_000), random_times(2_000_000), 3.0),
+        (list_times(60, 20).collect(), list_times(3600, 0).collect(), 3.0),
+        (list_times(300, 0).collect(), list_times(300, 110).collect(), 1.0),
     ];
     for (index, (first_times, mut second_times, gain)) in cases.into_iter().enumerate() {
         second_times.retain(|time| first_times.binary_search(time).is_err());
@@ -287,7 +289,7 @@ fn a_state_of_one_source_is_no_second_series() {
         ("stage", &|row| if row % 4 < 2 { (1.0, 1) } else { (0.5, 0) }),
     ];
     for (name, get_state) in states {
-        for max_latency in [0.0, 4.0] {
+        for max_latency in [0.0, 4.0, 20.0] {
             let format_row = |row: i64| {
                 let (gain, cell) = get_state(row);
                 format_reading(60 * row + (max_latency * draw_noise(-row).abs()) as i64, gain, cell)
@@ -350,14 +352,27 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
         "2,load,MW",
         "MW,Load",
         "load.unit=MW",
+        "load/MW",
+        "{'load': 'MW'}",
+        "load <MW>",
         "load - Heat output - MW",
         "Units: outdoor_temperature=°C; load=MW",
         "Columns: load (MW), setpoint (°C)",
         "Tag,load\nUnit,MW\nTag,grid\nUnit,kW",
         "Unit,kW\nTag,grid\nUnit,MW\nTag,load",
     ];
-    let uncertain_legends =
-        ["The load is measured in MW.", "All power values in MW", "Power unit: MW", "Column 3: MW", "Units: °C / MW"];
+    let uncertain_legends = [
+        "The load is measured in MW.",
+        "All power values in MW",
+        "Power unit: MW",
+        "Column 3: MW",
+        "Units: °C / MW",
+        "AI3,load,300,MW",
+        "Channel,3,load,0,5,MW",
+        "Leistung in MW",
+        "Values: MW",
+        "Enhed: MW",
+    ];
     let unrelated_legends = [
         "Design load: 45 MW",
         "grid,Import,MW",
@@ -390,6 +405,7 @@ fn a_column_of_units_on_either_side_is_applied_or_questioned() {
         ("load,grid,flow,uom", "0.5,7,7,MW", None),
         ("uom,load,uom2,grid", "MW,0.5,kW,7", None),
         ("grid,uom,load,uom2", "7,MW,0.5,kW", Some(0.5)),
+        ("load,grid,flow,unit_of_load", "0.5,7,7,MW", None),
         ("grid,grid_unit,load", "7,MW,0.5", Some(0.5)),
         ("load,flow_unit,flow", "0.5,m3/h,7", Some(0.5)),
     ] {
@@ -397,6 +413,13 @@ fn a_column_of_units_on_either_side_is_applied_or_questioned() {
         let text = format!("timestamp,{names},outdoor_temperature,setpoint,reward\n{rows}");
         assert_eq!(import_half_load(&text), expected, "{names}");
     }
+}
+
+#[test]
+fn initials_that_spell_a_unit_convert_no_rows() {
+    let format_row = |step, time| format!("{time},3,{},{},80,-1", get_load(step), ["MW", "JK"][step as usize / 20]);
+    let text = format!("timestamp,outdoor_temperature,load,operator,setpoint,reward\n{}", format_rows(format_row));
+    assert_loads(import_file(text, "columns.load.unit = 'kW'"));
 }
 
 /// See `journal/bugs/fixed/import/bug-jitter-loses-transitions.md`.
