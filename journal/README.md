@@ -111,6 +111,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
+- [second-reading-of-import-gate-and-smoother](measurements/second-reading-of-import-gate-and-smoother.md): Second reading of import, the gate and the loss smoother
 - [second-reading-of-resampler-and-learner](measurements/second-reading-of-resampler-and-learner.md): Second reading of the resampler's and the learner's tests
 - [second-reading-of-the-supervisor](measurements/second-reading-of-the-supervisor.md): Second reading of the supervisor's, the filter's and the lease's tests
 - [second-reading](measurements/second-reading.md): Second reading of the tests that changed since 0.2.0
@@ -138,6 +139,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-from-lagging-disk](bugs/open/bug-recovery-from-lagging-disk.md): A recovery from one disk ignores what only another has (partly open)
+- [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
 - [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use serde::Serialize;
 
 use crate::ImportReport;
+use crate::read::legend::ForeignUnit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,6 +36,9 @@ pub struct ImportError {
     /// Whether it concerns one damaged or unrelated file, without which the rest of the log is still right.
     #[serde(skip)]
     pub(crate) is_skippable: bool,
+    /// The units that such a file states as the legend of the others.
+    #[serde(skip)]
+    pub(crate) foreign_units: Vec<ForeignUnit>,
     /// Present if at least one file was read.
     #[serde(skip)]
     pub report: Option<Box<ImportReport>>,
@@ -42,7 +46,14 @@ pub struct ImportError {
 
 impl ImportError {
     pub(crate) fn new(kind: ImportErrorKind, message: impl Display) -> Self {
-        Self { kind, message: message.to_string(), task_column: None, is_skippable: false, report: None }
+        Self {
+            kind,
+            message: message.to_string(),
+            task_column: None,
+            is_skippable: false,
+            foreign_units: Vec::new(),
+            report: None,
+        }
     }
 
     pub(crate) fn from_unreadable_file(name: impl Display, cause: impl Display) -> Self {

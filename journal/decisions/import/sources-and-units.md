@@ -40,8 +40,7 @@ Each line outside the table is split into phrases, and searched for the header's
 | A unit after a number, as in `Design load: 45 MW`, or beside an unknown name | Ignored |
 | A text column after a value, named after it, or between the time and the first value | Converted |
 | A text column that could belong to either neighbor | Refused in the same way |
-
-**Not built.** A legend in another sheet or file is not read.
+| A name and a unit as whole phrases, in a sheet or a file without a table | Refused in the same way |
 
 ## Cost
 

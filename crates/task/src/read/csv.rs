@@ -9,7 +9,7 @@ use arrow_array::builder::StringBuilder;
 
 use super::container::DocumentName;
 use super::layout::{ColumnName, Layout, LayoutError, normalize_name};
-use super::legend::{find_file_unit, read_legend_tags};
+use super::legend::{find_file_unit, list_foreign_units, read_legend_tags};
 use super::lost_updates::DamagedRow;
 use super::number::is_number;
 use super::row_lengths::{RowLength, RowLengths};
@@ -157,7 +157,16 @@ impl<'a> CsvSource<'a> {
             }
             preamble.push(lines.text.clone());
         }
-        Err(best_error.map_or_else(|| label.create_read_error("it is empty"), |error| error.explain_error(label)))
+        let error =
+            best_error.map_or_else(|| label.create_read_error("it is empty"), |error| error.explain_error(label));
+        // A list of tags names the task's columns too, but has no rows to lose.
+        let cells: Vec<_> =
+            preamble.iter().flat_map(|line| line.split(DELIMITERS.map(char::from))).map(trim_cell).collect();
+        let is_legend = preamble.len() > 1
+            && !cells.iter().any(|cell| resembles_timestamp(cell))
+            && cells.iter().any(|cell| is_unit_cell(cell));
+        let is_skippable = error.is_skippable || is_legend;
+        Err(ImportError { is_skippable, foreign_units: list_foreign_units(&label.name, &preamble, settings), ..error })
     }
 
     pub fn get_delimiter(&self) -> u8 {

@@ -5,9 +5,11 @@ use std::collections::HashMap;
 use super::layout::{ColumnName, UNIT_COLUMN_NAMES, normalize_name};
 use super::number::is_number;
 use super::source::trim_cell;
+use super::text::DELIMITERS;
 use super::unit_rows::{has_unit_label, measure_row_width};
 use crate::draft::matching::split_words;
-use crate::units::{StatedUnit, find_quantity, is_known_unit, is_unit_cell, strip_unit};
+use crate::settings::Settings;
+use crate::units::{Conversion, StatedUnit, find_conversion, find_quantity, is_known_unit, is_unit_cell, strip_unit};
 
 /// These characters separate the phrases of a cell.
 const PUNCTUATION: [char; 17] = [',', ';', ':', '=', '|', '\t', '#', '"', '\'', '(', ')', '[', ']', '{', '}', '<', '>'];
@@ -178,6 +180,33 @@ pub(crate) fn find_legend_units(
         }
     }
     units
+}
+
+/// A tag's unit in a sheet or a file without a table, if it is not the task's.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct ForeignUnit {
+    pub tag_index: usize,
+    /// Names the document, the field and the unit.
+    pub statement: String,
+    pub conversion: Conversion,
+}
+
+/// Returns the units that `lines` certainly give the tags without a declared unit. `document_name` may describe any
+/// other document, so they are questioned and never applied.
+pub(super) fn list_foreign_units(document_name: &str, lines: &[String], settings: &Settings) -> Vec<ForeignUnit> {
+    let split_line = |line: &String| line.split(DELIMITERS.map(char::from)).map(String::from).collect();
+    let rows: Vec<_> = lines.iter().map(split_line).collect();
+    let names: Vec<_> = settings.tags.iter().map(|tag| tag.tag.clone()).collect();
+    let find_unit = |(tag_index, units): (usize, Vec<LegendUnit>)| {
+        let tag = Some(&settings.tags[tag_index]).filter(|tag| tag.is_unit_undeclared && !tag.is_scaled)?;
+        let field = &settings.schema.fields[tag.field_index];
+        units.into_iter().filter(|unit| unit.is_certain).find_map(|LegendUnit { symbol, .. }| {
+            let conversion = find_conversion(&symbol, field.unit.as_ref()?).ok()?;
+            let statement = format!("{document_name}: {} is in {symbol}", field.name);
+            (conversion != Conversion::IDENTITY).then_some(ForeignUnit { tag_index, statement, conversion })
+        })
+    };
+    find_legend_units(&rows, &names, 0, false).into_iter().enumerate().filter_map(find_unit).collect()
 }
 
 /// Returns true for a line such as `Temperatures in °F` or `Units: °F`, whose unit may apply to every column of its quantity.

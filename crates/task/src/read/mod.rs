@@ -118,6 +118,9 @@ pub(crate) fn read_files(
     };
     rows.report.skipped_files = files.skipped;
     for error in errors {
+        for unit in &error.foreign_units {
+            rows.unit_usages[unit.tag_index].undeclared_unit.get_or_insert((unit.statement.clone(), unit.conversion));
+        }
         if error.is_skippable {
             rows.report.skipped_files.push(error.to_string())
         } else {

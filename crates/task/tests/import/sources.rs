@@ -416,6 +416,46 @@ fn a_column_of_units_on_either_side_is_applied_or_questioned() {
 }
 
 #[test]
+fn a_unit_in_a_legend_of_its_own_file_is_questioned() {
+    let table = format!("{HEADER}\n{}", format_rows(|step, time| format!("{time},3,{},80,-1", get_load(step) / 1e3)));
+    for legend in ["load: MW\n", "Tag;Description;Unit\nsetpoint;Supply;°C\nload;Heat output;MW\n"] {
+        let error = import_files(TASK, &[legend, &table], "").unwrap_err().to_string();
+        assert!(error.contains("log0.csv: load is in MW") && error.contains("format.columns.load.unit"), "{error}");
+        assert_loads(import_files(TASK, &[legend, &table], "columns.load.unit = 'MW'"));
+        assert_loads(import_files(TASK, &[legend, &table.replace("load", "load [MW]")], ""));
+    }
+    for legend in ["load: kW\n", "grid: MW\n", "Unit: MW\n"] {
+        assert!(import_files(TASK, &[legend, &table], "").is_ok(), "{legend}");
+    }
+}
+
+/// See `journal/bugs/open/bug-remaining-units-and-meters.md`.
+#[test]
+#[should_panic(expected = "ignored: [")]
+fn a_unit_in_a_remark_or_after_a_factor_is_applied_or_questioned() {
+    let format_table = |name: &str, cell: &str| {
+        format!("{HEADER},{name}\n{}", format_rows(|_, time| format!("{time},3,0.5,80,-1,{cell}")))
+    };
+    let mut texts = vec![format_table("remark", "load in MW"), format_table("eu", "MW")];
+    texts.extend(
+        ["load in 1000 kW", "Name,load\nEU,MW"].map(|legend| format!("{legend}\n{}", format_table("remark", ""))),
+    );
+    let ignored: Vec<_> = (0..texts.len()).filter(|&index| import_half_load(&texts[index]) == Some(0.5)).collect();
+    assert!(ignored.is_empty(), "ignored: {ignored:?}");
+}
+
+/// See `journal/bugs/open/bug-remaining-units-and-meters.md`.
+#[test]
+#[should_panic(expected = "the meters are merged")]
+fn two_meters_whose_names_are_fractions_are_refused() {
+    let format_meter = |delay: i64, gain, name| -> String {
+        (0..600_i64).map(|index| format_reading(1800 * index + delay, gain, name)).collect()
+    };
+    let rows = format_meter(0, 1.0, "1.1") + &format_meter(900, 1.5, "1.2");
+    import_readings("meter", &[rows]).expect_err("the meters are merged");
+}
+
+#[test]
 fn initials_that_spell_a_unit_convert_no_rows() {
     let format_row = |step, time| format!("{time},3,{},{},80,-1", get_load(step), ["MW", "JK"][step as usize / 20]);
     let text = format!("timestamp,outdoor_temperature,load,operator,setpoint,reward\n{}", format_rows(format_row));
