@@ -85,6 +85,7 @@ VARIANTS = {
     "no-check-no-pessimism": ["--no-check", *format_settings(pessimism=0)],
     "no-check-no-diagnosis": ["--no-check", *format_settings(diagnose_effects=False)],
     "no-check-honest-only": ["--no-check", "--honest-only"],
+    "no-check-three-absent": ["--no-check", "--absent", "3"],
     "no-check-stale": ["--no-check", "--staleness", "2"],
     "noise-critics": ["--noise-critics"],
     "single-site": [],

@@ -4,9 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluation, Evaluator, SiteTruth};
+use pessimist_plant::{Evaluation, Evaluator, Quality, SiteTruth};
 use serde::{Deserialize, Serialize};
 
 /// The optional file in a task directory that describes a [`HeldOutCommand`].
@@ -105,6 +105,22 @@ impl HeldOut {
             Self::Command(command, _) => Some(HeldOutScores::from_episodes(command.best_logging_policy.clone())),
             Self::Absent => None,
         }
+    }
+
+    /// Removes the first `count` sites that are neither poor nor faulty. The best operator is then one of the others.
+    pub fn remove_honest_sites(&mut self, site_indices: &mut Vec<usize>, count: usize) -> Result<()> {
+        let Self::Fleet(evaluator) = self else { bail!("--absent needs a generated fleet") };
+        let is_honest = |site: &SiteTruth| site.quality != Quality::Poor && site.fault.is_none();
+        let honest: Vec<usize> =
+            site_indices.iter().copied().filter(|&index| is_honest(&evaluator.get_sites()[index])).collect();
+        ensure!(
+            count < honest.len(),
+            "--absent is {count}, but only {} sites are neither poor nor faulty",
+            honest.len()
+        );
+        site_indices.retain(|index| !honest[..count].contains(index));
+        evaluator.restrict_best_operator(site_indices);
+        Ok(())
     }
 
     pub fn get_ceiling(&self) -> Option<f64> {

@@ -43,6 +43,9 @@ pub struct Experiment {
     /// Train without the sites whose logs a scenario makes wrong, and score on all plants
     #[arg(long, conflicts_with_all = ["pooled", "alone"])]
     honest_only: bool,
+    /// Train without this many sites that are neither poor nor faulty, and compare with the best remaining operator
+    #[arg(long = "absent", value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["directory", "pooled", "alone", "night_count"])]
+    absent_count: usize,
     /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
     night_count: usize,
@@ -83,8 +86,11 @@ impl Experiment {
             let truth = benchmark.held_out.find_site_truth(&benchmark.site_ids[index]);
             truth.and_then(|truth| truth.fault).is_some_and(Fault::is_log_wrong)
         };
-        let site_indices: Vec<usize> =
+        let mut site_indices: Vec<usize> =
             (0..benchmark.site_ids.len()).filter(|&index| !(self.honest_only && is_faulty(index))).collect();
+        if self.absent_count > 0 {
+            benchmark.held_out.remove_honest_sites(&mut site_indices, self.absent_count)?;
+        }
         let mut cluster = Cluster::new(&task, &settings, &self.night)?;
         let mut score_before_adaptation = None;
         for night in 1..=self.night_count {

@@ -200,6 +200,16 @@ fn every_staged_condition_changes_the_result() {
 }
 
 #[test]
+fn absent_sites_neither_train_nor_supply_the_best_operator() {
+    let run_fleet =
+        |count| run_experiment(&format!("--sites 8 --scale 0.005 --no-check {TINY_NIGHT} --absent {count}"));
+    let [whole, reduced] = [0, 5].map(|count| run_fleet(count).unwrap().remove(0));
+    assert_eq!(reduced["sites"].as_array().unwrap().len(), 3);
+    assert!(get_number(&reduced, "best_operator") < get_number(&whole, "best_operator"));
+    assert!(run_fleet(6).unwrap_err().to_string().contains("only 6 sites"));
+}
+
+#[test]
 fn cost_change_reaches_the_next_night() {
     let nights =
         run_experiment(&format!("--sites 3 --scale 0.01 --nights 3 --change-costs-after 2 {TINY_NIGHT}")).unwrap();

@@ -67,6 +67,22 @@ pub struct Evaluator {
     median_skilled_score: Option<f64>,
 }
 
+/// Returns `site_indices` from the best operator to the worst.
+fn rank_operators(episodes: &dyn HeldOutEpisodes, site_indices: Vec<usize>) -> Vec<usize> {
+    let mut scores: Vec<_> =
+        site_indices.into_par_iter().map(|index| (index, episodes.score_operator(index))).collect();
+    scores.sort_by(|left, right| right.1.total_cmp(&left.1));
+    scores.into_iter().map(|(index, _)| index).collect()
+}
+
+/// Returns the site of the best finalist in `ranking`, and its operator's outcomes at all plants.
+fn find_best_operator(episodes: &dyn HeldOutEpisodes, site_count: usize, ranking: &[usize]) -> (usize, Vec<Outcome>) {
+    (ranking.iter().take(FINALIST_COUNT))
+        .map(|&index| (index, run_sites(episodes, site_count, |_| Controller::Operator(index))))
+        .max_by(|left, right| Outcome::compute_mean(&left.1).score.total_cmp(&Outcome::compute_mean(&right.1).score))
+        .expect("a fleet has a site")
+}
+
 impl Evaluator {
     pub fn new(fleet: &Fleet) -> Self {
         let sites = (fleet.sites.iter()).map(|site| SiteTruth {
@@ -123,13 +139,8 @@ impl Evaluator {
         let run_operator = |index| run_sites(&*episodes, site_count, |_| Controller::Operator(index));
         let compute_score = |outcomes: &[Outcome]| Outcome::compute_mean(outcomes).score;
 
-        let scores: Vec<f64> = (0..site_count).into_par_iter().map(|index| episodes.score_operator(index)).collect();
-        let mut ranking: Vec<usize> = (0..site_count).collect();
-        ranking.sort_by(|&left, &right| scores[right].total_cmp(&scores[left]));
-        let (best_site_index, best_outcomes) = (ranking.iter().take(FINALIST_COUNT))
-            .map(|&index| (index, run_operator(index)))
-            .max_by(|left, right| compute_score(&left.1).total_cmp(&compute_score(&right.1)))
-            .expect("a fleet has a site");
+        let mut ranking = rank_operators(&*episodes, (0..site_count).collect());
+        let (best_site_index, best_outcomes) = find_best_operator(&*episodes, site_count, &ranking);
         ranking.retain(|&index| sites[index].quality == Quality::Skilled);
         let median_skilled_score =
             ranking.get(ranking.len().saturating_sub(1) / 2).map(|&index| compute_score(&run_operator(index)));
@@ -145,6 +156,12 @@ impl Evaluator {
             ceiling_outcomes,
             median_skilled_score,
         }
+    }
+
+    /// Takes the best operator from the sites with `site_indices`, of which there must be at least one.
+    pub fn restrict_best_operator(&mut self, site_indices: &[usize]) {
+        let ranking = rank_operators(&*self.episodes, site_indices.to_vec());
+        (self.best_site_index, self.best_outcomes) = find_best_operator(&*self.episodes, self.sites.len(), &ranking);
     }
 
     pub fn get_form(&self) -> Form {
