@@ -101,9 +101,8 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
-/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
+/// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
-#[should_panic(expected = "the shared policy is far below the best operator")]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
     let directory = tempfile::tempdir().unwrap();
     let settings = FleetSettings { site_count: 12, scale: 0.1, seed: 73060, ..FleetSettings::default() };

@@ -148,6 +148,8 @@ pub const MIN_ABSOLUTE_VARIATION: f32 = 0.03;
 pub const MAX_STATE_ERROR_RATIO: f32 = 20.0;
 /// An effect below the reward's noise needs this fraction of the variation of the sites that clearly oppose it.
 pub const MIN_NOISY_VARIATION: f32 = 0.5;
+/// Effects above the noise lower the typical variation at most to this fraction, since a strong reaction can cause them too.
+pub const MIN_CLEAR_VARIATION: f32 = 0.5;
 /// The identifiability of an action that a site never varies.
 pub const MIN_IDENTIFIABILITY: f32 = 1e-3;
 /// State distances count from this quantile over the sites, so that a few false claims do not set the reference.

@@ -6,6 +6,7 @@ use super::fleet::pool_action_variations;
 use crate::CriticEvaluation;
 use crate::constants::*;
 use crate::statistics::{compute_median, compute_quantile};
+use crate::upload::compute_identifiability;
 
 /// What one log shows about one action.
 struct Effect {
@@ -37,17 +38,15 @@ pub fn measure_identifiabilities(sites: &[&CriticEvaluation], roster_size: usize
     }
     let typical_variations = pool_action_variations(&statistics);
     let mut identifiabilities = vec![vec![MIN_IDENTIFIABILITY; typical_variations.len()]; sites.len()];
-    for (&index, site) in indices.iter().zip(statistics) {
-        identifiabilities[index] = site.measure_identifiabilities(&typical_variations);
-    }
-    for action in 0..typical_variations.len() {
+    for (action, &typical_variation) in typical_variations.iter().enumerate() {
         let effects: Vec<_> = indices.par_iter().map(|&index| Effect::new(sites[index], action)).collect();
+        let typical_variation =
+            find_sufficient_variation(&effects).min(typical_variation).max(MIN_CLEAR_VARIATION * typical_variation);
         let required_variations =
             [false, true].map(|is_positive| find_required_variation(&effects, is_positive, roster_size));
         for (&index, effect) in indices.iter().zip(&effects) {
-            if !effect.is_above_noise && effect.variation < required_variations[usize::from(effect.is_positive)] {
-                let site = &mut identifiabilities[index];
-                site[action] = MIN_IDENTIFIABILITY;
+            if effect.is_above_noise || effect.variation >= required_variations[usize::from(effect.is_positive)] {
+                identifiabilities[index][action] = compute_identifiability(effect.variation, typical_variation);
             }
         }
     }
@@ -61,6 +60,13 @@ fn list_predictable_sites(sites: &[&CriticEvaluation]) -> Vec<usize> {
     let typical_error = compute_quantile((0..sites.len()).map(get_error), TYPICAL_QUANTILE);
     let max_error = MAX_STATE_ERROR_RATIO * typical_error.max(MIN_OUTCOME_VARIANCE);
     (0..sites.len()).filter(|&index| get_error(index) <= max_error).collect()
+}
+
+/// Returns the median variation of the sites whose effects are above the noise, if those are most sites. A few wide
+/// explorers can set the fleet's typical variation, and would then take the votes of sites that vary enough.
+fn find_sufficient_variation(effects: &[Effect]) -> f32 {
+    let variations = effects.iter().filter(|effect| effect.is_above_noise).map(|effect| effect.variation);
+    if 2 * variations.clone().count() > effects.len() { compute_median(variations) } else { f32::MAX }
 }
 
 /// Returns the variation that an effect below the noise needs for a vote, if its sign is `is_positive`.
