@@ -29,23 +29,42 @@ impl FleetScale {
     /// lowest and highest. The sum is limited to the range of `gains` without as many, which lies within the honest ones.
     pub fn compute_score(&self, gains: &SiteGains) -> f64 {
         let [first, last] = [self.max_false_count, gains.0.len() - 1 - self.max_false_count];
-        let changes = list_differences(gains, &self.release, limit_deviation);
+        let losses = self.list_losses(&self.release, gains, limit_deviation);
         let [release, gains] = [&self.release, gains].map(|gains| sort_values(gains.0.clone()));
         // With the lower median, the limit never puts a version that every honest judge prefers below the release.
-        let gain = release[(release.len() - 1) / 2] + compute_mean(changes[first..=last].iter().copied());
+        let gain = release[(release.len() - 1) / 2] - compute_mean(losses[first..=last].iter().copied());
         f64::from(gain.max(gains[first]).min(gains[last])) - 1.0
     }
 
     /// Returns the score that `candidate` must come within 2% of: that of `version`, or more if the judges' losses say so.
     ///
-    /// False judges can move each score within the honest range, and so hide a loss between two scores. They can hide
-    /// none in the mean of the judges' losses without the `max_false_count` lowest. Nothing trims the highest losses,
-    /// so an outlier counts as the median.
+    /// False judges can move each score within the honest range, and so hide a loss between two scores. So this also takes
+    /// the mean of the judges' losses without the `max_false_count` lowest. Nothing trims the highest losses, so up to
+    /// `max_false_count` outliers count as the median.
     pub fn compute_paired_score(&self, version: &SiteGains, candidate: &SiteGains) -> f64 {
         let losses =
-            list_differences(version, candidate, |deviation, limit| deviation * f32::from(deviation.abs() <= limit));
+            self.list_losses(version, candidate, |deviation, limit| deviation * f32::from(deviation.abs() <= limit));
         let loss = compute_mean(losses[self.max_false_count..].iter().copied());
         self.compute_score(version).max(self.compute_score(candidate) + f64::from(loss))
+    }
+
+    /// Returns each judge's gain in `earlier` minus that in `later`, in ascending order. `map_deviation` replaces each
+    /// deviation from their median, and also gets the limit beyond which that is an outlier.
+    ///
+    /// A loss that over `max_false_count` judges share is an honest one's, however equal the other judges' are. It counts
+    /// up to the outlier limit of the gains themselves.
+    fn list_losses(&self, earlier: &SiteGains, later: &SiteGains, map_deviation: fn(f32, f32) -> f32) -> Vec<f32> {
+        let losses = sort_values(earlier.0.iter().zip(&later.0).map(|(earlier, later)| earlier - later).collect());
+        let median = compute_quantile(losses.iter().copied(), 0.5);
+        let [limit, earlier_limit, later_limit] =
+            [&losses, &earlier.0, &later.0].map(|values| find_outlier_limit(values));
+        let shared_deviation =
+            (losses[losses.len() - 1 - self.max_false_count] - median).min(earlier_limit.max(later_limit));
+        let map_loss = |loss: &f32| match loss - median {
+            deviation if deviation > 0.0 && shared_deviation > limit => median + deviation.min(shared_deviation),
+            deviation => median + map_deviation(deviation, limit),
+        };
+        sort_values(losses.iter().map(map_loss).collect())
     }
 }
 
@@ -54,13 +73,9 @@ fn sort_values(mut values: Vec<f32>) -> Vec<f32> {
     values
 }
 
-/// Returns each judge's gain in `left` minus that in `right`, in ascending order. `map_deviation` replaces each deviation
-/// from their median, and also gets the limit beyond which that is an outlier.
-fn list_differences(left: &SiteGains, right: &SiteGains, map_deviation: fn(f32, f32) -> f32) -> Vec<f32> {
-    let values = left.0.iter().zip(&right.0).map(|(left, right)| left - right);
-    let median = compute_quantile(values.clone(), 0.5);
-    let limit = MAX_DEVIATION_RATIO * compute_quantile(values.clone().map(|value| (value - median).abs()), 0.5);
-    sort_values(values.map(|value| median + map_deviation(value - median, limit)).collect())
+fn find_outlier_limit(values: &[f32]) -> f32 {
+    let median = compute_quantile(values.iter().copied(), 0.5);
+    MAX_DEVIATION_RATIO * compute_quantile(values.iter().map(|value| (value - median).abs()), 0.5)
 }
 
 /// Hampel's redescending function: `deviation` up to `limit`, constant up to twice that, and 0 from four times. A score

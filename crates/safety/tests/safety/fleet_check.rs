@@ -38,12 +38,20 @@ fn minority_cannot_pass_a_bad_candidate_and_a_quarter_cannot_refuse_an_equal_one
     assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]).iter().all(|&loss| loss < 0.01));
 }
 
-/// See `journal/bugs/fixed/learner/bug-false-quarter-blocks-releases.md`.
+/// The others' changes are nearly equal, so the harmed plants are far from the median. False judges are among the others.
 #[test]
-fn minority_cannot_refuse_an_equal_candidate() {
-    let [previous, candidate] = [0.0, -1.0].map(|claim| SiteGains(vec![0.05, 0.1, 0.3, claim, claim]));
-    let [_, loss] = measure_losses(&previous, &candidate, 1);
-    assert!(loss < 0.01, "the equal candidate has a loss of {loss}");
+fn harm_at_over_a_quarter_of_unlike_plants_is_a_loss() {
+    let generator = &mut ChaCha8Rng::seed_from_u64(0);
+    for (site_count, harmed_count) in [(120, 31), (120, 40), (120, 54), (120, 59), (12, 4), (12, 5)] {
+        let sample_gains = |site| {
+            let changes = if site < harmed_count { -0.2..-0.1 } else { 0.002..0.008 };
+            let gain: f32 = generator.random_range(0.2..0.5);
+            (gain, gain + generator.random_range(changes))
+        };
+        let (release, candidate) = (0..site_count).map(sample_gains).unzip();
+        let losses = measure_losses(&SiteGains(release), &SiteGains(candidate), site_count / 4);
+        assert!(losses.iter().all(|&loss| loss > 0.02), "losses {losses:?} with {harmed_count} of {site_count} harmed");
+    }
 }
 
 fn score_fleet(evaluators: Vec<Evaluator>) -> f64 {
