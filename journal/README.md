@@ -107,6 +107,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [build-time](measurements/build-time.md): Build time
 - [ci-time](measurements/ci-time.md): The time of CI
 - [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
+- [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
@@ -131,7 +132,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
 - [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
-- [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter takes the release far below the best operator (open)
+- [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)

@@ -101,7 +101,7 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
-/// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
+/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
     let directory = tempfile::tempdir().unwrap();
@@ -115,6 +115,16 @@ fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_s
     // The six other honest sites reach about -0.1 by themselves.
     let share = get_number(&night, "headroom_share");
     assert!(share > -0.5, "the shared policy is far below the best operator: headroom_share {share}");
+}
+
+/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
+#[test]
+#[should_panic(expected = "the policy loses to the best present operator")]
+fn policy_beats_the_best_present_operator_without_three_honest_sites() {
+    let night =
+        run_night("--sites 12 --scale 0.1 --rounds 16 --no-check --scenario poor-exploring --absent 3 --seed 31007");
+    let share = get_number(&night, "headroom_share");
+    assert!(share > 0.0, "the policy loses to the best present operator: headroom_share {share}");
 }
 
 #[test]

@@ -53,4 +53,24 @@ With the new votes, it took `building` from -53 to -40, `reactor` from 23 to 27,
 The faster decay only stops earlier. It cost `standard` 4 points, and later nights would continue the decline. The last row is the best lead, since it bounds the feedback itself, and its curves were smooth.
 It was not run on other tasks, and without the committed rule it raised that test's cost to 9.
 
+## Three declines
+
+A trace of seeds 0, 1 and 3 showed that the runaway is only one of three causes. Most of the decline is a slow rise of the supply and pressure margins, with less unmet demand.
+The first rounds overshoot the merge's conservative equilibrium into better policies, and later ones return. On seed 1, the feedback gains also grow until the supply oscillates.
+
+| Change, with the peaks in brackets | Seed 0 | Seed 1 | Seed 3 |
+|---|---|---|---|
+| None | 11 (44), and 30 (41) from saved site models | 12 (32) | 20 (37) |
+| No range penalty; no perturbed states | | -1 (30); 5 (32) | 22 (36); 28 (37) |
+| Exploration noise of 0.25; its correlation 0.5 | | 1 (31); 16 (27) | 27 (36); 11 (31) |
+| `DERIVATIVE_LAMBDA` 0.97 | | 15 (23) | 7 (27) |
+| A horizon of half the task's | -28 (40) | 29 (34) | 28 (33) |
+| Distant states return to the unperturbed state's action | -407 (35) | | |
+| Noise of 0.1 on the controlled inputs of the fit | -469 (36) | 26 (33) | 19 (37) |
+| That, without shrinking distant gradients | -21 (47) | 32 (41) | 31 (42) |
+| That noise, with `DERIVATIVE_LAMBDA` 0.8 | 30 (42) | 30 (30) | 28 (30) |
+| No shrinking, and the median operator's action beyond the fleet's range | -6 (40) | 13 (39) | 31 (44) |
+
+None was adopted. Weaker feedback ends the oscillation, but causes the runaway, since the pressure must follow the flow. The lambda of 0.8 is the best lead, and needs the tasks with storage checked.
+
 **Test.** `policy_keeps_its_peak_score_without_a_check` is an expected failure.

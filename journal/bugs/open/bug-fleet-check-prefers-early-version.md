@@ -1,6 +1,7 @@
 # The fleet check preferred an early, worse version (partly open)
 
-**Known issue (a worse policy).** The fleet check can refuse most later rounds at plants with a tank, although they are better.
+**Known issue (a worse policy).** The fleet check can release an early version at plants with a tank, although later ones are better.
+One `hard` fleet released a policy of 20 points of 100, where its last version had 29.
 
 Part of R2. **Found by** a developer, while measuring the gate.
 
@@ -40,7 +41,7 @@ already uses for a lead that a minority can cause. The gate and the comparison w
 
 **Still open.** The gate refuses as many later rounds as before, up to 15 of 20 on the hard form, because its allowance for false evaluators
 counts against a candidate that is compared with an early best version. Seed 403 releases -118.3, and -116.6 without a check. Without that
-allowance, [false evaluators hide a drift](../fixed/learner/bug-false-evaluators.md). `test_fleet_check_publishes_most_rounds_of_an_honest_night` is expected to fail.
+allowance, [false evaluators hide a drift](../fixed/learner/bug-false-evaluators.md).
 
 **Tests.** `test_fleet_check_releases_a_version_that_beats_the_best_operator`,
 `fleet_run_releases_its_last_version_within_a_point_of_its_highest_that_beats_the_release`.
@@ -50,3 +51,16 @@ allowance, [false evaluators hide a drift](../fixed/learner/bug-false-evaluators
 **With [one trimmed score](../../decisions/learner/one-fleet-score.md).** On seeds 401 to 403 of the standard and hard forms, with the learner of 0.3.0, the gate refused 63 of 120 rounds,
 against 59 before, and the released true score was 0 to 0.3% lower. The paired loss without the favorable quarter is still the cause, and every weaker form of it let false
 evaluators lower the release.
+
+## The tank's level
+
+The evaluator moved the level by 1.2 to 2.5 times the tank's offset, as if it had a steady state. A policy that learns feedback on the level then cancelled its own timing.
+The uploaded evaluator now keeps the level as logged. The table has the judges' mean term for the tank, in points.
+
+| Fleet | Version 4 | Version 20 | With the level held |
+|---|---|---|---|
+| `standard`, seed 403 | 5.7 | 3.3 | 6.4 and 5.6 |
+| `hard`, seed 402 | 6.2 | 4.3 | 7.5 and 6.4 |
+
+The first fleet has no refused round, and `test_fleet_check_publishes_most_rounds_of_an_honest_night` is an ordinary test. The second has 7 of 20, and releases version 4.
+It has no expected failure, since rounding redraws the curves of `hard`. Removing the tank's curvature changed nothing.

@@ -1,7 +1,7 @@
-# Without three honest sites, a poor quarter takes the release far below the best operator (open)
+# Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 
-**Known issue (a worse policy).** If a skilled site and two other honest sites of 12 are absent, the release can end below the
-best operator: by up to about 70 points of 100, and by over 100 if a poor quarter explores most widely.
+**Known issue (a worse policy).** If three honest sites of 12 are absent and a poor quarter explores most widely, the shared policy can end
+about 20 points of 100 below the best operator that is present. Two of 16 such fleets did.
 
 **Found by** a tester of the merge. Release 0.2.0 has it too, with a smaller loss.
 
@@ -46,7 +46,7 @@ All five lacked a skilled site. Two of them were run without the poor sites too,
 
 ## Votes by the size of the effect
 
-A site whose effect is far above its reward's noise now needs [only 15% of the typical variation](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
+In an attempt that was undone, a site whose effect is far above its reward's noise needed [only 15% of the typical variation](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
 Two other such fleets rose from -3 and 32 to 24 and 38 after 30 rounds. Seed 73060 scores -84 after 8 rounds and -63 after 30, so the votes were only a part of the cause.
 
 Its first policy scores -200, and each round gains less than the one before. Removing the shared range (-83), letting the first policy go further from the median operator (-84),
@@ -54,4 +54,15 @@ capping each site's standard deviation in the weights (-91) and sharper weights 
 Neither did a first policy that ignores the state weights (-82), also with a stronger preference for the best operators (-80). It then still scores -180, which may simply be the level of the remaining operators.
 Those were not scored, although the best operator among them is the fair comparison.
 
-**Expected failure.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.
+## The typical variation of clear effects
+
+The two skilled sites had votes of 0.59 and 0.72, and a median under the cap needs 1.5. So neither the first policy nor a step could go beyond the third best operator.
+
+**Fix.** If most sites' effects are above their rewards' noise, their median variation is the typical one, down to half of the 70% quantile. Seed 73060 scores -22 after 8 rounds instead of -103.
+On 16 new seeds with `--absent 3`, the mean rose from 22 to 29, and the worst from -39 to -21; see [the measurement](../../measurements/merge-rules.md).
+
+**Cost.** A majority whose setpoints vary almost only in reaction to an unlogged disturbance now votes from 15% of the dithering sites' variation, instead of 30%. That was not measured.
+
+**Test.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.
+
+**Expected failure.** `policy_beats_the_best_present_operator_without_three_honest_sites`. The best lead is the shrinking of distant gradients: without it, seed 73060 gains 27 points more.
