@@ -342,9 +342,8 @@ impl Ledger<'_> {
     pub(super) fn repeat_revocation(&mut self, generation: Generation, lost: &RosterEntry) -> Outcome<()> {
         let Some(known) = ROSTER.get_record(self.store, &RosterEntry::compute_key(&lost.site))? else { return Ok(()) };
         let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
-            true => {
-                lost.status == SiteStatus::Revoked && (lost.certificate.is_some() || lost.position > known.position)
-            }
+            // Only another key ends a revocation.
+            true => lost.status == SiteStatus::Revoked,
             false => lost.position > known.position,
         };
         if known.status == SiteStatus::Revoked || self.is_generation_replaced(generation)? {

@@ -354,3 +354,15 @@ fn recovery_returns_the_active_task_and_names_its_lost_files() {
     activate_task(&mut ledger, "later task");
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
+
+/// Seed 1106 of the simulation has found this.
+#[test]
+fn late_revocation_of_a_site_without_a_key_follows_its_returned_suspension() {
+    let backup = Harness::with_sites(3);
+    let mut lost = backup.clone();
+    lost.set_site_status(0, SiteStatus::Suspended);
+    let mut ledger = backup.recover_with(1, &poll_sites(&lost, 0..2));
+    lost.set_site_status(0, SiteStatus::Revoked);
+    ledger.return_copies(&poll_sites(&lost, [2]), false);
+    assert_eq!(get_site(&ledger, 0).status, SiteStatus::Revoked);
+}
