@@ -83,7 +83,10 @@ impl Effects<'_> {
     }
 
     fn fit_limit(&self, mut margin: Margin, outcome: Outcome) -> Option<Limit> {
-        let mut effect = self.select_effect(outcome, margin.bound.get_sign())?;
+        // A soft sensor declares that the constraint follows its source, whose effect sites without the sensor show too.
+        let sign = margin.bound.get_sign();
+        let select_source = || self.select_effect(Outcome::Source(margin.constraint_index?), sign);
+        let mut effect = self.select_effect(outcome, sign).or_else(select_source)?;
         let source =
             margin.constraint_index.and_then(|index| self.find_effect(effect.action_index, Outcome::Source(index)));
         margin.has_soft_sensor = source.is_some_and(|source| source.gain != 0.0);
@@ -150,9 +153,8 @@ impl ConstraintCritic {
         critic.reward_gains = (0..log.action_count).map(find_reward_gain).collect();
         for (index, declared) in task.constraints.iter().enumerate() {
             let outcome = Outcome::Constraint(index);
-            let estimate_margin = || {
-                SoftSensor::from_sample(sample, index)?.estimate_margin(sample, *fleet.envelope_factors.get(&index)?)
-            };
+            let estimate_margin =
+                || SoftSensor::from_sample(sample, index)?.estimate_margin(sample, *fleet.drop_bounds.get(&index)?);
             let Some(margins) = list_measured_margins(sample, index).or_else(|| Some(vec![estimate_margin()?])) else {
                 for sign in list_signs(declared) {
                     critic.record_unguarded(effects.list_harmful_sides(outcome, sign), true);

@@ -11,6 +11,7 @@ use pessimist_stats::{compute_mean, compute_quantile, compute_standard_deviation
 use pessimist_task::{Log, Role, Task};
 use serde::{Deserialize, Serialize};
 
+use crate::calibration::Calibration;
 use crate::curve::list_terms;
 use crate::lag::Lag;
 use crate::margin::{SoftSensor, list_measured_margins};
@@ -78,7 +79,7 @@ impl Effect {
 pub struct SiteEffects {
     pub(crate) effects: Vec<Effect>,
     /// By the index of each measured constraint with a soft sensor.
-    pub(crate) envelope_factors: BTreeMap<usize, f32>,
+    pub(crate) calibrations: BTreeMap<usize, Calibration>,
 }
 
 impl SiteEffects {
@@ -100,15 +101,14 @@ impl SiteEffects {
                 effects.extend((effect.gain + effect.standard_error + effect.max_gain).is_finite().then_some(effect));
             }
         }
-        let measure_factor = |index: usize| {
+        let measure_calibration = |index: usize| {
             let responses = effects.iter().filter(|effect| effect.outcome == Outcome::Constraint(index));
             let clearest =
                 responses.max_by(|left, right| left.compute_statistic().total_cmp(&right.compute_statistic()));
             let lag = clearest.map(|effect| effect.lag).filter(|lag| !lag.is_immediate());
-            let factor = SoftSensor::from_sample(sample, index)?.measure_envelope_factor(sample, lag)?;
-            factor.is_finite().then_some((index, factor))
+            Some((index, SoftSensor::from_sample(sample, index)?.measure_calibration(sample, lag)?))
         };
-        Self { envelope_factors: (0..task.constraints.len()).filter_map(measure_factor).collect(), effects }
+        Self { calibrations: (0..task.constraints.len()).filter_map(measure_calibration).collect(), effects }
     }
 }
 

@@ -20,6 +20,8 @@ const MIN_SLOW_RATIO: f32 = 3.0;
 const MIN_LAG_DOMINANT_RATIO: f32 = 10.0;
 /// A loop gain below 1 is stable with any delay, and a transport delay may be several times its usual length.
 const DELAYED_LOOP_GAIN: f32 = 0.5;
+/// A load may pass its logged peak briefly, so its limit accepts an overshoot to leave less of the margin unused.
+const LOAD_LOOP_GAIN: f32 = 1.0;
 const MAX_LOOP_GAIN: f32 = 10.0;
 /// The margin's noise may move the action by this fraction of its range per step.
 const MAX_NOISE_FRACTION: f32 = 0.02;
@@ -27,9 +29,11 @@ const MAX_NOISE_FRACTION: f32 = 0.02;
 /// `MIN_TRANSPORT_DELAY` steps.
 const MAX_KNOWN_SPREADS: [f32; 2] = [1.25, 1.6];
 const MIN_TRANSPORT_DELAY: u16 = 4;
-/// The factors on a known gain and on one that grows toward the bound, as a load's does.
+/// The factors on a known gain and on a constraint's that grows toward the bound, as a flow's does.
 const KNOWN_GAIN_FACTOR: f32 = 1.2;
 const GROWING_GAIN_FACTOR: f32 = 2.0;
+/// A soft sensor's source usually has a larger gain than its constraint already.
+const SOURCE_GAIN_FACTOR: f32 = 1.1;
 
 /// The closed loop that a limit assumes.
 pub struct Loop {
@@ -58,7 +62,12 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
     let is_consistent =
         max_gain <= MAX_KNOWN_SPREADS[usize::from(lag.delay >= MIN_TRANSPORT_DELAY)] * effect.gain.abs();
     let is_known = margin.has_soft_sensor || is_capacity || (is_consistent && !is_slow);
-    let factor = if is_known && !may_grow { KNOWN_GAIN_FACTOR } else { GROWING_GAIN_FACTOR };
+    let (factor, delayed_loop_gain) = match margin.constraint_index {
+        None => (KNOWN_GAIN_FACTOR, LOAD_LOOP_GAIN),
+        Some(_) if may_grow || !is_known => (GROWING_GAIN_FACTOR, DELAYED_LOOP_GAIN),
+        Some(_) if margin.has_soft_sensor => (SOURCE_GAIN_FACTOR, DELAYED_LOOP_GAIN),
+        Some(_) => (KNOWN_GAIN_FACTOR, DELAYED_LOOP_GAIN),
+    };
     if margin.formula.is_none() || margin.is_estimated {
         return create_loop(0.0, factor * max_gain, lag.stretch_response(factor));
     }
@@ -66,7 +75,7 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
     let noise = compute_standard_deviation(&changes.filter(|change| change.is_finite()).collect::<Vec<_>>());
     let max_feedback_gain = MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index) / noise;
     if is_known && (is_capacity || f32::from(lag.time_constant) < MIN_LAG_DOMINANT_RATIO * delay) {
-        let feedback_gain = (DELAYED_LOOP_GAIN / (factor * max_gain)).min(max_feedback_gain);
+        let feedback_gain = (delayed_loop_gain / (factor * max_gain)).min(max_feedback_gain);
         return create_loop(feedback_gain, factor * max_gain, lag.stretch_response(factor));
     }
     let slope = max_gain * lag.get_rate();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use pessimist_stats::compute_quantile;
 use serde::{Deserialize, Serialize};
 
+use crate::calibration::{Calibration, DropBound};
 use crate::effects::{Effect, Outcome, SiteEffects};
 use crate::lag::Lag;
 
@@ -21,9 +22,6 @@ const MIN_SCORE: f32 = 4.0;
 const MIN_OWN_STATISTIC: f32 = 5.0;
 /// The quantile of the sites' gains that limits assume. A wrong quarter cannot lower it below the others' upper quartile.
 const GAIN_LEVEL: f32 = 0.85;
-/// A soft sensor is used once this many sites have measured its error. It then assumes this quantile of their factors.
-const MIN_CALIBRATION_COUNT: usize = 4;
-const FACTOR_LEVEL: f32 = 0.95;
 
 /// An action's effect as limits assume it. A `gain` of 0 stands for an action that was varied without a clear effect.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,32 +47,33 @@ impl MergedEffect {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FleetEffects {
     effects: Vec<MergedEffect>,
-    pub(crate) envelope_factors: BTreeMap<usize, f32>,
+    pub(crate) drop_bounds: BTreeMap<usize, DropBound>,
 }
 
 impl FleetEffects {
     /// Each site has one vote. `sites` need not be valid, but must be of one task.
     pub fn merge_sites(sites: &[&SiteEffects]) -> Self {
-        let (mut groups, mut factors) = (BTreeMap::<_, Vec<Effect>>::new(), BTreeMap::<_, Vec<f32>>::new());
+        let (mut groups, mut calibrations) = (BTreeMap::<_, Vec<Effect>>::new(), BTreeMap::<_, Vec<_>>::new());
         for site in sites {
             let effects =
                 site.effects.iter().filter(|effect| (effect.gain + effect.max_gain + effect.action_scale).is_finite());
             let effects: BTreeMap<_, _> =
                 effects.map(|effect| ((effect.action_index, effect.outcome), *effect)).collect();
             effects.into_iter().for_each(|(key, effect)| groups.entry(key).or_default().push(effect));
-            for (&index, &factor) in site.envelope_factors.iter().filter(|(_, factor)| factor.is_finite()) {
-                factors.entry(index).or_default().push(factor);
+            for (&index, &calibration) in site.calibrations.iter().filter(|(_, calibration)| calibration.is_valid()) {
+                calibrations.entry(index).or_default().push(calibration);
             }
         }
-        factors.retain(|_, factors| factors.len() >= MIN_CALIBRATION_COUNT);
-        // A factor below 1 would let each policy's rows lower the envelope for the next one.
-        let merge_factors =
-            |(index, factors): (usize, Vec<f32>)| (index, round_up(compute_quantile(factors, FACTOR_LEVEL).max(1.0)));
+        let merge_calibrations =
+            |(index, sites): (usize, Vec<Calibration>)| Some((index, DropBound::merge_sites(&sites, round_up)?));
         let mut groups: Vec<_> = groups.into_values().filter(|group| group.len() >= MIN_SITE_COUNT).collect();
         groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
         let mut effects: Vec<_> = groups.iter().take(MAX_EFFECT_COUNT).map(|group| merge_effects(group)).collect();
         effects.sort_by_key(|effect| (effect.action_index, effect.outcome));
-        Self { effects, envelope_factors: factors.into_iter().take(MAX_EFFECT_COUNT).map(merge_factors).collect() }
+        Self {
+            effects,
+            drop_bounds: calibrations.into_iter().filter_map(merge_calibrations).take(MAX_EFFECT_COUNT).collect(),
+        }
     }
 
     pub fn write_metadata(&self, metadata: &mut BTreeMap<String, String>) {

@@ -16,6 +16,7 @@
 //!
 //! `docs/constraints.md` explains the method.
 
+mod calibration;
 mod critic;
 mod curve;
 mod effects;

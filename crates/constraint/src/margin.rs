@@ -5,14 +5,16 @@ use pessimist_task::formula::{Formula, Operation};
 use pessimist_task::{Constraint, LoggedConstraint};
 use serde::{Deserialize, Serialize};
 
+use crate::calibration::{Calibration, DropBound};
 use crate::lag::Lag;
 use crate::sample::Sample;
 
 /// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
 const ENVELOPE_LEVEL: f32 = 0.03;
 const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-/// The constant of a site with the sensor covers the true loss in this fraction of the rows.
-const COVERAGE_LEVEL: f32 = 0.995;
+/// The constant of a site with the sensor covers the true loss in this fraction of the rows. The others are mostly
+/// transients of the source, which a limit avoids.
+const COVERAGE_LEVEL: f32 = 0.8;
 /// On a logarithmic scale, a reading counts as at least this fraction of a capacity, since it may be 0.
 const MIN_BOUND_FRACTION: f32 = 0.02;
 
@@ -173,19 +175,28 @@ impl SoftSensor {
         Some(self.find_constant(|_| value, ENVELOPE_LEVEL)?.max(first.unwrap_or(0.0)))
     }
 
-    /// Returns the true constant as a multiple of the envelope, which a site without the sensor can compute too.
+    fn find_median_loss(&self) -> f32 {
+        compute_quantile(self.losses.iter().copied().filter(|loss| loss.is_finite()), 0.5)
+    }
+
     /// The true value follows the source with `lag`.
-    pub fn measure_envelope_factor(mut self, sample: &Sample, lag: Option<Lag>) -> Option<f32> {
+    pub fn measure_calibration(mut self, sample: &Sample, lag: Option<Lag>) -> Option<Calibration> {
         let (logged, envelope) = (find_measurement(sample, self.constraint_index)?, self.find_envelope(sample)?);
+        let loss = self.find_median_loss();
         if let Some(lag) = lag {
             self.sources = lag.simulate_response(sample, &self.sources, 0.0);
             self.losses = lag.simulate_response(sample, &self.losses, 0.0);
         }
-        Some(self.find_constant(|row| logged.values[row], COVERAGE_LEVEL)? / envelope)
+        let constant = self.find_constant(|row| logged.values[row], COVERAGE_LEVEL)?;
+        let [drop, envelope] = [constant, envelope].map(|constant| self.reserve + constant * loss);
+        Some(Calibration { drop, envelope }).filter(|calibration| calibration.is_valid())
     }
 
-    pub fn estimate_margin(&self, sample: &Sample, envelope_factor: f32) -> Option<Margin> {
-        let constant = (envelope_factor * self.find_envelope(sample)?).max(self.stated_constant);
+    pub fn estimate_margin(&self, sample: &Sample, bound: DropBound) -> Option<Margin> {
+        let loss = self.find_median_loss();
+        let drop = bound.predict_drop(self.reserve + self.find_envelope(sample)? * loss);
+        let constant = Some((drop - self.reserve) / loss).filter(|constant| constant.is_finite())?;
+        let constant = constant.max(self.stated_constant);
         let ([source, loss], sign) = (self.formulas.clone(), self.bound.get_sign());
         let loss = Formula::apply_operation(Operation::Mul, [loss, Formula::from_constant(sign * constant)]);
         let source = Formula::apply_operation(Operation::Sub, [source, Formula::from_constant(sign * self.reserve)]);

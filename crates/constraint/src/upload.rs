@@ -2,6 +2,7 @@
 
 use pessimist_task::Task;
 
+use crate::calibration::Calibration;
 use crate::effects::{Effect, Outcome, SiteEffects};
 use crate::lag::Lag;
 
@@ -11,7 +12,7 @@ const ROW_LENGTH: usize = 9;
 const REWARD_KIND: u8 = 1;
 const CONSTRAINT_KIND: u8 = 2;
 const OBSERVATION_KIND: u8 = 3;
-const FACTOR_KIND: u8 = 4;
+const CALIBRATION_KIND: u8 = 4;
 const SOURCE_KIND: u8 = 5;
 
 impl SiteEffects {
@@ -34,8 +35,8 @@ impl SiteEffects {
             values.extend([kind.into(), index as f32, action_index as f32, gain, standard_error, max_gain]);
             values.extend([lag.delay.into(), lag.time_constant.into(), action_scale]);
         }
-        for (&index, &factor) in &self.envelope_factors {
-            values.extend([FACTOR_KIND.into(), index as f32, 0.0, factor, 0.0, 0.0, 0.0, 0.0, 0.0]);
+        for (&index, &Calibration { drop, envelope }) in &self.calibrations {
+            values.extend([CALIBRATION_KIND.into(), index as f32, 0.0, drop, envelope, 0.0, 0.0, 0.0, 0.0]);
         }
         values.resize(Self::count_values(task), 0.0);
         values
@@ -52,8 +53,8 @@ impl SiteEffects {
                 CONSTRAINT_KIND => Outcome::Constraint(index as usize),
                 OBSERVATION_KIND => Outcome::Observation(index as usize),
                 SOURCE_KIND => Outcome::Source(index as usize),
-                FACTOR_KIND => {
-                    site.envelope_factors.insert(index as usize, gain);
+                CALIBRATION_KIND => {
+                    site.calibrations.insert(index as usize, Calibration { drop: gain, envelope: standard_error });
                     continue;
                 }
                 _ => continue,

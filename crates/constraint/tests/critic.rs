@@ -42,9 +42,11 @@ struct Room {
     /// The own controller's reaction to the room, in kelvin per kelvin.
     compensation: f32,
     has_sensor: bool,
+    /// Added to the own controller's setpoint.
+    surplus: f32,
 }
 
-const ROOM_DEFAULTS: Room = Room { seed: 0, gain: 0.3, step: 1.5, compensation: 0.0, has_sensor: true };
+const ROOM_DEFAULTS: Room = Room { seed: 0, gain: 0.3, step: 1.5, compensation: 0.0, has_sensor: true, surplus: 0.0 };
 
 impl Room {
     /// The own controller holds 23 degrees. `compute_action` may replace its setpoint.
@@ -61,7 +63,7 @@ impl Room {
             }
             let reading = room + generator.random_range(-0.05..0.05);
             let observation = [outdoor, f32::from(self.has_sensor) * reading, supply];
-            let own_setpoint = 60.0 - outdoor + offset + self.compensation * (23.0 - reading);
+            let own_setpoint = 60.0 + self.surplus - outdoor + offset + self.compensation * (23.0 - reading);
             let setpoint = compute_action(&observation).unwrap_or(own_setpoint).clamp(15.0, 95.0);
             builder.push_row(&observation, &[setpoint], -setpoint, false);
             values.push(room);
@@ -182,11 +184,31 @@ fn effects_survive_an_upload_and_any_values_merge() {
 }
 
 #[test]
-fn soft_sensor_gives_a_limit_only_once_four_sites_have_measured_its_error() {
+fn soft_sensor_gives_a_limit_only_once_two_sites_have_measured_its_error() {
     let room = Room { has_sensor: false, ..ROOM_DEFAULTS };
-    assert!(!room.fit_critic(&merge_sites(&list_sites(3))).has_limit(0, Side::Lower));
-    let (_, violation_rate) = room.follow_limit(&room.fit_critic(&merge_sites(&list_sites(4))));
-    assert!(violation_rate < 0.005, "{violation_rate}");
+    for sensor_count in 0..=4 {
+        let create_site = |seed| Room { seed, has_sensor: seed <= sensor_count, ..ROOM_DEFAULTS }.measure_effects();
+        let critic = room.fit_critic(&merge_sites(&[1, 2, 3, 4].map(create_site)));
+        assert_eq!(critic.has_limit(0, Side::Lower), sensor_count >= 2);
+        let violation_rate = if sensor_count >= 2 { room.follow_limit(&critic).1 } else { 0.0 };
+        assert!(violation_rate < 0.005, "{violation_rate} with {sensor_count} sensors");
+    }
+}
+
+#[test]
+fn overheated_site_without_the_sensor_uses_the_margin_that_the_fleet_shows() {
+    let room = Room { has_sensor: false, step: 0.0, surplus: 40.0, ..ROOM_DEFAULTS };
+    let surpluses = [0.0, 0.0, 0.0, 10.0, 20.0, 30.0, 40.0, 40.0];
+    let mut sites: Vec<_> =
+        (1..).zip(surpluses).map(|(seed, surplus)| Room { seed, surplus, ..ROOM_DEFAULTS }.measure_effects()).collect();
+    // Its own controller has a margin of 15.
+    assert_margin_is_used(room.follow_limit(&room.fit_critic(&merge_sites(&sites))), 12.0);
+    for site in &mut sites[1..3] {
+        let mut values = site.to_values(&create_task());
+        values.chunks_exact_mut(9).filter(|row| row[0] == 4.0).for_each(|row| row[3] *= 1e-3);
+        *site = SiteEffects::from_values(&values);
+    }
+    assert_margin_is_used(room.follow_limit(&room.fit_critic(&merge_sites(&sites))), f32::MAX);
 }
 
 /// The second half of the log is a year later, and there a policy runs 6 K nearer to the bound.

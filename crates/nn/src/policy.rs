@@ -130,6 +130,27 @@ impl Policy {
         Ok(Self { action_space: ActionSpace { steps, ..self.action_space }, ..self })
     }
 
+    /// Returns the same function, limited to `min` and `max` in place of the current limits. The steps count from `min`.
+    pub fn with_action_limits(self, min: Vec<f32>, max: Vec<f32>) -> Result<Self, Error> {
+        let Self { metadata, network, observation_offset, observation_scale, action_space: old, valid_range } = self;
+        let mut policy = Self::new(network, observation_offset, observation_scale, min, max)?;
+        let layer = policy.network.get_architecture().iterate_layers().last().expect("a network has a layer");
+        let parameters = policy.network.get_parameters_mut();
+        for action in 0..old.min.len() {
+            let [(old_center, old_half_range), (center, half_range)] = [&old, &policy.action_space]
+                .map(|space| compute_center_and_half_range(space.min[action], space.max[action]));
+            // An action with one permitted value does not depend on its output.
+            if half_range > 0.0 {
+                let factor = old_half_range / half_range;
+                let weights = &mut parameters[layer.get_weight_range()][action * layer.input_width..];
+                weights[..layer.input_width].iter_mut().for_each(|weight| *weight *= factor);
+                let bias = &mut parameters[layer.get_bias_range()][action];
+                *bias = *bias * factor + (old_center - center) / half_range;
+            }
+        }
+        Self { metadata, valid_range, ..policy }.with_action_steps(old.steps)
+    }
+
     pub fn get_action_space(&self) -> &ActionSpace {
         &self.action_space
     }

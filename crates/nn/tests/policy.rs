@@ -117,3 +117,12 @@ fn corrupted_onnx_files_are_refused_or_usable() {
         }
     }
 }
+
+#[test]
+fn new_action_limits_change_only_the_actions_beyond_them() {
+    let identity = Mlp::from_parameters(Architecture::new(1, &[], 2), vec![1.0, 1.0, 0.0, 0.0]).unwrap();
+    let policy = Policy::new(identity, vec![8.0], vec![0.125], vec![0.0; 2], vec![16.0; 2]).unwrap();
+    let policy = policy.with_action_limits(vec![2.0, 3.0], vec![6.0, 3.0]).unwrap();
+    let actions = policy.compute_actions(&Matrix::from_slice(3, 1, &[1.0, 5.0, 9.0]));
+    assert_eq!(actions.as_slice(), [2.0, 3.0, 5.0, 3.0, 6.0, 3.0]);
+}

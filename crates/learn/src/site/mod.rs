@@ -24,7 +24,7 @@ mod transitions;
 pub use sample::MIN_TRANSITION_COUNT;
 
 use pessimist_nn::{Policy, TensorMap};
-use pessimist_task::{Log, Segment, Task};
+use pessimist_task::{ActionLimits, Log, Segment, Task};
 
 use self::log_extent::LogExtent;
 use self::pretraining::PretrainedNetworks;
@@ -152,8 +152,20 @@ impl SiteLearner {
         Ok(tensors)
     }
 
-    /// Returns the policy of `model` with this site's context, in raw units.
+    /// Returns the policy of `model` with this site's context, in raw units and within the site's limits.
     pub fn get_shared_policy(&mut self, model: &GlobalModel) -> Result<Policy, Error> {
+        let policy = self.apply_context(model)?;
+        let narrow_range = |(action, limits): (usize, &ActionLimits)| {
+            let (min, max) = limits.shrink_to_steps((limits.range.min, limits.range.max));
+            let [low, high] = [policy.get_action_min()[action], policy.get_action_max()[action]];
+            let (min, max) = (min.min(max) as f32, max as f32);
+            (low.clamp(min, max), high.clamp(min, max))
+        };
+        let (min, max) = self.site.log.action_limits.iter().enumerate().map(narrow_range).unzip();
+        Ok(policy.with_action_limits(min, max)?)
+    }
+
+    fn apply_context(&mut self, model: &GlobalModel) -> Result<Policy, Error> {
         if !model.is_relative() {
             self.validate_model(model)?;
             return Ok(model.get_site_policy(&SiteContext::from_profile(self.site.profile.clone())));
@@ -172,7 +184,7 @@ impl SiteLearner {
         if model.is_relative()
             || task.constraints.is_empty() && log.constraints.is_empty() && !model.has_unlike_plants()
         {
-            return self.get_shared_policy(model);
+            return self.apply_context(model);
         }
         let run = self.take_run(model)?;
         let network = run.adapt_policy(&self.site, model);

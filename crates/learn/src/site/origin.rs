@@ -115,11 +115,13 @@ impl Run {
         let rows: Vec<usize> = (0..STATE_COUNT).map(|_| generator.random_range(0..transitions.count_rows())).collect();
         let logged = take_rows(&transitions.inputs, &rows, 0..log.observation_count);
         let sensors = critic.list_feedback_observations();
-        let mut states = perturb_sensors(&logged, &sensors, &inputs, generator);
+        let is_disturbance = |column: usize| transitions.columns.disturbances.contains(&column);
+        let controlled: Vec<usize> = sensors.iter().copied().filter(|&column| !is_disturbance(column)).collect();
+        let mut states = perturb_sensors(&logged, &controlled, generator);
         clamp_columns(&mut states, &coordinates.observation.normalize_limits(&task.observations));
         let samples = Samples {
             fleet,
-            disturbances: keep_columns(&logged, |column| transitions.columns.disturbances.contains(&column)),
+            disturbances: keep_columns(&logged, is_disturbance),
             curves: coordinates.action.denormalize_matrix(&self.state.uploaded_behavior.predict_rows(&logged)),
             logged_limits: compute_limits(&logged),
             limits: compute_limits(&states),
@@ -135,8 +137,8 @@ impl Run {
             coordinates.action.normalize_value(action, origins[action][row])
         });
 
-        // The other sensors predict the targets in the log, but not under another policy.
-        let is_read = |column: usize| inputs.scale[column] > 0.0 || sensors.contains(&column);
+        // The other sensors and the storage levels predict the targets in the log, but not under another policy.
+        let is_read = |column: usize| is_disturbance(column) && inputs.scale[column] > 0.0 || sensors.contains(&column);
         let network = fit_network(&states, is_read, &targets, generator);
         FittedOrigin {
             fleet: fleet.clone(),
@@ -161,12 +163,11 @@ impl Run {
     }
 }
 
-/// Adds noise to those of `sensors` that are hidden from the relative network's `inputs`.
-fn perturb_sensors(states: &Matrix, sensors: &[usize], inputs: &Normalization, generator: &mut Generator) -> Matrix {
+fn perturb_sensors(states: &Matrix, sensors: &[usize], generator: &mut Generator) -> Matrix {
     let mut states = states.clone();
     for state in states.iterate_rows_mut() {
         let scale = MAX_SENSOR_NOISE * generator.random::<f32>().powi(2);
-        for &column in sensors.iter().filter(|&&column| inputs.scale[column] == 0.0) {
+        for &column in sensors {
             state[column] += scale * sample_normal(generator);
         }
     }

@@ -9,5 +9,6 @@ mod learning;
 mod pretraining;
 mod privacy;
 mod sampling;
+mod storage;
 mod unlike_plants;
 mod upgrade;

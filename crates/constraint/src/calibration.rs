@@ -1,0 +1,76 @@
+//! Bounds a soft sensor's loss at a site without the sensor, from the sites that have it.
+//!
+//! A *drop* is the difference between the soft sensor's source and the constraint at a site's median loss. Unlike the
+//! constant, it does not depend on the site's size. An *envelope* is the largest drop that a site's own operation has
+//! covered, which needs no sensor.
+
+use pessimist_stats::{compute_covariance, compute_quantile};
+use serde::{Deserialize, Serialize};
+
+/// With one site, a wrong one would decide.
+const MIN_SITE_COUNT: usize = 2;
+/// The bounds on a drop, in standard deviations of a large fleet, with and without the envelope.
+const CONDITIONAL_DEVIATION_COUNT: f32 = 1.25;
+const MARGINAL_DEVIATION_COUNT: f32 = 1.0;
+/// A fleet of `n` sites widens both by `1 + SMALL_FLEET_TERM / n`, as Student's prediction interval does.
+const SMALL_FLEET_TERM: f32 = 2.0;
+/// The least standard deviation of a drop's logarithm, since a few sites can agree by chance.
+const MIN_DEVIATION: f32 = 0.15;
+/// Shrinks the exponent toward 1.
+const EXPONENT_RIDGE: f32 = 0.5;
+const EXPONENT_RANGE: [f32; 2] = [0.5, 1.0];
+
+/// What a site with the sensor reports. Both values are positive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Calibration {
+    pub drop: f32,
+    pub envelope: f32,
+}
+
+impl Calibration {
+    pub fn is_valid(self) -> bool {
+        [self.drop, self.envelope].iter().all(|value| value.ln().is_finite())
+    }
+}
+
+/// An upper prediction bound on a site's drop.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DropBound {
+    /// The bound is `factor * envelope ^ exponent`.
+    factor: f32,
+    exponent: f32,
+    /// The bound for any envelope.
+    marginal: f32,
+}
+
+impl DropBound {
+    /// `sites` must be valid. `round_up` is applied to each parameter.
+    pub fn merge_sites(sites: &[Calibration], round_up: fn(f32) -> f32) -> Option<Self> {
+        if sites.len() < MIN_SITE_COUNT {
+            return None;
+        }
+        let (drops, envelopes): (Vec<f32>, Vec<f32>) =
+            sites.iter().map(|site| (site.drop.ln(), site.envelope.ln())).unzip();
+        let sum_products = |values| compute_covariance(&envelopes, values) as f32 * sites.len() as f32 + EXPONENT_RIDGE;
+        let exponent =
+            round_up((sum_products(&drops) / sum_products(&envelopes)).clamp(EXPONENT_RANGE[0], EXPONENT_RANGE[1]));
+        // The spread is measured above the median, so sites that report too little cannot narrow it.
+        let find_bound = |exponent: f32, deviation_count: f32| {
+            let residuals = drops.iter().zip(&envelopes).map(|(drop, envelope)| drop - exponent * envelope);
+            let [median, high] = [0.5, 0.84].map(|level| compute_quantile(residuals.clone(), level));
+            let widening = 1.0 + SMALL_FLEET_TERM / sites.len() as f32;
+            round_up((median + deviation_count * widening * (high - median).max(MIN_DEVIATION)).exp())
+        };
+        Some(Self {
+            factor: find_bound(exponent, CONDITIONAL_DEVIATION_COUNT),
+            exponent,
+            marginal: find_bound(0.0, MARGINAL_DEVIATION_COUNT),
+        })
+    }
+
+    /// A policy's rows lower the envelope to the drop that it assumes. So the result is below the envelope only as far
+    /// as the marginal bound, which ends that descent.
+    pub fn predict_drop(self, envelope: f32) -> f32 {
+        (self.factor * envelope.powf(self.exponent)).max(envelope.min(self.marginal))
+    }
+}
