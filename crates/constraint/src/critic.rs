@@ -317,6 +317,7 @@ impl ConstraintCritic {
         let is_valid = |limit: &Limit| {
             limit.action_index < action_count
                 && limit.curve.terms.iter().all(|(term, _)| term.observation_index < observation_count)
+                && limit.margin.iter().all(|margin| margin.is_valid(observation_count))
                 && limit.feedback.iter().all(|feedback| feedback.margin.is_valid(observation_count))
         };
         self.action_count == action_count && self.limits.iter().all(is_valid)

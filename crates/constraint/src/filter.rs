@@ -92,12 +92,12 @@ impl SafetyFilter {
             self.observers = critic.limits.iter().map(find_observer).collect();
         }
         for (observer, limit) in self.observers.iter_mut().zip(&critic.limits) {
-            let margin = match limit.constraint_index {
-                Some(index) => constraints
-                    .get(index)
-                    .filter(|_| !limit.is_estimated)
+            let margin = match &limit.margin {
+                Some(formula) => Some(formula.compute_value(observation)),
+                None => limit
+                    .constraint_index
+                    .and_then(|index| constraints.get(index))
                     .map(|&value| limit.bound.compute_margin(value)),
-                None => limit.feedback.as_ref().map(|feedback| feedback.margin.compute_value(observation)),
             };
             let action = Some(actions[limit.action_index]).filter(|action| action.is_finite());
             observer.observe_step(limit, observation, margin.filter(|margin| margin.is_finite()), action);

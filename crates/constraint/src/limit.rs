@@ -75,9 +75,9 @@ pub struct Limit {
     /// The controlled observation that the curve reads.
     pub load_index: Option<usize>,
     pub feedback: Option<Feedback>,
-    /// Whether a soft sensor gave the margin.
+    /// The margin, unless a declared constraint's sensor gives it.
     #[serde(default)]
-    pub is_estimated: bool,
+    pub margin: Option<Formula>,
     /// How far the lagged curve is usually on the safe side of the demand, in the action's unit.
     #[serde(default)]
     pub usual_clearance: f32,
@@ -175,7 +175,7 @@ impl Limit {
             curve,
             load_index,
             feedback,
-            is_estimated: margin.is_estimated,
+            margin: margin.formula.clone().filter(|_| margin.is_estimated || margin.constraint_index.is_none()),
             usual_clearance,
         };
         (limit.compute_value(sample.log.get_observation(rows[0])) + usual_clearance).is_finite().then_some(limit)
