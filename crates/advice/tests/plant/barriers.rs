@@ -119,7 +119,7 @@ fn find_minimum(steps: &[Step], get_value: fn(&Step) -> f64) -> f64 {
 
 #[test]
 fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_only_with_the_fleets_calibration() {
-    for (peer_count, expected_range) in [(3, 7.7..8.0), (4, 2.0..3.5)] {
+    for (peer_count, expected_range) in [(2, 7.7..8.0), (4, 2.0..3.5)] {
         let steps = PumpPlant::start_fleet_trial("head", false, peer_count).run_days(60);
         let [pump, remote] = [find_minimum(&steps, |step| step.pump), find_minimum(&steps, |step| step.remote)];
         assert!(expected_range.contains(&pump) && remote > 1.0, "{pump} {remote}");
