@@ -18,6 +18,8 @@ const MIN_SITE_COUNT: usize = 3;
 const MAX_VOTE: f32 = 3.0;
 /// An effect is clear if the votes sum to this many of their standard deviations without one.
 const MIN_SCORE: f32 = 4.0;
+/// The same for the reward, whose effect is not the best of many lags.
+const MIN_REWARD_SCORE: f32 = 2.5;
 /// The t-statistic from which a site relies on its own measurement. It allows for the search over lags.
 const MIN_OWN_STATISTIC: f32 = 5.0;
 /// The quantile of the sites' gains that limits assume. A wrong quarter cannot lower it below the others' upper quartile.
@@ -139,7 +141,8 @@ fn round_up(value: f32) -> f32 {
 
 fn merge_effects(group: &[Effect]) -> MergedEffect {
     let score: f32 = group.iter().map(|effect| effect.compute_statistic().min(MAX_VOTE).copysign(effect.gain)).sum();
-    let sign = if score.abs() >= MIN_SCORE * (group.len() as f32).sqrt() { score.signum() } else { 0.0 };
+    let min_score = if group[0].outcome == Outcome::Reward { MIN_REWARD_SCORE } else { MIN_SCORE };
+    let sign = if score.abs() >= min_score * (group.len() as f32).sqrt() { score.signum() } else { 0.0 };
     // The lag and the bound come from the more precise half of the sites that agree.
     let mut majority: Vec<_> = group.iter().filter(|effect| sign * effect.gain > 0.0).collect();
     let min_statistic = compute_quantile(majority.iter().map(|effect| effect.compute_statistic()), 0.5).min(MAX_VOTE);

@@ -6,8 +6,8 @@
 //! action = origin(observations) + action_unit * network(standardized disturbances and storage levels)
 //! ```
 //!
-//! The *origin* comes from the site's own log. It is the setpoint at which the site's constraints bind plus the fleet's
-//! margin, or else its operator's curve. The network reads no sensor that follows a setpoint, so it cannot recognize a
+//! The *origin* comes from the site's own log. It is the setpoint at which the site's constraints bind, or else its
+//! operator's curve. The network reads no sensor that follows a setpoint, so it cannot recognize a
 //! plant by one, and every site's critic speaks about the same states.
 
 use pessimist_constraint::{FleetEffects, SiteEffects};
@@ -18,13 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::SiteProfile;
 use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
-use crate::statistics::{are_bounded, compute_median, compute_quantile, round_scale};
+use crate::statistics::{are_bounded, compute_quantile};
 use crate::training::create_architecture;
-
-/// The fleet's margin is this quantile of the sites' slacks, so a quarter of the sites cannot remove it.
-const MARGIN_QUANTILE: f32 = 0.3;
-/// Margins are multiples of this fraction of the action's typical standard deviation.
-const MARGIN_GRID: f32 = 0.25;
 
 /// Everything about a site that [`crate::GlobalModel::get_site_policy`] needs.
 #[derive(Clone, Debug, PartialEq)]
@@ -80,38 +75,21 @@ impl Origin {
     }
 }
 
-/// How far an operator's curve stays from the limit at which an action runs, in raw units.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Slack {
-    /// 1 above a lower limit, and -1 below an upper one.
+/// The limit that is an action's origin at one site.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OriginLimit {
+    /// 1 for a lower limit, -1 for an upper one, and 0 if the origin is the operator's curve.
     pub sign: f32,
-    /// The least usual distance, or 0 if the limit needs no margin.
-    pub least: f32,
-    pub mean_limit: f32,
-    /// The distance's change per standard deviation of each observation, which is 0 unless that is a disturbance.
-    pub slopes: Vec<f32>,
+    /// In raw units.
+    pub mean: f32,
 }
 
-impl Slack {
-    pub fn count_values(observation_count: usize) -> usize {
-        3 + observation_count
-    }
+impl OriginLimit {
+    pub const NONE: Self = Self { sign: 0.0, mean: 0.0 };
 
-    /// Writes zeros for `None`.
-    pub fn to_values(slack: &Option<Self>, observation_count: usize) -> Vec<f32> {
-        let write_values = |slack: &Self| [&[slack.sign, slack.least, slack.mean_limit], &slack.slopes[..]].concat();
-        slack.as_ref().map_or(vec![0.0; Self::count_values(observation_count)], write_values)
-    }
-
-    /// Accepts any [`Self::count_values`] values.
-    pub fn from_values(values: &[f32]) -> Option<Self> {
-        let (&[sign, least, mean_limit], slopes) = values.split_first_chunk()?;
-        (sign != 0.0 && are_bounded(values)).then(|| Self {
-            sign: sign.signum(),
-            least,
-            mean_limit,
-            slopes: slopes.to_vec(),
-        })
+    /// Accepts any values.
+    pub fn from_values(&[sign, mean]: &[f32; 2]) -> Self {
+        if sign != 0.0 && are_bounded(&[mean]) { Self { sign: sign.signum(), mean } } else { Self::NONE }
     }
 }
 
@@ -119,74 +97,45 @@ impl Slack {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteConstraints {
     pub effects: SiteEffects,
-    /// For each action, unless its origin is no limit.
-    pub slacks: Vec<Option<Slack>>,
+    /// One for each action.
+    pub limits: Vec<OriginLimit>,
 }
 
-/// Returns the slacks of `action` on the side that most of `sites` run at.
-fn list_slacks<'a>(sites: &[&'a SiteConstraints], action: usize) -> Vec<&'a Slack> {
-    let slacks = sites.iter().filter_map(|site| site.slacks.get(action)?.as_ref());
-    let sign = slacks.clone().map(|slack| slack.sign).sum::<f32>().signum();
-    slacks.filter(|slack| slack.sign == sign).collect()
+/// Returns the limits of `action` on the side that most of `sites` run at.
+fn list_limits(sites: &[&SiteConstraints], action: usize) -> Vec<OriginLimit> {
+    let limits = sites.iter().filter_map(|site| site.limits.get(action)).copied();
+    let sign = limits.clone().map(|limit| limit.sign).sum::<f32>().signum();
+    limits.filter(|limit| limit.sign == sign).collect()
 }
 
 /// Returns whether the limits of an action differ between `sites` by more than its typical standard deviation in
 /// `variations`. No absolute policy then suits all plants.
 pub(crate) fn have_unlike_limits(sites: &[&SiteConstraints], variations: &[f32]) -> bool {
     variations.iter().enumerate().any(|(action, &variation)| {
-        let slacks = list_slacks(sites, action);
-        let [low, high] =
-            [0.25, 0.75].map(|level| compute_quantile(slacks.iter().map(|slack| slack.mean_limit), level));
+        let limits = list_limits(sites, action);
+        let [low, high] = [0.25, 0.75].map(|level| compute_quantile(limits.iter().map(|limit| limit.mean), level));
         high - low > variation
     })
-}
-
-/// The slack that the fleet's tightest operators keep on one action.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Margin {
-    /// See [`Slack::sign`].
-    pub sign: f32,
-    /// The least distance, in raw units.
-    pub size: f32,
-    /// [`Slack::slopes`] in typical standard deviations of the action.
-    pub slopes: Vec<f32>,
-}
-
-impl Margin {
-    /// Values are rounded, since a quantile can be one site's, and each change costs every site a fit.
-    fn merge_slacks(mut slacks: Vec<&Slack>, variation: f32) -> Option<Self> {
-        slacks.sort_by(|left, right| left.least.total_cmp(&right.least));
-        let (tightest, unit) = (&slacks[..slacks.len().div_ceil(2)], round_scale(variation));
-        let round_value = |value: f32| (value / unit / MARGIN_GRID).round().clamp(-1e3, 1e3) * MARGIN_GRID;
-        let merge_slopes = |column| round_value(compute_median(tightest.iter().map(|slack| slack.slopes[column])));
-        Some(Self {
-            sign: slacks.first().filter(|_| unit.is_normal())?.sign,
-            size: unit
-                * round_value(compute_quantile(slacks.iter().map(|slack| slack.least), MARGIN_QUANTILE)).max(0.0),
-            slopes: (0..slacks[0].slopes.len()).map(merge_slopes).collect(),
-        })
-    }
 }
 
 /// What a version tells the sites about the fleet's constraints.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FleetConstraints {
     pub effects: FleetEffects,
-    /// For each action, unless no site has a limit.
-    margins: Vec<Option<Margin>>,
+    /// For each action, the [`OriginLimit::sign`] of most sites that have a limit.
+    limit_signs: Vec<f32>,
 }
 
 impl FleetConstraints {
-    /// `variations` has each action's typical standard deviation.
-    pub fn merge_sites(sites: &[&SiteConstraints], variations: &[f32]) -> Self {
-        let merge_slacks = |(action, &variation)| Margin::merge_slacks(list_slacks(sites, action), variation);
+    pub fn merge_sites(sites: &[&SiteConstraints], action_count: usize) -> Self {
+        let find_sign = |action| list_limits(sites, action).first().map_or(0.0, |limit| limit.sign);
         Self {
             effects: FleetEffects::merge_sites(&sites.iter().map(|site| &site.effects).collect::<Vec<_>>()),
-            margins: variations.iter().enumerate().map(merge_slacks).collect(),
+            limit_signs: (0..action_count).map(find_sign).collect(),
         }
     }
 
-    pub fn get_margin(&self, action: usize) -> Option<&Margin> {
-        self.margins.get(action)?.as_ref()
+    pub fn get_limit_sign(&self, action: usize) -> f32 {
+        self.limit_signs.get(action).copied().unwrap_or(0.0)
     }
 }

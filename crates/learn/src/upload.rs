@@ -8,7 +8,7 @@ use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::constants::*;
-use crate::context::{Origin, SiteConstraints, Slack};
+use crate::context::{Origin, OriginLimit, SiteConstraints};
 use crate::mixture::Mixture;
 use crate::normalization::{Normalization, Normalizations};
 use crate::training::create_architecture;
@@ -177,8 +177,8 @@ impl Upload {
         if let Some((Origin { network, inputs, .. }, constraints)) = self.origin.as_ref().zip(constraints.as_ref()) {
             tensors.insert_vector(ORIGIN_NAME, network.get_parameters().to_vec());
             tensors.insert_vector("origin_inputs", [&inputs.mean[..], &inputs.scale].concat());
-            let slacks = constraints.slacks.iter().flat_map(|slack| Slack::to_values(slack, observation_count));
-            tensors.insert_vector("slacks", slacks.collect::<Vec<_>>());
+            let limits = constraints.limits.iter().flat_map(|limit| [limit.sign, limit.mean]);
+            tensors.insert_vector("origin_limits", limits.collect::<Vec<_>>());
             tensors.insert_vector(EFFECTS_NAME, constraints.effects.to_values(task));
         }
         tensors
@@ -198,9 +198,8 @@ impl<'a> Upload<&'a Tensor<'a>> {
         let has_origin = tensors.get_tensors().contains_key(ORIGIN_NAME);
         let read_constraints = || -> Result<_, Error> {
             let effects = SiteEffects::from_values(tensors.get_tensor(EFFECTS_NAME)?.get_values());
-            let slacks =
-                tensors.get_values("slacks", &layout.shapes["slacks"])?.chunks(Slack::count_values(observation_count));
-            Ok(SiteConstraints { effects, slacks: slacks.map(Slack::from_values).collect() })
+            let limits = tensors.get_values("origin_limits", &layout.shapes["origin_limits"])?.as_chunks().0;
+            Ok(SiteConstraints { effects, limits: limits.iter().map(OriginLimit::from_values).collect() })
         };
         let architectures = Architectures::new(observation_count, action_count, settings);
         let read_values = |name: &str| tensors.get_values(name, &layout.shapes[name]);
@@ -288,7 +287,7 @@ impl UploadLayout {
         let vectors = [
             (ORIGIN_NAME, parameter_count),
             ("origin_inputs", 2 * observation_count),
-            ("slacks", action_count * Slack::count_values(observation_count)),
+            ("origin_limits", 2 * action_count),
         ];
         self.shapes.extend(vectors.map(|(name, length)| (name.into(), vec![length])));
         self

@@ -15,9 +15,11 @@ use crate::{Contribution, Error, EvaluationStates, GlobalModel, MergeState};
 
 /// Bounds the time of building the sites' policies.
 const MAX_SITE_COUNT: usize = 64;
-/// The noise on sensors and site constants, in the fleet's standard deviations. With exact ones, the imitation of a
-/// relative network would copy its last action from a sensor, and memorize each plant's curve by its constants.
-const INPUT_NOISE: f32 = 0.5;
+/// The noise on sensors, in the fleet's standard deviations. With exact ones, the imitation of a relative network would
+/// copy its last action from a sensor.
+const SENSOR_NOISE_SCALE: f32 = 0.5;
+/// The same on site constants. Only they show where a plant's constraints bind, so more would put it beyond its limits.
+const CONSTANT_NOISE_SCALE: f32 = 0.1;
 
 /// Fits `model.context_free_network`, or removes it if the policy needs no context. `sites` are the usable ones.
 pub fn fit_context_free_policy(
@@ -87,7 +89,8 @@ fn sample_site_policies(model: &GlobalModel, sites: &[Contribution], states: &Ev
         let is_visible = |column| context.origin.as_ref().is_some_and(|origin| origin.is_visible(column));
         for state in observations.iterate_rows_mut() {
             for (column, value) in state.iter_mut().enumerate() {
-                let noise = if is_visible(column) { 0.0 } else { INPUT_NOISE * sample_normal(generator) };
+                let scale = statistics.get_constant(column).map_or(SENSOR_NOISE_SCALE, |_| CONSTANT_NOISE_SCALE);
+                let noise = if is_visible(column) { 0.0 } else { scale * sample_normal(generator) };
                 *value = if statistics.profile.is_absent(column) {
                     f32::NAN
                 } else {

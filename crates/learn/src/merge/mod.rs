@@ -195,8 +195,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         is_input_kept(input, column, has_reader)
     });
     if !usable_constraints.is_empty() {
-        model.header.constraints =
-            FleetConstraints::merge_sites(&usable_constraints, &fleet::pool_action_variations(&usable_sites));
+        model.header.constraints = FleetConstraints::merge_sites(&usable_constraints, model.count_actions());
     }
     if must_become_relative {
         initialization::start_at_origins(&mut model, generator);

@@ -318,9 +318,8 @@ impl GlobalModel {
 
     /// Returns false if the network gives offsets of `action` from a limit that the site of `summary` lacks.
     pub(crate) fn has_fleet_origin(&self, summary: &Summary, action: usize) -> bool {
-        let slack = summary.constraints.as_ref().and_then(|constraints| constraints.slacks[action].as_ref());
-        let margin = self.header.constraints.get_margin(action);
-        !self.is_relative() || slack.map(|slack| slack.sign) == margin.map(|margin| margin.sign)
+        let sign = summary.constraints.as_ref().map_or(0.0, |constraints| constraints.limits[action].sign);
+        !self.is_relative() || sign == self.header.constraints.get_limit_sign(action)
     }
 
     /// Returns the site constants among the network's inputs.
@@ -341,18 +340,15 @@ impl GlobalModel {
         Some(complete_roles(&self.header.observations, self.header.partial_r_squared.as_ref()?))
     }
 
-    /// Returns the range of each output of the network. A relative one may use up the fleet's margin, and no more.
+    /// Returns the range of each output of the network. A relative one stays on the safe side of a limit.
     pub(crate) fn get_action_ranges(&self) -> Vec<[f32; 2]> {
         if !self.is_relative() {
             return self.get_absolute_action_ranges();
         }
         let get_range = |(action, (unit, variable)): (usize, (&f32, &Variable))| {
             let width = (variable.max - variable.min) / unit;
-            match self.header.constraints.get_margin(action) {
-                Some(margin) if margin.sign > 0.0 => [-(margin.size / unit).abs(), width],
-                Some(margin) => [-width, (margin.size / unit).abs()],
-                None => [-width, width],
-            }
+            let sign = self.header.constraints.get_limit_sign(action);
+            [if sign > 0.0 { 0.0 } else { -width }, if sign < 0.0 { 0.0 } else { width }]
         };
         self.header.action_units.iter().zip(&self.header.actions).enumerate().map(get_range).collect()
     }

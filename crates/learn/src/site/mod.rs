@@ -1,6 +1,7 @@
 //! The site learner: evaluates the global policy in a model of one plant.
 
 mod adaptation;
+mod anchoring;
 mod behavior;
 mod critic;
 mod cross_fitting;
@@ -180,14 +181,15 @@ impl SiteLearner {
     /// ignores absent observations. The result does not depend on earlier rounds, which only save the preprocessing.
     pub fn adapt_policy(&mut self, model: &GlobalModel) -> Result<Policy, Error> {
         let Site { task, log, .. } = &self.site;
-        // Among equal plants without constraints, or beside an origin, one site's model adds only its errors to the fleet's.
-        if model.is_relative()
-            || task.constraints.is_empty() && log.constraints.is_empty() && !model.has_unlike_plants()
-        {
+        // Among equal plants without constraints, one site's model adds only its errors to the fleet's.
+        if task.constraints.is_empty() && log.constraints.is_empty() && !model.has_unlike_plants() {
             return self.apply_context(model);
         }
         let run = self.take_run(model)?;
-        let network = run.adapt_policy(&self.site, model);
+        let network = match model.is_relative() {
+            true => run.train_anchored_policy(&self.site, model),
+            false => run.adapt_policy(&self.site, model),
+        };
         let policy = model.create_policy(network, &run.state.statistics.moments.replace_zero_scales());
         self.run = Some(run);
         policy

@@ -1,107 +1,49 @@
 //! Fits a site's [`Origin`]: one network that holds its limits and its operator's curves.
 
-use pessimist_constraint::{ConstraintCritic, Side, SiteEffects};
+use pessimist_constraint::{ConstraintCritic, FleetEffects, Side, SiteEffects};
 use pessimist_nn::{Matrix, Mlp};
+use pessimist_task::LoggedConstraint;
 use rand::RngExt;
 
 use super::Site;
 use super::run::Run;
 use crate::constants::*;
-use crate::context::{FleetConstraints, Origin, SiteConstraints, Slack};
+use crate::context::{Origin, OriginLimit, SiteConstraints};
 use crate::normalization::{Normalization, replace_inputs};
 use crate::random::{Generator, sample_normal};
-use crate::statistics::{compute_mean, compute_quantile};
-use crate::training::{TrainingOptions, clamp_columns, create_network, fit_ridge_regression, take_rows};
+use crate::statistics::compute_mean;
+use crate::training::{TrainingOptions, clamp_columns, create_network, take_rows};
 
 const STATE_COUNT: usize = 8192;
 const STEP_COUNT: usize = 4000;
 /// A policy moves the sensors that limits read, so the fit perturbs them by up to this many standard deviations.
 const MAX_SENSOR_NOISE: f32 = 2.5;
-/// An operator's least slack is this quantile of its curve's distance from the limit.
-const SLACK_QUANTILE: f32 = 0.1;
-/// A limit binds in the conditions in which the tightest operators' slack is below this quantile.
-const BINDING_QUANTILE: f32 = 0.25;
-/// The origin moves from the limit to the operator's curve as that slack grows by these multiples of the action's
-/// typical standard deviation.
-const RETURN_RANGE: [f32; 2] = [2.0, 4.0];
 
-/// A site's origin under one version's [`FleetConstraints`].
+/// A site's origin under one version's [`FleetEffects`].
 pub struct FittedOrigin {
-    pub fleet: FleetConstraints,
+    pub fleet: FleetEffects,
     pub origin: Origin,
     pub constraints: SiteConstraints,
+    /// The indices of the log's constraints whose limits are all origins.
+    pub guarded_constraints: Vec<usize>,
 }
 
-/// Logged states with everything that the origin's targets are computed from. Actions are in raw units.
-struct Samples<'a> {
-    critic: ConstraintCritic,
-    fleet: &'a FleetConstraints,
-    /// The disturbances in the site's coordinates, and 0 for the other observations.
-    disturbances: Matrix,
-    curves: Matrix,
-    /// The lower and the upper limits at the logged states,
-    logged_limits: [Matrix; 2],
-    /// and after perturbing the sensors that they read.
-    limits: [Matrix; 2],
-}
-
-impl Samples<'_> {
-    fn copy_curve(&self, action: usize) -> Vec<f32> {
-        self.curves.iterate_rows().map(|row| row[action]).collect()
-    }
-
-    /// Returns the side of the limit that `action` runs at. A reward that rises away from a limit rules that side out.
-    fn find_binding_side(&self, action: usize) -> Option<Side> {
-        let reward_gain = self.fleet.effects.get_reward_gain(action);
-        let is_binding = |side, sign: f32| self.critic.is_guarded(action, side) && sign * reward_gain >= 0.0;
-        match [is_binding(Side::Lower, -1.0), is_binding(Side::Upper, 1.0)] {
-            [true, false] => Some(Side::Lower),
-            [false, true] => Some(Side::Upper),
-            _ => None,
-        }
-    }
-
-    /// Returns the origin of `action` at each state, and the operator's slack.
-    ///
-    /// A limit that acts at once or corrects its own error is the origin. Any other may be far from what ends the saving, such as a cold day's capacity. So the
-    /// origin keeps the tightest operators' margin, and is the site's own curve wherever those keep a larger one.
-    fn approach_limit(&self, action: usize, side: Side) -> (Vec<f32>, Slack) {
-        let (index, sign) = if side == Side::Lower { (0, 1.0) } else { (1, -1.0) };
-        let (logged_limits, limits) = (&self.logged_limits[index], &self.limits[index]);
-        let distances = Matrix::from_fn(STATE_COUNT, 1, |row, _| {
-            sign * (self.curves[(row, action)] - logged_limits[(row, action)])
-        });
-        let mut slopes = fit_ridge_regression(&self.disturbances, &distances, |_| true).get_parameters().to_vec();
-        slopes.pop();
-        let slack = Slack {
-            sign,
-            least: compute_quantile(distances.as_slice().iter().copied(), SLACK_QUANTILE),
-            mean_limit: compute_mean(logged_limits.iterate_rows().map(|row| row[action])),
-            slopes,
-        };
-        if self.critic.has_exact_limit(action, side) {
-            return (limits.iterate_rows().map(|row| row[action]).collect(), Slack { least: 0.0, ..slack });
-        }
-        let Some(margin) = self.fleet.get_margin(action).filter(|margin| margin.sign == sign) else {
-            return (self.copy_curve(action), slack);
-        };
-        let predict_slack = |state: &[f32]| state.iter().zip(&margin.slopes).map(|(value, slope)| value * slope).sum();
-        let slacks: Vec<f32> = self.disturbances.iterate_rows().map(predict_slack).collect();
-        let binding_slack = compute_quantile(slacks.iter().copied(), BINDING_QUANTILE);
-        let compute_origin = |(row, slack): (usize, &f32)| {
-            let [start, end] = RETURN_RANGE;
-            let weight = ((slack - binding_slack - start) / (end - start)).clamp(0.0, 1.0);
-            limits[(row, action)] + sign * (margin.size + weight * (distances[(row, 0)] - margin.size).max(0.0))
-        };
-        (slacks.iter().enumerate().map(compute_origin).collect(), slack)
+/// Returns the side of the limit that `action` runs at. A reward that rises away from a limit rules that side out.
+fn find_binding_side(critic: &ConstraintCritic, fleet: &FleetEffects, action: usize) -> Option<Side> {
+    let is_binding =
+        |side: Side| critic.is_guarded(action, side) && side.get_sign() * fleet.get_reward_gain(action) >= 0.0;
+    match Side::ALL.map(is_binding) {
+        [true, false] => Some(Side::Lower),
+        [false, true] => Some(Side::Upper),
+        _ => None,
     }
 }
 
 impl Run {
-    pub fn fit_origin(&self, site: &Site, effects: SiteEffects, fleet: &FleetConstraints) -> FittedOrigin {
+    pub fn fit_origin(&self, site: &Site, effects: SiteEffects, fleet: &FleetEffects) -> FittedOrigin {
         let Site { task, log, .. } = site;
         let generator = &mut site.create_generator("origin", 0);
-        let critic = ConstraintCritic::from_log(task, log, &effects, &fleet.effects);
+        let critic = ConstraintCritic::from_log(task, log, &effects, fleet);
         let (coordinates, inputs) =
             (self.state.statistics.moments.replace_zero_scales(), self.create_relative_inputs());
         let action_ranges: Vec<_> = task.actions.iter().map(|action| [action.min, action.max]).collect();
@@ -119,31 +61,39 @@ impl Run {
         let controlled: Vec<usize> = sensors.iter().copied().filter(|&column| !is_disturbance(column)).collect();
         let mut states = perturb_sensors(&logged, &controlled, generator);
         clamp_columns(&mut states, &coordinates.observation.normalize_limits(&task.observations));
-        let samples = Samples {
-            fleet,
-            disturbances: keep_columns(&logged, is_disturbance),
-            curves: coordinates.action.denormalize_matrix(&self.state.uploaded_behavior.predict_rows(&logged)),
-            logged_limits: compute_limits(&logged),
-            limits: compute_limits(&states),
-            critic,
-        };
-        let compute_origins = |action: usize| {
-            let (origins, slack) =
-                samples.find_binding_side(action).map(|side| samples.approach_limit(action, side)).unzip();
-            (origins.unwrap_or_else(|| samples.copy_curve(action)), slack)
-        };
-        let (origins, slacks): (Vec<Vec<f32>>, Vec<_>) = (0..log.action_count).map(compute_origins).unzip();
+        let curves = coordinates.action.denormalize_matrix(&self.state.uploaded_behavior.predict_rows(&logged));
+        let (logged_limits, limits) = (compute_limits(&logged), compute_limits(&states));
+        let sides: Vec<_> = (0..log.action_count).map(|action| find_binding_side(&critic, fleet, action)).collect();
         let targets = Matrix::from_fn(STATE_COUNT, log.action_count, |row, action| {
-            coordinates.action.normalize_value(action, origins[action][row])
+            let origins = sides[action].map_or(&curves, |side| &limits[side as usize]);
+            coordinates.action.normalize_value(action, origins[(row, action)])
         });
+        let describe_limit = |(action, side): (usize, &Option<Side>)| {
+            side.map_or(OriginLimit::NONE, |side| OriginLimit {
+                sign: -side.get_sign(),
+                mean: compute_mean(logged_limits[side as usize].iterate_rows().map(|row| row[action])),
+            })
+        };
+
+        let is_guarded = |logged: &LoggedConstraint| {
+            let index = task.constraints.iter().position(|declared| declared.name == logged.name);
+            let bounds = Side::ALL.into_iter().zip([logged.min, logged.max]);
+            bounds.filter(|(_, bound)| bound.abs() < f32::MAX).all(|(side, _)| {
+                let action = index.and_then(|index| critic.find_guarding_action(index, side));
+                action.is_some_and(|action| sides[action].is_some())
+            })
+        };
 
         // The other sensors and the storage levels predict the targets in the log, but not under another policy.
         let is_read = |column: usize| is_disturbance(column) && inputs.scale[column] > 0.0 || sensors.contains(&column);
         let network = fit_network(&states, is_read, &targets, generator);
         FittedOrigin {
             fleet: fleet.clone(),
+            guarded_constraints: (0..log.constraints.len())
+                .filter(|&index| is_guarded(&log.constraints[index]))
+                .collect(),
             origin: Origin { coordinates, network, inputs },
-            constraints: SiteConstraints { effects, slacks },
+            constraints: SiteConstraints { effects, limits: sides.iter().enumerate().map(describe_limit).collect() },
         }
     }
 

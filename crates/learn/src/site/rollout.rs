@@ -83,6 +83,8 @@ pub struct Environment<'a> {
     /// A step is penalized when an observation is outside its range, since a failure that no log shows may lie there.
     pub penalty_ranges: Vec<[f32; 2]>,
     pub penalty_weight: f32,
+    /// The indices of the logged constraints that the policy's limits keep. Their penalty would only add a second margin.
+    pub guarded_constraints: &'a [usize],
     pub noise_scale: f32,
     /// Beyond this many standard deviations from the logged actions, the model's network is extrapolated linearly.
     pub extrapolation_radius: f32,
@@ -318,9 +320,9 @@ impl Environment<'_> {
                     || compute_excess(value, self.state_ranges[observation]).abs() > MAX_RANGE_EXCESS;
                 state[observation] = value.clamp(-MAX_INPUT, MAX_INPUT);
             }
-            for (column, &[min, max]) in
-                columns.get_constraints().zip(&transitions.constraint_ranges).filter(|_| self.policy.is_some())
-            {
+            let is_penalized = |index: &usize| self.policy.is_some() && !self.guarded_constraints.contains(index);
+            let constraints = columns.get_constraints().zip(&transitions.constraint_ranges).enumerate();
+            for (_, (column, &[min, max])) in constraints.filter(|(index, _)| is_penalized(index)) {
                 let margin = CONSTRAINT_MARGIN.min(0.25 * (max - min));
                 add_penalty(
                     column,

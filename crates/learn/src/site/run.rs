@@ -6,6 +6,7 @@ use pessimist_task::{Coverage, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Site;
+use super::anchoring::create_deviation;
 use super::behavior::measure_action_variations;
 use super::critic::Critic;
 use super::dynamics::{Dataset, DynamicsModel};
@@ -15,7 +16,9 @@ use super::pretraining::PretrainedNetworks;
 use super::rollout::{Environment, find_penalty_ranges};
 use super::saturation::Saturation;
 use super::transitions::{Columns, Transitions};
+use crate::composition::add_networks;
 use crate::constants::*;
+use crate::context::Origin;
 use crate::merge::baselines;
 use crate::mixture::Mixture;
 use crate::normalization::Normalizations;
@@ -38,6 +41,8 @@ pub struct RunState {
     dynamics: DynamicsModel,
     pub behavior_critic: Critic,
     critic: Critic,
+    /// What the site's anchored policy adds to a relative model's.
+    deviation: Mlp,
 }
 
 pub struct Run {
@@ -94,6 +99,7 @@ impl Run {
             dynamics,
             behavior_critic: Critic::new(columns, architectures.behavior_critic, generator),
             critic: Critic::new(columns, architectures.critic, generator),
+            deviation: create_deviation(log.observation_count, log.action_count),
         };
         let mut run = Self { state, dataset, saturations, origin: None };
         let mut critic = run.state.behavior_critic.clone();
@@ -125,7 +131,7 @@ impl Run {
 
     /// Fits the origin for `model`, unless the task has no constraints or the last one still applies.
     pub fn update_origin(&mut self, site: &Site, model: &GlobalModel) {
-        let fleet = &model.header.constraints;
+        let fleet = &model.header.constraints.effects;
         if !site.task.constraints.is_empty() && self.origin.as_ref().is_none_or(|fitted| fitted.fleet != *fleet) {
             let effects = self.origin.take().map(|fitted| fitted.constraints.effects);
             let effects = effects.unwrap_or_else(|| SiteEffects::from_log(&site.task, &site.log));
@@ -133,9 +139,17 @@ impl Run {
         }
     }
 
+    pub fn get_origin(&self) -> Option<&Origin> {
+        self.origin.as_ref().map(|fitted| &fitted.origin)
+    }
+
+    /// Returns the `OriginLimit::sign` of `action`.
+    pub fn get_limit_sign(&self, action: usize) -> f32 {
+        self.origin.as_ref().map_or(0.0, |fitted| fitted.constraints.limits[action].sign)
+    }
+
     pub fn get_context(&self) -> SiteContext {
-        let origin = self.origin.as_ref().map(|fitted| fitted.origin.clone());
-        SiteContext { profile: self.state.statistics.profile.clone(), origin }
+        SiteContext { profile: self.state.statistics.profile.clone(), origin: self.get_origin().cloned() }
     }
 
     /// One round at a site.
@@ -161,8 +175,10 @@ impl Run {
             false => state.policy.clone().expect("`matches_model` holds"),
         };
 
-        // 2. Run the policy in the dynamics model, and fit the critic to the action gradients of the returns.
-        let environment = self.create_policy_environment(site, model, &policy, position);
+        // 2. Run the site's anchored policy in the dynamics model, and fit the critic to the action gradients of the
+        // returns. Then improve that policy.
+        let anchored = model.is_relative().then(|| add_networks(&policy, &state.deviation));
+        let environment = self.create_policy_environment(site, model, anchored.as_ref().unwrap_or(&policy), position);
         let options = TrainingOptions {
             step_count: settings.critic_step_count,
             learning_rate: LEARNING_RATE * position.get_decay(FINAL_CRITIC_FACTOR),
@@ -171,6 +187,8 @@ impl Run {
         };
         let mut critic = state.critic.clone();
         let (targets, critic_loss) = critic.continue_training(&environment, options, generator);
+        let deviation = (model.is_relative())
+            .then(|| self.improve_deviation(model, [&policy, &state.deviation], &critic, &targets.states, position));
 
         // 3. Summarize what the coordinator needs. The dynamics model and the rows stay here.
         let [held_out_state_error, held_out_reward_error] = state.dynamics.get_held_out_errors();
@@ -196,6 +214,7 @@ impl Run {
             },
         };
         self.state.critic = critic;
+        deviation.into_iter().for_each(|deviation| self.state.deviation = deviation);
         if settings.method.has_local_policies() && model.is_trained() {
             upload.policy = Some(baselines::improve_local_policy(model, &upload, settings, position, generator)?);
             self.state.policy.clone_from(&upload.policy);
@@ -213,11 +232,15 @@ impl Run {
     ) -> Environment<'a> {
         let (state_ranges, penalty_ranges) =
             find_penalty_ranges(model, &self.state.statistics, &self.dataset.transitions, &self.saturations);
+        let origin = self.origin.as_ref().filter(|_| model.is_relative());
+        // A limit usually lies outside the logged range, and the offsets from it are bounded already.
+        let range_penalty = if model.is_relative() { 0.0 } else { RANGE_PENALTY };
         Environment {
             policy: Some(policy),
             state_ranges,
             penalty_ranges,
-            penalty_weight: RANGE_PENALTY * compute_mean(self.state.behavior_critic.get_scales().iter().copied()),
+            penalty_weight: range_penalty * compute_mean(self.state.behavior_critic.get_scales().iter().copied()),
+            guarded_constraints: origin.map_or(&[], |fitted| &fitted.guarded_constraints),
             noise_scale: EXPLORATION_NOISE * position.get_decay(FINAL_CRITIC_FACTOR),
             ..self.create_environment(site)
         }
@@ -238,6 +261,7 @@ impl Run {
             extrapolation_radius: f32::INFINITY,
             derivative_lambda: DERIVATIVE_LAMBDA,
             penalty_weight: 0.0,
+            guarded_constraints: &[],
             task_discount: site.task.discount as f32,
             settings: &site.settings,
         }

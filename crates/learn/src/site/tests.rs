@@ -65,6 +65,7 @@ fn run_rollout(log: &Log, bias_change: f32, max_level: f32) -> (Vec<RolloutStep>
         Mlp::from_parameters(Architecture::new(2, &[], 1), vec![POLICY[0], POLICY[1], POLICY[2] + bias_change])
             .unwrap();
     let environment = Environment {
+        guarded_constraints: &[],
         dataset: &dataset,
         dynamics: DynamicsNetworks { residual, ..model.get_networks() },
         saturations: &[],

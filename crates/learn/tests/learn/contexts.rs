@@ -102,7 +102,7 @@ fn the_coordinator_builds_the_policy_that_the_site_builds() {
 fn false_origins_at_a_quarter_of_the_sites_do_not_move_the_others() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(DESIGNS), create_settings());
     fleet.run_night(8, |site, upload| {
-        for name in ["origin", "origin_inputs", "slacks", "constraint_effects"] {
+        for name in ["origin", "origin_inputs", "origin_limits", "constraint_effects"] {
             change_tensor(upload, name, |value| [-1e4, 3e38].get(site).map_or(value, |factor| factor * value.signum()));
         }
     });
@@ -158,4 +158,19 @@ fn a_relative_model_continues_without_constraints_under_a_baseline_and_with_othe
         Settings { policy_widths: vec![12; 3], ..create_settings() },
         state,
     ));
+}
+
+/// No other site would gain from more surplus, so only the site's own policy can find that.
+#[test]
+fn a_site_whose_cost_falls_with_the_surplus_leaves_its_limit_by_itself() {
+    let mut logs = generate_logs(DESIGNS);
+    let surpluses = logs[2].constraints[0].values.clone();
+    logs[2].rewards.iter_mut().zip(&surpluses[1..]).for_each(|(reward, surplus)| *reward += 0.1 * surplus);
+    let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+    let model = fleet.run_night(6, |_, _| ()).model;
+    let [shared, anchored] = [fleet.learners[2].get_shared_policy(&model), fleet.learners[2].adapt_policy(&model)]
+        .map(|policy| find_surplus(&policy.unwrap(), DESIGNS[2], 0.6));
+    assert!(shared < 4.0 && (shared + 2.0..12.0).contains(&anchored), "surpluses {shared} and {anchored}");
+    let other = find_surplus(&fleet.learners[3].adapt_policy(&model).unwrap(), DESIGNS[3], 0.6);
+    assert!(other < 4.0, "surplus {other}");
 }
