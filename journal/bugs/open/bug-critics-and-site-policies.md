@@ -14,7 +14,7 @@ on the new seed 7100, one run each:
 | Random | -2.6 | -0.7 | -53 |
 
 **Against the brief.** The coordinator merges critics as an ensemble along a lower bound, and averages no parameters. A site's critic is
-conservative through its support limits and penalties. But a site trains its anchored policy once per release instead of in each round, and
+conservative through its support limits and penalties. Sites with an origin train [an anchored policy](../../decisions/learner/site-contexts.md#the-anchored-policy) in each round. Other unlike plants do so once per release, and
 **equal plants without constraints train none**.
 
 **Open.** Training one there was tried, and scored 43 against 72 on `standard`, and -333 against 55 on `hard`. One site's model adds only its errors.

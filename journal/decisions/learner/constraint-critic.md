@@ -47,6 +47,25 @@ Soft sensors:
 | Covering 90% of the true losses | Rejected, since that allows 10% violations. 99.5% with a lagged source gives factors of 1 to 1.9 on `field` |
 | The estimate may overrule the own controller | Such plants were not adopted. Capping it gained 1 point on `field` |
 
+## The loss of a site without the sensor
+
+The first rule multiplied a site's envelope by the fleet's largest ratio of true loss to envelope, at least 1. That ratio was 2.1 on `field` 9500, because covering 99.5% of the rows measures the
+night setback's transients and the tightest operator's violations. So no such site left its own curve, although a stale one runs 20 K too hot. Scores are of a policy at the limits, on six tuning fleets of 12 sites.
+
+| Assumed loss | Score | Worst plant's added violations, points |
+|---|---|---|
+| That multiple of the envelope | 0 | 0.1 |
+| At most 1.5 deviations above the fleet's drops, which cover 99.5% | 5 | 0.1 |
+| The same with median drops, and a gain factor of 1, which adds 4.5 | 25 | 0.3; one plant of a small fleet 7 |
+| With 1 deviation | 28 | 3.1 |
+| A regression on the envelope, with drops that cover 80%, at 1.5 and 1 deviations (1.25 was **chosen**) | 21; 24 | 0.3; 0.3 |
+
+Over 106 sensors, the logarithm of the drop spreads by 0.52 for the pressure and 0.35 for the temperature, and by 0.26 and 0.18 given the envelope. The plant with 7 points had a tight operator and a
+high flow, which only its envelope shows. But a regression alone would descend: a policy's rows lower the envelope to the assumed drop, which lowers the next prediction. So the result is also
+at least the smaller of the envelope and the marginal bound.
+
+A tighter estimate left a violation after a pump loss in `barriers.rs`, because the filter ignored estimated margins. It now corrects for them too, since the source shows the loss.
+
 ## The year
 
 The reporting seeds were written down before the runs: 401 for buildings, 401 to 403 for first nights on `field`, and 201 for the year. The first two met their targets
