@@ -72,7 +72,7 @@ The ceiling's supply gave 5.3 points of the gap, its pressure 1.6 and its tank 0
 | A plant without a sensor assumed up to twice the loss that its own operator covered, so it stayed on its curve | [A bound from the fleet's losses](constraint-critic.md#the-loss-of-a-site-without-the-sensor) | 15 to 20 |
 | The flow's limit assumed twice the gain with weak feedback. Stale heat pumps stayed 10 K too hot | 1.2 times the gain, and a loop gain of 1 | 8 |
 | The source's gain, which exceeds the constraint's already, had a factor of 1.2 | 1.1. With 1, a test room whose gain exceeds its source's violated in 0.7% of the steps | 4.5 for 1 |
-| The origin added the operators' margin to a limit that has its own, and returned to the own curve in summer. Learning removed a fifth of that | The origin is the limit. The fleet's margin and its three constants are deleted | 13, from 24 to 37 |
+| The origin added the operators' margin to a limit that has its own, and returned to the own curve in summer. | The origin is the limit. The fleet's margin and its three constants are deleted | 13, from 24 to 37 |
 | Rollouts penalized the unlogged states at the limit, and the exploration noise around it | Neither penalty for a relative policy's limits | 2 and 1 |
 | Six sites had under three measurements of a constraint, so they had no limits | The source's effect counts, and two calibrations suffice | -91 and -54 to about 25 and -10 |
 | **The origin read the tank's level.** It follows the weather in a log, with a deviation of 0.07, and a policy that filled the tank was 7 deviations outside | The origin reads no storage level | `alliance` 9500: -431 to 19, and the worst plant from +274% to +1% |
