@@ -128,7 +128,6 @@ fn policy_beats_the_best_present_operator_without_three_honest_sites() {
 }
 
 #[test]
-#[should_panic(expected = "the shared policy loses to the best operator")]
 fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {
     for seed in 7100..7104 {
         let night = run_night(&format!("--form field --sites 6 --scale 0.3 --no-check --seed {seed}"));
