@@ -33,6 +33,8 @@ A reader who wrote none of the changes since 123591f compared their tests with t
 | A row every minute, up to 20 s late, with a column such as `host` or `burner` | Refused, unlike in 0.3.0 | Read |
 | `load/MW`, `'load': 'MW'`, `AI3,load,300,MW`, `Leistung in MW`, a column `unit_of_load`, a legend in its own file | Ignored | Converted or questioned |
 | Operators' initials beside the load, one of them `MW` | Those rows were multiplied by 1,000, even with `unit` | Questioned |
+| A meter that rests on each of 7 nights, or 8 weekends | 1,371 and 11,513 transitions, against 2,015 and 12,665 under 0.3.0 | All are kept |
+| A peak boiler with 30% of the cost, which ran five times | 58% of the transitions are dropped, as by 0.3.0 | The same, until `max_constant_seconds` is declared |
 | `Peak load [MW],1.2` above or below a table in kW; a column that is always `W` or `K` | Questioned, unlike in 0.3.0 | The same, since each may state a unit |
 | A flag with a period of at most two steps that moves the load | Refused, unlike in 0.3.0 | The same: two meters give these rows |
 

@@ -240,7 +240,7 @@ fn list_held_fields(settings: &Settings) -> impl Iterator<Item = usize> {
 }
 
 /// Returns true if the gap recurs among the sorted `gaps` on three consecutive days or weeks, as a plant's stop does.
-fn is_recurring((start, end): Period, gaps: &[Period]) -> bool {
+pub(super) fn is_recurring((start, end): Period, gaps: &[Period]) -> bool {
     // A stop's times vary, but by less than a lost daily export adds to it.
     let min_overlap = end - start - (end - start).min(DAY_MICROSECONDS) / 2;
     let has_recurrence = |days: i64| {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use pessimist_stats::{compute_correlation, compute_mean, compute_quantile};
 
+use super::coverage::is_recurring;
 use super::monitor::is_restart;
 use super::{COARSE_CONSTRAINT_STEP_COUNT, COUNTER_TIMEOUT_FACTOR, FROZEN_STEP_COUNT};
 use crate::align::AlignedRows;
@@ -324,7 +325,15 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
         && (cost_fraction < 0.5
             || others.clone().any(replaces_counter)
             || 4.0 * measure_rate(&updates[1..updates.len().min(MIN_REST_COUNT)]) < measure_rate(&updates[1..]));
-    let rest_limit = find_limit(&rests, if is_off_at_start { 1 } else { min_count });
+    // Failures keep no daily or weekly schedule, so three such rests suffice.
+    let get_period =
+        |rest: &&Update| (rows.table.timestamps[rest.rows.start], rows.table.timestamps[rest.rows.end - 1]);
+    let mut periods: Vec<_> = rests.iter().map(get_period).collect();
+    periods.sort_unstable();
+    let scheduled_rests: Vec<_> =
+        rests.iter().filter(|rest| is_recurring(get_period(rest), &periods)).copied().collect();
+    let rest_limit =
+        find_limit(&rests, if is_off_at_start { 1 } else { min_count }).max(find_limit(&scheduled_rests, 3));
     let limit = if rests_when.is_some() { stall_limit } else { stall_limit.max(rest_limit) };
     SignalContract {
         kind: Some(SignalKind::Counter),

@@ -326,6 +326,8 @@ fn repeated_failures_of_a_meter_and_a_dead_start_are_no_rests() {
 #[test]
 fn a_meter_that_rests_every_day_keeps_its_rests() {
     let read_meter = |step: f64| 150.0 * (step / 288.0).floor() + (step % 288.0).min(150.0);
-    let text = format_log(0..12 * 288, |step, values| values[METER] = read_meter(step));
-    assert_eq!(import_files(METER_TASK, &[text], "").unwrap().1.transition_count, 12 * 288 - 1);
+    for step_count in [5 * 288, 12 * 288] {
+        let text = format_log(0..step_count, |step, values| values[METER] = read_meter(step));
+        assert_eq!(import_files(METER_TASK, &[text], "").unwrap().1.transition_count, step_count as usize - 1);
+    }
 }

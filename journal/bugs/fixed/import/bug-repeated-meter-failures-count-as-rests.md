@@ -10,7 +10,7 @@ is an outage. `control` asks to confirm a counter's proposed `max_constant_secon
 
 **Wrong guess.** Dropping every constant start of the only counter failed `meter_faults_are_dropped`, whose boiler starts slowly.
 
-**Cost.** A plant that stopped fewer than ten times in its log, under a task without `running`, loses those rows until it declares the key.
+**Cost.** A plant that stopped fewer than ten times in its log, and not daily or weekly, under a task without `running`, loses those rows until it declares the key.
 
 **Limit.** Ten failures of similar length have the same readings as ten rests.
 
