@@ -128,33 +128,23 @@ One file for each design decision, measurement and bug, with the options that we
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [majority-waits-after-reboot](bugs/open/bug-majority-waits-after-reboot.md): A running majority waits after a reboot beside a silent replica (partly open)
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
-- [memory-snapshot](bugs/open/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgets acknowledgements (J9, open)
-- [moved-replica-votes-twice](bugs/open/bug-moved-replica-votes-twice.md): A moved replica and its original both voted (partly open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
-- [old-disk-of-sole-replica](bugs/open/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
-- [recovered-node-directory-is-old-disk](bugs/open/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote is later an old disk (open)
 - [recovery-from-lagging-disk](bugs/open/bug-recovery-from-lagging-disk.md): A recovery from one disk ignores what only another has (partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (open)
-- [restore-ignores-later-sites](bugs/open/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked (partly open)
-- [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A restore loses the upload records after its backup (open)
-- [revived-exclusion](bugs/open/bug-revived-exclusion.md): An old disk revived an exclusion that had ended (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
-- [sole-replica-waits-for-removed-replicas](bugs/open/bug-sole-replica-waits-for-removed-replicas.md): The last replica waits for the removed ones (sole-replica-waits-for-removed-replicas, open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [waiver-with-old-disk](bugs/open/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk (partly open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants saved less over a year than with release 0.3.0 (open)
 
@@ -230,10 +220,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
 - [lost-task-files-are-not-reported](bugs/fixed/cluster/bug-lost-task-files-are-not-reported.md): Nothing reported the task files that a recovery lost
 - [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
+- [majority-waits-after-reboot](bugs/fixed/cluster/bug-majority-waits-after-reboot.md): A running majority waited after a reboot beside a silent replica
 - [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
+- [memory-snapshot](bugs/fixed/cluster/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgot acknowledgements
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
+- [moved-replica-votes-twice](bugs/fixed/cluster/bug-moved-replica-votes-twice.md): A moved replica and its original both voted
 - [new-policy-skips-gate](bugs/fixed/cluster/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate
 - [newer-backup-refuses-restored-history](bugs/fixed/cluster/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 - [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed
@@ -241,6 +234,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [node-list-without-leader](bugs/fixed/cluster/bug-node-list-without-leader.md): `nodes list` showed no leader
 - [nodes-add-stops-agents](bugs/fixed/cluster/bug-nodes-add-stops-agents.md): Adding a node that created its own cluster stops agents
 - [noisy-check-waits-for-dead-replica](bugs/fixed/cluster/bug-noisy-check-waits-for-dead-replica.md): Rounding errors stopped a run while a replica was down
+- [old-disk-of-sole-replica](bugs/fixed/cluster/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
 - [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
@@ -252,6 +246,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
+- [recovered-node-directory-is-old-disk](bugs/fixed/cluster/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote was later an old disk
 - [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
@@ -265,11 +260,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [replica-addresses-override-stored](bugs/fixed/cluster/bug-replica-addresses-override-stored.md): `replica_addresses` overwrites the announced addresses
 - [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
 - [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
+- [restore-ignores-later-sites](bugs/fixed/cluster/bug-restore-ignores-later-sites.md): A restore reused the versions of sites that its backup lacked
 - [restore-ignores-re-enrolled-site](bugs/fixed/cluster/bug-restore-ignores-re-enrolled-site.md): A restore did not wait for a site that had enrolled again (restore-ignores-re-enrolled-site)
 - [restore-keeps-revoked-node](bugs/fixed/cluster/bug-restore-keeps-revoked-node.md): A replica that was revoked after the backup stays a voter after the restore
 - [restore-keeps-version-released-twice](bugs/fixed/cluster/bug-restore-keeps-version-released-twice.md): After a restore, a held plant kept a rolled-back version that was released twice
 - [restore-lifts-suspension](bugs/fixed/cluster/bug-restore-lifts-suspension.md): A restore lifted a suspension that the backup held
 - [restore-lifts-veto](bugs/fixed/cluster/bug-restore-lifts-veto.md): A restore lifted a plant's veto
+- [restore-loses-upload-records](bugs/fixed/cluster/bug-restore-loses-upload-records.md): A restore lost the upload records after its backup
 - [restore-of-other-clusters-backup](bugs/fixed/cluster/bug-restore-of-other-clusters-backup.md): A restore accepted another cluster's backup
 - [restore-repeats-scheduled-night](bugs/fixed/cluster/bug-restore-repeats-scheduled-night.md): A restore repeated a scheduled night (restore-repeats-scheduled-night)
 - [restore-reverts-task](bugs/fixed/cluster/bug-restore-reverts-task.md): After a restore, the schedule returned to a replaced task
@@ -280,6 +277,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [returned-list-invalidates-new-token](bugs/fixed/cluster/bug-returned-list-invalidates-new-token.md): A returned list invalidated a token from after the restore
 - [returned-task-blocks-replica](bugs/fixed/cluster/bug-returned-task-blocks-replica.md): One site's returned task blocked a replica
 - [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
+- [revived-exclusion](bugs/fixed/cluster/bug-revived-exclusion.md): An old disk revived an exclusion that had ended
 - [revoked-certificate-opens-unlimited-connections](bugs/fixed/cluster/bug-revoked-certificate-opens-unlimited-connections.md): A revoked certificate opens unlimited connections
 - [revoked-operator-finishes-request](bugs/fixed/cluster/bug-revoked-operator-finishes-request.md): A revoked operator finished a request
 - [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
@@ -318,6 +316,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-poll](bugs/fixed/cluster/bug-slow-poll.md): A slow connection lost recorded rows (slow-poll-loses-rows)
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
 - [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
+- [sole-replica-waits-for-removed-replicas](bugs/fixed/cluster/bug-sole-replica-waits-for-removed-replicas.md): The last replica waited for the removed ones
 - [stale-best-score-after-drift](bugs/fixed/cluster/bug-stale-best-score-after-drift.md): After a drift, a stale score let a worse version replace the release
 - [stale-replica-addresses](bugs/fixed/cluster/bug-stale-replica-addresses.md): Stored replica addresses go stale when all replicas are replaced
 - [stale-summary-after-failure](bugs/fixed/cluster/bug-stale-summary-after-failure.md): A night that failed early left the previous night's summary
@@ -340,6 +339,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list
 - [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
+- [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round
 - [withdrawal-ignored-during-restore](bugs/fixed/cluster/bug-withdrawal-ignored-during-restore.md): A connected site ignored a withdrawal while a restore waited
 - [withdrawal-refused-during-restore](bugs/fixed/cluster/bug-withdrawal-refused-during-restore.md): `releases withdraw` was refused during a restore

@@ -182,8 +182,8 @@ def test_raft_port_answers_only_nodes(cluster):
             host, int(port) + 1, ssl=create_tls_context(credentials_directory), server_hostname="node.pessimist.invalid"
         )
         try:
-            # Protocol version 2, no sender address, the request for the node's report, no sender, no generations.
-            writer.write(struct.pack(">I5B", 5, 2, 0, 0, 0, 0))
+            # Protocol version 3, no sender address, the request for the node's report, no sender, no generations.
+            writer.write(struct.pack(">I5B", 5, 3, 0, 0, 0, 0))
             return await reader.read(4096)
         except OSError:
             return b""

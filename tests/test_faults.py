@@ -48,7 +48,8 @@ async def withdraw_from_dead_agents(injector):
 
 # Each has its replica count, score sign, faults and options. The longest come first.
 CAMPAIGNS = {
-    "exclusion": (3, 1, ["restart_beside_silent_replica", "roll_back_to_ended_exclusion"], {}),
+    "reboots": (3, 1, ["restart_beside_silent_replica", "roll_back_to_ended_silence"], {"has_archive": True}),
+    "archive": (3, 1, ["lose_archive", "resume_memory_snapshots", "recover_from_archive"], {"has_archive": True}),
     "operator": (
         3,
         1,
@@ -83,7 +84,7 @@ CAMPAIGNS = {
         1,
         1,
         ["restore_sole_replica", "crash_before_record_update"],
-        {"power_loss_probability": 0.0, "exclusion_delay_seconds": None},
+        {"power_loss_probability": 0.0},
     ),
     "five_replicas": (
         5,

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from tools.harness.cluster import Cluster, wait_until
+from tools.harness.cluster import Cluster
 from tools.harness.https import Reply, send_request
 
 from .processes import Runner
@@ -53,15 +53,6 @@ class TimedCluster(Cluster):
     def time_enrolment(self, site: str = SITE, config: str = 'logs = ["../task/sites"]') -> float:
         self.invite_site(site, f'credentials_directory = "credentials"\ndata_directory = "data"\n{config}\n')
         return self.runner.run_command(f"enrol --config {site}/site.toml --token-file {site}/site.token").seconds
-
-    def time_resumption(self) -> float:
-        """Reboots one replica right after another has died, so that it waits for the operator."""
-        self.wait_for_nodes(len(REPLICA_NAMES))
-        self.kill_process("c")
-        self.lose_power("b")
-        self.start_node("b")
-        wait_until(lambda: "resume-without" in self.run_process("nodes", "list").stdout, "replica b to wait for c")
-        return self.runner.run_command("nodes resume-without c").seconds
 
     def wait_for_round(self) -> Any:
         while not (round_record := self.send_request("site", "POST", "/v1/poll", {}).parse_json()["round"]):

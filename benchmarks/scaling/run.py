@@ -114,7 +114,9 @@ class EndpointTimer:
         self.call_operation("withdraw_release", {"release": last_release + 2})
         self.call_operation("roll_back_release", {"release": last_release + 3})
         self.call_operation("revoke_identity", {"role": "monitor", "name": "stolen"})
-        self.call_operation("waive_replica", "b")
+        (self.cluster.root / "archive").mkdir()
+        self.call_operation("attach_archive", (self.cluster.root / "archive").as_uri())
+        self.call_operation("detach_archive")
         run = json.loads(self.call_operation("start_run", {"request_id": "scaling", "parameters": parameters}))
         self.parameters["run"] = run["run"]
 
@@ -221,7 +223,6 @@ def time_cluster(runner: Runner, size: Size) -> Timings:
     with cluster.run_replicas():
         endpoints.call_hand_back(view["decisions"]["page"]["page"], model)
         yield from time_commands(runner, "recover --force")
-        yield "nodes resume-without", cluster.time_resumption()
     yield from time_commands(runner, "cluster rotate-authority")
     yield from endpoints.list_timings()
 

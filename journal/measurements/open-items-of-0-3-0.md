@@ -19,8 +19,8 @@ the authors' own, and were not measured again.
 | L | The shared policy approximates a plant unlike all others; one Hopper seed loses | [Open](../bugs/open/bug-shared-policy-on-unlike-plants.md) |
 | L | Honest plants beyond their optimum count as opposed | [Open](../bugs/fixed/site/bug-honest-plant-counts-as-opposed.md) |
 | L | Pendulum has false flags | Not reproduced: one night on the example's default fleet flagged none of its 24 sites in any of 30 rounds |
-| 2 | Power losses stall 6.5% of the time with three replicas and 23.5% with five; a partition that moves after 300 s can stall | [Open](../bugs/open/bug-majority-waits-after-reboot.md); [guarantees](../../docs/guarantees.md#restarts) gives the histories |
-| 2 | A one-replica cluster needs `--sole-replica` after a reboot | The price of [its old disk's bug](../bugs/open/bug-old-disk-of-sole-replica.md) |
+| 2 | Power losses stall 6.5% of the time with three replicas and 23.5% with five; a partition that moves after 300 s can stall | [Open](../bugs/fixed/cluster/bug-majority-waits-after-reboot.md); [guarantees](../../docs/guarantees.md#restarts) gives the histories |
+| 2 | A one-replica cluster needs `--sole-replica` after a reboot | The price of [its old disk's bug](../bugs/fixed/cluster/bug-old-disk-of-sole-replica.md) |
 | 2 | A slow site makes a night 4.5 times as long | [Bounded](../bugs/fixed/cluster/bug-slow-site-lengthens-night.md) |
 | 2 | The advice of a second process without a trial is not stored | Not reproduced |
 | 2 | One unexplained round of 53 s; no fault campaign above 500 sites; availability not measured after the last failover change | Not reproduced |

@@ -65,7 +65,7 @@ Two more testers who wrote none of the code each used a checker of their own.
 
 | Commit | Campaigns | Calls | Versions | Uploads | Faults | Result |
 |---|---|---|---|---|---|---|
-| dea81ad | 6 at 120 sites | 618,571 | 699 | 104,655 | 107, with 30 old disks | B1 to B5, B12 and the checked promises of the cluster, the agent and the operator held. One alarm was [a known wait](../bugs/open/bug-majority-waits-after-reboot.md), and ten came from an outdated rule for O21 |
+| dea81ad | 6 at 120 sites | 618,571 | 699 | 104,655 | 107, with 30 old disks | B1 to B5, B12 and the checked promises of the cluster, the agent and the operator held. One alarm was [a known wait](../bugs/fixed/cluster/bug-majority-waits-after-reboot.md), and ten came from an outdated rule for O21 |
 | 1c7819f | 3 at 120 sites, 5 at 20 | 303,192 | 1,434 | 41,922 | 618, with 7 restores, wrong clocks and upgrades from 85c7974 and 9dd7eef | B1 to B5, B12, C6, C7, C9 to C13, C20, C27 and C32 to C34 held. [C5 failed once](../bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md) |
 
 ## The check of 3868320

@@ -46,7 +46,7 @@ The four present tests remain.
 | `test_each_detected_fault_returns_control_within_the_step` | The next 3 steps | 3 steps whose advice differs from the stored value | Its comment | Rejecting the value that is in force changes nothing |
 | `test_logs.py`, `test_onnx.py` | The shared policy advises live, and gives NaN for bad input | It never acts, and gives `is_valid` = 0 | [K16](../bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md) | The new behavior is checked exactly |
 | Three tests of units, and `expansion_is_bounded` | A stated unit is refused; 4 nested archives are refused | It is converted; 6 are | CHANGELOG.md; a comment | Converted values are compared exactly. The limit rose from 3 to 5 |
-| `test_restarts_beside_a_dead_replica_…` and the fault campaigns | Default exclusion delay, 20 s | 20 s is set; the default is 300 s | [The longer wait](../bugs/open/bug-majority-waits-after-reboot.md) | The rules are tested as before. They no longer show the default's availability |
+| `test_restarts_beside_a_dead_replica_…` and the fault campaigns | Default exclusion delay, 20 s | 20 s is set; the default is 300 s | [The longer wait](../bugs/fixed/cluster/bug-majority-waits-after-reboot.md) | The rules are tested as before. They no longer show the default's availability |
 | `one_or_all_remaining_replicas_restart_…`, `restore_replaces_the_state_…`, the cluster tests | 1 s for all; one refusal text; no limit on parallel tests | 1 s for silent replicas; two texts; 8 at a time | [Load](../bugs/fixed/cluster/bug-exclusion-test-under-load.md), [overload](../bugs/fixed/cluster/bug-tests-under-overload.md) | The results that they require are the same |
 | `test_restore_keeps_a_later_revocation_…` | No wait | Waits until sites hold the model | Its comment | A lost model has its own test |
 | Fault test: `run` | Every kill needs a recovery | `--power-loss 0.5` | docs/fault-testing.md | CI's old campaigns keep 1.0. Use `--power-loss 1` to repeat a run of 0.2.0 |

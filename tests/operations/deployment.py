@@ -148,9 +148,6 @@ class Deployment(Cluster):
 
         return wait_until(find_message, f"{kind} on {name}")
 
-    def wait_for_exclusion(self, name):
-        wait_until(lambda: self.run_process("status").stdout.count(f"does not wait for {name}") == 2, "the exclusion")
-
     def prepare_site(self, name, extra_config=""):
         write_log(self.root / name / "logs/log.csv", create_rows(name))
         self.invite_site(name, SITE_CONFIG + extra_config)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from deployment import SITES
-from test_recovery import REPLICAS, list_version_hashes
+from test_recovery import REPLICAS, get_restore, list_version_hashes, restore_cluster
 
 from tools.harness.cluster import wait_until
 from tools.harness.s3 import CREDENTIALS, S3Link, S3Server, find_seaweedfs
@@ -57,7 +57,48 @@ def get_error(cluster, *arguments):
     return result.stderr
 
 
-def test_run_continues_without_the_archive_which_then_catches_up(deployment, s3_server):
+def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decisions(deployment, s3_server):
+    url = s3_server.get_url("pinewell/cluster")
+    fleet = start_fleet(deployment, url)
+    fleet.complete_run()
+    fleet.start_run(1000)
+    fleet.wait_for_rounds(2)
+    for name in SITES:
+        fleet.stop_process(name)
+    # No site that reports to the recovery knows of these.
+    for name in ("east", "centre"):
+        fleet.prepare_site(name)
+        assert fleet.enrol_site(name).returncode == 0
+    fleet.run_command("sites", "revoke", "centre")
+    fleet.run_command("releases", "withdraw")
+    versions, receipts = list_version_hashes(fleet), list_receipts(fleet)
+    releases, sites = fleet.run_command("releases", "list"), {"east": "active", "centre": "revoked"}
+    assert "working" in get_error(fleet, "recover", url)
+    destroy_machines(fleet)
+
+    assert fleet.run_command("recover", url, "--verify")["violations"] == []
+    assert restore_cluster(fleet, url)["missing_models"] == []
+    for name in SITES:
+        fleet.start_agent(name)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the recovery, without east")
+    assert list_version_hashes(fleet).items() >= versions.items()
+    assert all(receipt in list_receipts(fleet) for receipt in receipts[:1] + receipts[-1:])
+    assert len(list_receipts(fleet)) >= len(receipts)
+    assert fleet.run_command("releases", "list") == releases
+    assert {name: fleet.get_site(name)["status"] for name in sites} == sites
+    fleet.run_command("sites", "revoke", "east")
+    fleet.complete_run()
+    versions = list_version_hashes(fleet)
+    assert sorted(versions) == list(range(len(versions)))
+    fleet.run_command("audit")
+
+    # The new epoch archives too.
+    wait_for_archive(fleet, True)
+    summary = fleet.run_command("recover", url, "--verify")
+    assert (summary["epoch"], summary["latest_version"], summary["violations"]) == (1, max(versions), [])
+
+
+def test_run_continues_without_a_silent_or_slow_archive_which_then_catches_up(deployment, s3_server):
     with S3Link(s3_server) as link:
         url = s3_server.get_url("cluster", link.port)
         fleet = start_fleet(deployment, url)
@@ -69,9 +110,14 @@ def test_run_continues_without_the_archive_which_then_catches_up(deployment, s3_
         assert "is behind" in fleet.run_process("status").stdout
         metrics = fleet.call_node("a", "/metrics")[1]
         assert "archive_current 0" in metrics and 'node_problem{kind="archive_behind"} 1' in metrics
+        link.is_blocked = False
+        wait_for_archive(fleet, True)
+        link.round_trip_seconds = 3
+        wait_for_archive(fleet, False)
+        fleet.wait_for_rounds(2)
         fleet.run_command("runs", "cancel")
 
-        link.is_blocked = False
+        link.round_trip_seconds = 0
         wait_for_archive(fleet, True)
         assert "has every confirmed change" in fleet.run_process("status").stdout
         summary = fleet.run_command("recover", url, "--verify")
@@ -110,7 +156,7 @@ def test_run_continues_when_an_old_disk_boots_beside_a_dead_replica(fleet):
         fleet.stop_process(name)
     shutil.copytree(fleet.root / "a/data", fleet.root / "old-data")
     fleet.start_node("a")
-    fleet.start_run(1000)
+    fleet.start_run(1000, "--quorum-timeout", "40s")
     fleet.wait_for_rounds(2)
     versions = list_version_hashes(fleet)
 

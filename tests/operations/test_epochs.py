@@ -119,7 +119,6 @@ def test_operator_reaches_the_cluster_after_an_abandoned_recovery(cluster):
     assert cluster.run_command("status")["state"]["chain"]["generation"] == {"epoch": 0, "rotation": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the recovery's data counts as an intact disk")
 def test_node_directory_that_a_recovery_wrote_loses_no_withdrawal_on_a_new_machine(cluster):
     cluster.add_site("north")
     cluster.complete_run()
@@ -139,8 +138,6 @@ def test_node_directory_that_a_recovery_wrote_loses_no_withdrawal_on_a_new_machi
         cluster.start_node(name)
     for name in "ab":
         wait_until(lambda name=name: "waiting for c (" in cluster.wait_for_problem(name, "awaited_replica"), "the wait")
-    cluster.run_process("nodes", "resume-without", "c")
     cluster.start_node("c")
     cluster.wait_for_nodes(3)
-    if cluster.run_command("status")["release"] is not None:
-        pytest.fail("the withdrawal is lost")
+    assert cluster.run_command("status")["release"] is None

@@ -2,7 +2,6 @@
 
 import os
 import re
-import shlex
 
 import pytest
 from deployment import SITES
@@ -81,19 +80,10 @@ def test_disk_of_a_worker_does_not_replace_that_of_a_replica(cluster):
 
 
 def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):
+    (fleet.root / "archive").mkdir()
+    fleet.run_command("archive", "attach", (fleet.root / "archive").as_uri())
     fleet.start_run(10_000)
     fleet.stop_process("c")
-    for name in "ab":
-        fleet.set_exclusion_delay(name, 20)
-        fleet.restart_node(name)
-        fleet.wait_for_rounds(2)
-    fleet.lose_power("b")
-    fleet.start_node("b")
-    [command] = re.findall("`pessimist (.*?)`", fleet.wait_for_problem("b", "awaited_replica"))
-    fleet.run_command(*shlex.split(command))
-    fleet.wait_for_rounds(2)
-
-    fleet.wait_for_exclusion("c")
     for names in ["a", "b", "ab"]:
         for name in names:
             fleet.lose_power(name)
@@ -107,8 +97,6 @@ def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):
     fleet.wait_for_rounds(2)
     [run] = fleet.run_command("runs", "list")
     assert (run["status"], run["refused_count"]) == ("running", 0)
-    change = fleet.run_command("changes")[0]
-    assert (change["operator"], change["description"]) == ("operator", "asked to resume without node c")
     fleet.start_node("a")
     fleet.wait_for_nodes(3)
     fleet.run_command("audit")

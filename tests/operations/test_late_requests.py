@@ -103,21 +103,16 @@ def test_addition_of_a_member_outdates_a_removal_on_its_way_to_the_leader(cluste
     assert health["membership_position"][2] > status["applied_index"]
 
 
-def test_late_waiver_ends_no_later_wait(cluster):
-    def start_wait_for_c():
-        for name in "ca":
-            cluster.lose_power(name)
-        cluster.start_node("a")
-        wait_until(lambda: "resume-without c" in cluster.wait_for_problem("a", "awaited_replica"), "the wait for c")
-
-    start_wait_for_c()
+def test_late_detachment_ends_no_later_attachment(cluster):
+    (cluster.root / "archive").mkdir()
+    url = (cluster.root / "archive").as_uri()
+    cluster.run_command("archive", "attach", url)
     with create_interceptor(cluster, "all_requests") as interceptor:
-        assert cluster.run_process("nodes", "resume-without", "c", "--proxy", interceptor.url).returncode != 0
-        cluster.start_node("c")
-        cluster.wait_for_nodes(3)
-        start_wait_for_c()
-        assert interceptor.deliver_request(interceptor.changes[0], cluster.addresses["a"]).status == 409
-    cluster.run_command("nodes", "resume-without", "c")
+        assert cluster.run_process("archive", "detach", "--proxy", interceptor.url).returncode != 0
+        cluster.run_command("archive", "detach")
+        cluster.run_command("archive", "attach", url)
+        interceptor.deliver_request(interceptor.changes[0], cluster.addresses["a"])
+    assert cluster.run_command("status")["archive"] == {"url": url, "is_current": True}
 
 
 @pytest.mark.parametrize("loss", ["request", "reply"])
@@ -139,7 +134,7 @@ def test_operator_who_is_revoked_before_the_end_of_the_body_is_refused(cluster):
         ("POST", "/v1/sites/north/token", {"lifetime_seconds": 60}),
         ("PUT", "/v1/release-hold", {"held": True}),
         ("POST", "/v1/revoked-identities", {"role": "operator", "name": "operator"}),
-        ("POST", "/v1/waived-replicas", "c"),
+        ("PUT", "/v1/archive", cluster.root.as_uri()),
     ]
     with contextlib.ExitStack() as stack:
         connections = []

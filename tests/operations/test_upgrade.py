@@ -53,12 +53,12 @@ def extract_deployment(path, root):
     return replace_addresses(root)
 
 
-def test_exclusion_of_release_0_2_0_lets_two_replicas_start_and_then_ends(deployment):
-    extract_deployment(FIXTURE_DIRECTORY / "exclusion-0.2.0.tar.xz", deployment.root)
+def test_replicas_of_release_0_2_0_with_an_exclusion_start_together(deployment):
+    deployment.addresses = extract_deployment(FIXTURE_DIRECTORY / "exclusion-0.2.0.tar.xz", deployment.root)
     expected_hashes = [version["hash"] for version in json.loads((deployment.root / "versions.json").read_text())]
     for name in "ab":
         deployment.start_node(name)
-    deployment.wait_for_nodes(2)
+    assert "waiting for c" in deployment.wait_for_problem("a", "awaited_replica")
     deployment.start_node("c")
     deployment.wait_for_nodes(3)
     deployment.run_command("audit")
@@ -109,10 +109,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     if source == "backup":
         shutil.rmtree(fleet.root / "a/data")
         fleet.recover_cluster("backup", f"a={fleet.addresses['a']}", "--task", "a/task")
-    # Release 0.3.0 kept a runtime record, so a start without one counts as a reboot.
-    fleet.start_node(
-        "a", *["--sole-replica"] * (source == "backup" or (fleet.root / "a/data/service-intervals").exists())
-    )
+    fleet.start_node("a", "--sole-replica")
     for name in SITES:
         fleet.start_agent(name)
 

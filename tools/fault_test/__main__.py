@@ -8,9 +8,16 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from .campaign import COMMAND_FAULT_NAMES, HISTORY_NAME, SCENARIOS, Campaign, draw_faults, run_campaign
+from .campaign import (
+    ARCHIVE_FAULT_NAMES,
+    COMMAND_FAULT_NAMES,
+    HISTORY_NAME,
+    SCENARIOS,
+    Campaign,
+    draw_faults,
+    run_campaign,
+)
 from .checker import Verdict, check_history
-from .exclusion import EXCLUSION_DELAY_SECONDS, EXCLUSION_SCENARIOS
 from .history import read_history
 from .remote import record_remote_runs
 from .task import write_task
@@ -34,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--critic-width", type=int, default=8, help="8 gives uploads of 12 kB, and 512 of 2 MB")
     run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
     run.add_argument("--power-loss", type=float, default=0.5, metavar="PROBABILITY", help="for each kill of a replica")
-    run.add_argument("--default-delay", action="store_true", help="do not shorten exclusion_delay_seconds")
+    run.add_argument("--no-archive", action="store_true", help="also omits the faults that need an archive")
     run.add_argument("--grow", action="store_true", help="grow from 1 replica to 3, and restore its first directory")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
     load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
@@ -64,8 +71,8 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
     names = [name for name in arguments.only if not (arguments.fleet_check and name in COMMAND_FAULT_NAMES)]
     if not names:
         sys.exit("error: every fault in --only needs a reference command, which --fleet-check replaces")
-    if arguments.default_delay and not (names := [name for name in names if name not in EXCLUSION_SCENARIOS]):
-        sys.exit("error: every fault in --only needs an exclusion, which --default-delay postpones")
+    if arguments.no_archive and not (names := [name for name in names if name not in ARCHIVE_FAULT_NAMES]):
+        sys.exit("error: every fault in --only needs an archive")
     first_names = [GROWTH_FAULT_NAME] if arguments.grow else []
     campaigns = [
         Campaign(
@@ -80,7 +87,7 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
             certificate_lifetime_seconds=arguments.certificate_lifetime,
             has_fleet_check=arguments.fleet_check,
             power_loss_probability=arguments.power_loss,
-            exclusion_delay_seconds=None if arguments.default_delay else EXCLUSION_DELAY_SECONDS,
+            has_archive=not arguments.no_archive,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
     ]

@@ -169,7 +169,7 @@ async def measure_availability(arguments: argparse.Namespace, directory: Path) -
         recorder = stack.enter_context(contextlib.closing(Recorder(directory / "history.jsonl.gz")))
         deployment = Deployment(arguments.binary.resolve(), directory, recorder)
         stack.callback(deployment.stop_processes)
-        deployment.exclusion_delay_seconds = arguments.exclusion_delay
+        deployment.has_archive = not arguments.no_archive
         await deployment.start_cluster(arguments.replicas, score_sign=1)
         workload = Workload(directory, deployment.addresses, recorder, len(AGENT_NAMES), AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)
@@ -199,7 +199,7 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=900)
-    parser.add_argument("--exclusion-delay", type=int, metavar="SECONDS", help="sets exclusion_delay_seconds")
+    parser.add_argument("--no-archive", action="store_true")
     parser.add_argument("--directory", type=Path, help="a new directory in which the logs are kept")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:

@@ -8,12 +8,12 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
+from .archive import ARCHIVE_SCENARIOS
 from .checker import Verdict, check_history
 from .clocks import CLOCK_SCENARIOS
 from .deployment import Deployment, enrol_sites
 from .disasters import DISASTER_SCENARIOS, restore_after_withdrawal
 from .duplicates import DUPLICATE_SCENARIOS
-from .exclusion import EXCLUSION_DELAY_SECONDS, EXCLUSION_SCENARIOS, SILENCE_SCENARIOS
 from .health import HEALTH_SCENARIOS
 from .history import Recorder, read_history
 from .impaired_leader import IMPAIRMENT_SCENARIOS
@@ -25,6 +25,7 @@ from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
 from .runtime_record import RECORD_SCENARIOS
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
+from .silence import REBOOT_SCENARIOS, SILENCE_SCENARIOS
 from .task import read_scores
 from .workload import Workload, list_site_names
 from .write_errors import WRITE_ERROR_SCENARIOS
@@ -36,7 +37,7 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     RECOVERY_SCENARIOS,
     OPERATION_SCENARIOS,
     MEMBERSHIP_SCENARIOS | DISASTER_SCENARIOS | {"count_upload_copies": count_upload_copies},
-    HEALTH_SCENARIOS | CLOCK_SCENARIOS | EXCLUSION_SCENARIOS | PLANT_SCENARIOS,
+    HEALTH_SCENARIOS | CLOCK_SCENARIOS | REBOOT_SCENARIOS | PLANT_SCENARIOS,
     {scenario.__name__: scenario for scenario in (restore_after_withdrawal, revoke_operator_key)},
     SILENCE_SCENARIOS,
     RECORD_SCENARIOS,
@@ -44,8 +45,10 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
     IMPAIRMENT_SCENARIOS,
     MISTAKE_SCENARIOS,
     WRITE_ERROR_SCENARIOS,
+    ARCHIVE_SCENARIOS,
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
+ARCHIVE_FAULT_NAMES = {*ARCHIVE_SCENARIOS, "restart_beside_silent_replica"}
 COMMAND_FAULT_NAMES = {
     "cross_gate_boundary",
     "hang_reference_command",
@@ -68,8 +71,7 @@ class Campaign:
     has_fleet_check: bool = False
     # The other kills are crashes of a process, which keep its runtime record.
     power_loss_probability: float = 1.0
-    # `None` keeps the replicas' default, which outlasts the silence in `EXCLUSION_SCENARIOS`.
-    exclusion_delay_seconds: int | None = EXCLUSION_DELAY_SECONDS
+    has_archive: bool = False
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -99,7 +101,7 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         stack.callback(deployment.stop_processes)
         deployment.power_loss_probability = campaign.power_loss_probability
         deployment.power_loss_seed = campaign.seed
-        deployment.exclusion_delay_seconds = campaign.exclusion_delay_seconds
+        deployment.has_archive = campaign.has_archive
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign, campaign.has_fleet_check)
         workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
         stack.push_async_callback(workload.close_clients)

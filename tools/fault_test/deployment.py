@@ -57,7 +57,8 @@ class Deployment:
         self.directory = directory
         self.control_directory = directory / "control"
         self.certificate_lifetime_seconds = certificate_lifetime_seconds
-        self.exclusion_delay_seconds: int | None = None
+        self.has_archive = False
+        self.archive_directory = directory / "archive"
         self.power_loss_probability = 1.0
         self.power_loss_seed = 0
         self.replicas: dict[str, Replica] = {}
@@ -87,6 +88,9 @@ class Deployment:
         await run_command(Path("cc"), self.directory, "-shared", "-fPIC", "-o", FSYNC_LIBRARY_NAME, source)
         hosts = {next(self._names): allocate_host() for _ in range(replica_count)}
         nodes = [f"{name}={host}:{RELAY_PORT}" for name, host in hosts.items()]
+        if self.has_archive:
+            self.archive_directory.mkdir()
+            nodes += ["--archive", self.archive_directory.as_uri()]
         await self.run_operator_command("cluster", "create", *self._list_creation_options(), *nodes)
         for name, host in hosts.items():
             self.replicas[name] = self._install_replica(name, host)
@@ -150,7 +154,7 @@ class Deployment:
             path = replica.directory / "coordinator.toml"
             path.write_text(re.sub(r"\[\[nodes]]\n(\w.*\n)*", "", path.read_text()) + tables)
 
-    async def recover_cluster(self, source: Path) -> None:
+    async def recover_cluster(self, source: Path | str) -> None:
         """Writes a new epoch for the current replicas into the cluster directory."""
         nodes = [f"{name}={self._hosts[name]}:{RELAY_PORT}" for name in self.replicas]
         await self.run_operator_command("recover", str(source), *nodes, "--wait", "1h", *self._list_creation_options())
@@ -182,8 +186,6 @@ class Deployment:
             config = re.sub(f"(?m)^{key} = .*$", f'{key} = "{value}"', config)
         config += f"\n[storage]\nupload_retention_bytes = {UPLOAD_RETENTION_BYTES}\n"
         (directory / "coordinator.toml").write_text(config)
-        if self.exclusion_delay_seconds is not None:
-            self.cluster.set_exclusion_delay(name, self.exclusion_delay_seconds)
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
         self._hosts[name] = host

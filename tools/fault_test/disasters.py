@@ -38,12 +38,12 @@ async def prepare_disaster(injector: Injector) -> None:
     await injector.wait_for_repair()
 
 
-async def start_epoch(injector: Injector, source: Path, saved_at: float) -> None:
+async def start_epoch(injector: Injector, source: Path | str, saved_at: float) -> None:
     """Recovers from `source` while all replicas are dead. Each returns with or without its disk."""
     async with injector.expect_completion("restore", "a successful `pessimist recover`"):
         await injector.deployment.recover_cluster(source)
     for replica in injector.replicas:
-        if injector.random.random() < 0.5 and not source.is_relative_to(replica.directory):
+        if injector.random.random() < 0.5 and not Path(source).is_relative_to(replica.directory):
             replica.wipe_disk()
         injector.deployment.install_epoch(replica)
     injector.workload.trust_new_authority()

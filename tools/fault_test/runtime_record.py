@@ -4,12 +4,12 @@ import asyncio
 import itertools
 import shutil
 
-from .exclusion import end_silence, silence_minority
 from .injector import Injector
 from .operations import expect_new_round_published
 from .processes import Replica
 from .relay import list_all_flows
 from .scenarios import Scenario, kill_processes, list_names, lose_recent_data, start_processes, wait_for_merged_uploads
+from .silence import end_silence, silence_minority
 
 
 async def crash_after_log_syncs(injector: Injector, replica: Replica, sync_count: int) -> None:

@@ -169,10 +169,6 @@ class Cluster:
         self.run_command("tasks", "propose", "task")
         self.run_command("tasks", "activate", "--force")
 
-    def set_exclusion_delay(self, name: str, seconds: int) -> None:
-        path = self.root / name / "coordinator.toml"
-        path.write_text(f"exclusion_delay_seconds = {seconds}\n{path.read_text()}")
-
     def start_node(self, name: str, *options: str, binary: Path | None = None) -> None:
         self.start_process(name, "coordinator", "--config", "coordinator.toml", *options, binary=binary)
 

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use pessimist_protocol::pki::Credentials;
@@ -51,8 +50,6 @@ pub struct Config {
     /// One supervisor runs all replicas, and never two under one name. A name then proves what otherwise only an
     /// address does: that the process and the disk of an earlier node with that name are gone.
     pub has_unique_names: bool,
-    /// How long a minority must be silent before the others exclude it.
-    pub exclusion_delay: Duration,
     pub credentials: Credentials,
 }
 

@@ -7,7 +7,6 @@
 //! 2. `recovery` obtains the fence that [`rules`] defines, unless the runtime record proves that the disk is current.
 //! 3. `joining` catches up with the leader and, after a disk loss, becomes a voter under a new node ID.
 //! 4. `monitor` reacts to a stopped leader and to a removal.
-//! 5. `exclusion` prepares for power losses while a minority stays silent.
 //!
 //! With an `archive`, no entry is applied before it is archived, and a blocked majority continues from there.
 //!
@@ -21,7 +20,6 @@ mod config;
 mod contact;
 mod epoch;
 mod error;
-mod exclusion;
 mod failure_detector;
 mod handle;
 mod joining;
@@ -47,7 +45,6 @@ pub use config::{BlobHook, Config, Peer, Role};
 pub use contact::Contact;
 pub use epoch::{create_epoch, download_ledger, open_ledger_file};
 pub use error::Error;
-pub use exclusion::DEFAULT_EXCLUSION_DELAY;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};
 pub use storage::{LedgerView, SimulatedStorage, apply_stored_log, get_runtime_directory, get_runtime_record_path};

@@ -164,7 +164,14 @@ pub async fn register_node(config: &Config, session: &Session, id: NodeId, recor
     let editor = MembershipEditor::new(session).await?;
     let record = inherit_role(&editor.membership, &record);
     editor.check_role_unchanged(&record.peer.name, record.role)?;
+    // A rebuild from the archive gives a rejoining replica its voter's ID back.
+    let mut abandoned_ids = editor.find_learner_ids(&record.peer.name);
+    abandoned_ids
+        .retain(|other| editor.membership.get_node(other) == Some(&record) && editor.get_voter_ids().contains(&id));
     match editor.membership.get_node(&id) {
+        Some(_) if !abandoned_ids.is_empty() => {
+            editor.commit_changes(vec![ChangeMembers::RemoveNodes(abandoned_ids)]).await?
+        }
         Some(stored) if *stored == record => {}
         Some(stored) if stored.peer.name != record.peer.name => return Ok(false),
         Some(_) => editor.commit_changes(vec![ChangeMembers::SetNodes(BTreeMap::from([(id, record)]))]).await?,

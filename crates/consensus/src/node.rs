@@ -10,7 +10,6 @@ use tokio::sync::{Notify, watch};
 
 use crate::archive::ArchiveReport;
 use crate::contact::ContactTable;
-use crate::exclusion::Exclusion;
 use crate::network::{NodeReport, Transport};
 use crate::session::Session;
 use crate::storage::{DataDirectory, Storage};
@@ -112,21 +111,6 @@ impl Node {
         callers.keys().cloned().collect()
     }
 
-    pub fn get_exclusion(&self) -> Exclusion {
-        self.directory.runtime_record.read_state(|state| state.exclusion.clone())
-    }
-
-    pub fn set_exclusion(&self, exclusion: Exclusion) {
-        self.directory.runtime_record.update_state(|state| state.exclusion = exclusion);
-    }
-
-    pub fn check_not_excluded(&self, id: NodeId) -> Result<(), Error> {
-        if self.directory.runtime_record.read_state(|state| state.exclusion.blocks_node(id)) {
-            return Err(Error::Unavailable(format!("node {id} is excluded until the other voters readmit it")));
-        }
-        Ok(())
-    }
-
     /// Two fences of the same recovery are both sufficient, so the lower one applies.
     pub fn lower_fence(&self, log_id: Option<LogId>) {
         self.directory.runtime_record.update_state(|state| state.fence_log_id = log_id.min(state.fence_log_id));
@@ -188,8 +172,6 @@ impl Node {
     pub fn create_report(&self) -> Result<NodeReport, Error> {
         let (state, incarnation) = self.lock_state().clone();
         let (peer, has_bootstrap_flag) = (self.config.node.clone(), self.config.bootstrap);
-        // This precedes the vote and the log, which must cover all that happened before the exclusion.
-        let exclusion = self.get_exclusion();
         let (generation, known_generations) =
             self.directory.runtime_record.read_state(|state| (Some(state.generation), state.known_generations.clone()));
         let mut report = NodeReport {
@@ -223,14 +205,9 @@ impl Node {
             has_history: true,
             vote: storage.log.get_vote().map(|vote| *vote.leader_id()),
             last_log_id,
-            forgotten_log_id: self
-                .directory
-                .runtime_record
-                .read_state(|state| state.find_forgotten_log_id(last_log_id)),
             archive: ArchiveReport::from_storage(storage),
             replicas,
             workers,
-            exclusion,
             ..report
         })
     }

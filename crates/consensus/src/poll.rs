@@ -10,11 +10,10 @@ use pessimist_ledger::NodeId;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 
-use crate::exclusion::Exclusion;
 use crate::network::{Call, NodeReport};
 use crate::node::Node;
 use crate::types::Cluster;
-use crate::{Error, Member, rules};
+use crate::{Error, Member};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a sufficient poll waits for further reports, one of which could name a newer epoch.
@@ -27,9 +26,6 @@ pub struct Poll {
     /// The replicas in this node's configuration.
     configured_names: Vec<String>,
     has_unique_names: bool,
-    waived_names: BTreeSet<String>,
-    /// This node's, when the last report arrived.
-    exclusion: Exclusion,
 }
 
 /// Asks the configured peers, recent callers and this node's replicas, and then the replicas that their reports name.
@@ -44,16 +40,10 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
         reports: Vec::from_iter(node.create_report().ok()),
         configured_names: node.config.peers.iter().map(|peer| peer.name.clone()).collect(),
         has_unique_names: node.config.has_unique_names,
-        waived_names: BTreeSet::new(),
-        exclusion: Exclusion::default(),
     };
     let mut polled_addresses = BTreeSet::from([node.config.node.consensus_address.clone()]);
     let (mut requests, mut deadline) = (FuturesUnordered::new(), None);
     loop {
-        (poll.waived_names, poll.exclusion) = (node.contact.list_waived_names(), node.get_exclusion());
-        if poll.find_unrepaired_rollback().is_some() {
-            poll.waived_names.clear();
-        }
         let replicas = poll.reports.iter().flat_map(|report| &report.replicas);
         let addresses: Vec<_> = replicas
             .map(|replica| node.transport.get_address(replica.id, &replica.peer))
@@ -79,9 +69,10 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
             }
             Ok(Some(Err(_))) => {}
             Ok(None) => {
-                let identity = node.find_storage().map(|storage| storage.identity);
-                if let Some(cluster) = identity.map(|own| own.cluster).or_else(|| poll.select_cluster(node)) {
-                    node.contact.record_poll(&poll, cluster, start, identity.map(|own| own.node_id));
+                if let Some(cluster) =
+                    node.find_storage().map(|storage| storage.identity.cluster).or_else(|| poll.select_cluster(node))
+                {
+                    node.contact.record_poll(&poll, cluster, start);
                 }
                 return poll;
             }
@@ -133,44 +124,10 @@ impl Poll {
         2 * self.list_voter_reports(cluster).filter(|report| predicate(report)).count() > self.get_voters(cluster).len()
     }
 
-    /// Returns the report of a voter whose old disk lacks an entry that no answering voter's log reaches.
-    pub fn find_unrepaired_rollback(&self) -> Option<&NodeReport> {
-        self.reports.iter().filter(|report| report.forgotten_log_id.is_some()).find(|report| {
-            let voters: Vec<_> = report.cluster.iter().flat_map(|&cluster| self.list_voter_reports(cluster)).collect();
-            voters.iter().any(|voter| voter.node_id == report.node_id)
-                && voters.iter().all(|voter| voter.last_log_id < report.forgotten_log_id)
-        })
-    }
-
-    /// Whether this node and all its partners have stored the exclusion of the other voters, and no report refutes it.
-    ///
-    /// After a waiver or a removal, every one of these disks can hold an exclusion that has ended.
-    pub fn has_stored_exclusion(&self, cluster: Cluster) -> bool {
-        let get_stage = |id: &NodeId| {
-            let report = self.list_reports(cluster).find(|report| report.node_id == *id);
-            report.and_then(|report| self.exclusion.find_stage(report)).unwrap_or_default()
-        };
-        let is_remaining = |report: &&NodeReport| self.exclusion.remaining_ids.contains(&report.node_id);
-        let last_log_id = self.list_reports(cluster).filter(is_remaining).map(|report| report.last_log_id).max();
-        let is_refutation = |report: &NodeReport| {
-            self.exclusion.excluded_ids.contains(&report.node_id) && Some(report.last_log_id) > last_log_id
-        };
-        !self.exclusion.remaining_ids.is_empty()
-            && !self.list_reports(cluster).any(is_refutation)
-            && self.exclusion.has_voters(self.get_voters(cluster))
-            && rules::may_omit_minority(self.exclusion.remaining_ids.iter().map(get_stage))
-    }
-
     /// Returns the replicas whose reports make a fence. This node may have voted for any that is a voter in some log.
     pub fn list_required_replicas(&self, cluster: Cluster) -> Vec<&Member> {
         let Some(latest) = self.find_latest_report(cluster) else { return Vec::new() };
-        let has_exclusion = self.has_stored_exclusion(cluster);
-        let is_required = |replica: &&Member| {
-            let is_waived = self.waived_names.contains(&replica.peer.name) && self.find_report(replica).is_none();
-            let is_excluded = has_exclusion && self.exclusion.excluded_ids.contains(&replica.id);
-            !is_waived && !is_excluded
-        };
-        self.get_voters(cluster).into_iter().chain(&latest.possible_voters).filter(is_required).collect()
+        self.get_voters(cluster).into_iter().chain(&latest.possible_voters).collect()
     }
 
     /// Returns the names of the replicas that a fence waits for.
@@ -196,7 +153,7 @@ impl Poll {
                 }
             }
         }
-        names.difference(&self.waived_names).cloned().collect()
+        names.into_iter().collect()
     }
 
     /// Returns the configured replicas that did not answer.

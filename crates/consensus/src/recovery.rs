@@ -5,11 +5,10 @@ use std::convert::Infallible;
 use tokio::time::sleep;
 
 use crate::archive::is_established;
-use crate::exclusion::{Exclusion, set_stage};
 use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
-use crate::poll::{POLL_INTERVAL, Poll, poll_until};
-use crate::rules::{self, BarrierDecision, ExclusionStage, Fence, Report};
+use crate::poll::{POLL_INTERVAL, Poll, poll_nodes, poll_until};
+use crate::rules::{self, BarrierDecision, Fence, Report};
 use crate::startup::{SOLE_PEER_DELAY, check_epoch};
 use crate::storage::{Fault, Storage, StorageResult};
 use crate::supervisor::Restart;
@@ -17,24 +16,6 @@ use crate::types::{Identity, LeaderId, LogId, Vote};
 use crate::{Member, Phase};
 
 type NodeFence = Fence<Option<LeaderId>, Option<LogId>>;
-
-/// Takes the exclusion from the disk, unless the runtime record has a later state.
-pub async fn load_exclusion(node: &Node, storage: &Storage) -> StorageResult<()> {
-    let state = node.directory.runtime_record.read_state(Clone::clone);
-    if state.is_recovered {
-        return Ok(());
-    }
-    let mut exclusion = storage.log.get_exclusion_at_open();
-    let is_rolled_back = state.find_forgotten_log_id(storage.get_log_position()?.0).is_some();
-    if is_rolled_back && exclusion.stage == ExclusionStage::Stored && exclusion != state.exclusion {
-        // A waived or removed partner never deletes its copy, so the two disks would revive the exclusion.
-        tracing::warn!("the disk is an old copy, with an exclusion that has ended");
-        storage.log.write_exclusion(None).await?;
-        exclusion = Exclusion::default();
-    }
-    node.set_exclusion(exclusion);
-    Ok(())
-}
 
 /// Returns when the node may handle Raft messages under its stored ID.
 pub async fn recover_node(node: &Node, storage: &Storage) -> Result<(), Restart> {
@@ -101,24 +82,18 @@ async fn obtain_fence(node: &Node, storage: &Storage) -> Result<NodeFence, Resta
         sleep(SOLE_PEER_DELAY).await;
     }
     loop {
-        let poll = poll_until(node, |poll| poll.has_stored_exclusion(cluster)).await;
+        let poll = poll_nodes(node).await;
         check_not_duplicate(node, &poll, storage.identity)?;
         check_epoch(node, &poll, storage)?;
-        if !poll.has_stored_exclusion(cluster) {
-            let barrier = request_barrier(node, &poll, storage.identity).await?;
-            let has_other_source = barrier.is_some() || poll.list_awaited_names(cluster).is_empty();
-            if has_other_source && node.get_exclusion().stage == ExclusionStage::Stored {
-                set_stage(node, storage, ExclusionStage::Inactive).await?;
-                node.set_exclusion(Exclusion::default());
-                continue;
-            }
-            match barrier.map(|barrier| rules::decide_after_barrier(last_log_id, barrier)) {
-                Some(BarrierDecision::Resume(fence)) if may_accept_barrier(&poll, storage.identity) => {
-                    return Ok(fence);
-                }
-                Some(BarrierDecision::Rejoin) => return Err(Restart::Discard("its log was rolled back".into())),
-                _ => {}
-            }
+        // Every node that takes part in the fence then knows that a copy which still runs elsewhere is superseded.
+        if poll.list_reports(cluster).any(|report| report.is_leader) || poll.list_awaited_names(cluster).is_empty() {
+            node.directory.runtime_record.update_state(|state| state.raise_generation());
+        }
+        if let Some(barrier) = request_barrier(node, &poll, storage.identity).await? {
+            return match rules::decide_after_barrier(last_log_id, barrier) {
+                BarrierDecision::Resume(fence) => Ok(fence),
+                BarrierDecision::Rejoin => Err(Restart::Discard("its log was rolled back".into())),
+            };
         }
         if let Some(fence) = repeat_poll(node, &poll, storage.identity).await {
             return Ok(fence);
@@ -130,23 +105,9 @@ async fn obtain_fence(node: &Node, storage: &Storage) -> Result<NodeFence, Resta
     }
 }
 
-fn may_accept_barrier(poll: &Poll, Identity { cluster, node_id }: Identity) -> bool {
-    let voters = poll.get_voters(cluster);
-    let is_release = |report: &&NodeReport| report.node_id != node_id && !report.exclusion.binds_node(node_id);
-    let is_inactive =
-        |report: &&&NodeReport| report.has_caught_up && report.exclusion.stage == ExclusionStage::Inactive;
-    let releases: Vec<_> = poll.list_voter_reports(cluster).filter(is_release).collect();
-    voters.iter().all(|voter| voter.id != node_id)
-        || rules::may_accept_barrier(voters.len(), releases.len(), releases.iter().filter(is_inactive).count())
-}
-
 fn may_trust_reports(node: &Node, poll: &Poll, identity: Identity) -> bool {
-    // Earlier releases kept no runtime record, so the first start after an upgrade could never prove its disk current.
-    let is_upgrade =
-        node.directory.runtime_record.read_state(|state| state.transaction_id.is_none() && state.generation == 0);
-    let is_confirmed = node.config.is_sole_replica || !node.contact.list_waived_names().is_empty() || is_upgrade;
     let voter_ids = poll.get_voters(identity.cluster).into_iter().map(|voter| voter.id);
-    is_confirmed || !rules::is_sole_voter(identity.node_id, voter_ids)
+    node.config.is_sole_replica || !rules::is_sole_voter(identity.node_id, voter_ids)
 }
 
 /// A copy of a running node's directory would otherwise take over its vote, or be told that its own log is too short.
@@ -190,9 +151,8 @@ async fn repeat_poll(node: &Node, first_poll: &Poll, identity: Identity) -> Opti
     if !is_complete(first_poll) {
         return None;
     }
-    let second_poll = &poll_until(node, |poll| poll.has_stored_exclusion(cluster)).await;
-    let is_bound = second_poll.reports.iter().any(|report| report.exclusion.binds_node(identity.node_id));
-    if is_bound && !second_poll.has_stored_exclusion(cluster) || !is_complete(second_poll) {
+    let second_poll = &poll_nodes(node).await;
+    if !is_complete(second_poll) {
         return None;
     }
     let replicas = second_poll.list_required_replicas(cluster);

@@ -11,9 +11,7 @@
 //! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/decisions/cluster/restart-recovery.md`.
 //!
-//! The exception is a minority that all remaining voters have *excluded*: they exchange no Raft messages with it, and
-//! each one's disk covers all that the others ever told it. See [`ExclusionStage`] and
-//! `journal/decisions/cluster/silent-replica.md`.
+//! A node that neither source reaches can continue from an archive. See [`ArchiveHead`].
 //!
 //! `V` is a vote, ordered by (term, candidate). `L` is a last log ID, ordered by (term, index).
 
@@ -93,78 +91,29 @@ pub fn may_vote_for<L: Ord>(candidate_last_log_id: L, fence_last_log_id: L) -> b
     candidate_last_log_id >= fence_last_log_id
 }
 
-/// Whether a node's report permits a rebuild from an archive that is active at its last entry, `head_index`.
-///
-/// `changed_index` is that of the node's last entry that changes the archive's mode, if the node is in the cluster that
-/// wrote the head. A suspension takes effect only when every voter has such an entry, so one in each majority reports it.
-pub fn permits_rebuild<I: Ord>(applied_index: I, changed_index: Option<I>, head_index: I) -> bool {
-    applied_index <= head_index && changed_index.is_none_or(|index| index <= head_index)
+/// The end of an archive that is active there, as a node that would rebuild from it sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveHead<I> {
+    pub index: I,
+    /// The last entry that changes the archive's mode.
+    pub changed_index: I,
+    /// Whether an answering node has applied an entry of the Raft cluster that wrote the head. Otherwise that segment may
+    /// have arrived after all its nodes had left.
+    pub is_established: bool,
 }
 
-/// How far one remaining voter is in excluding a minority. The other remaining voters are its *partners*.
-///
-/// The stages follow each other in a cycle, which may skip `Stored`. A partner that excludes another minority counts
-/// as `Inactive`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
-pub enum ExclusionStage {
-    #[default]
-    Inactive,
-    /// From here until it is `Inactive` again, the node exchanges no Raft messages with the minority.
-    Blocking,
-    /// The only stage that survives a power loss.
-    Stored,
-    Ending,
-}
-
-impl ExclusionStage {
-    /// Whether a node in this stage relies, or may be about to rely, on its partners to block the minority.
+impl<I: Ord> ArchiveHead<I> {
+    /// Whether a node's report permits a rebuild. `changed_index` is its last entry that changes the mode, committed or not.
     ///
-    /// While a partner does, a node must not take a fence from the reports of all voters, which would make it forget that
-    /// it was blocking. A partner in any other stage has *released* the node.
-    pub fn binds_partners(self) -> bool {
-        matches!(self, Self::Blocking | Self::Stored)
+    /// A suspension takes effect only when every voter has such an entry, so one in each majority reports it.
+    pub fn permits_rebuild(&self, applied_index: I, changed_index: I, is_in_same_cluster: bool) -> bool {
+        applied_index <= self.index
+            && if is_in_same_cluster {
+                changed_index <= self.index
+            } else {
+                self.is_established || changed_index <= self.changed_index
+            }
     }
-}
-
-/// Whether a partner's report lets a `Blocking` node store the exclusion. Both must have caught up since their start,
-/// and the report must have been requested in this stage.
-pub fn may_store_exclusion<V: Ord, L: Ord>(own: Fence<V, L>, partner: Fence<V, L>, stage: ExclusionStage) -> bool {
-    stage.binds_partners() && own.vote >= partner.vote && own.last_log_id >= partner.last_log_id
-}
-
-/// Whether an `Ending` node may become `Inactive`, after `release_count` partners have released it during this stage.
-///
-/// With the node itself, a majority of the disks then lacks the exclusion, and not all of those can be rolled back.
-pub fn may_readmit(voter_count: usize, release_count: usize) -> bool {
-    2 * (release_count + 1) > voter_count
-}
-
-/// Whether a voter may take its fence from a barrier, after `release_count` other voters have released it since its start.
-///
-/// It may have forgotten that it was blocking. With five or more voters, its partners can commit without it and without
-/// the excluded voters, which may be among those counted.
-///
-/// `inactive_count` of the releases came from voters that had caught up and were `Inactive`. A partner among these proves
-/// that a majority has left every exclusion for which this voter's reports can still count. See [`is_still_binding`].
-pub fn may_accept_barrier(voter_count: usize, release_count: usize, inactive_count: usize) -> bool {
-    // Beside the largest minority, no barrier commits without this voter.
-    let excluded_count = (voter_count.saturating_sub(1) / 2).saturating_sub(1);
-    let discounted_count = if inactive_count > excluded_count { 1 } else { excluded_count };
-    excluded_count == 0 || may_readmit(voter_count, release_count.saturating_sub(discounted_count))
-}
-
-/// Whether a partner's second report lets a `Blocking` node store the exclusion. It must have been requested after the
-/// first reports of all partners, so that all of them were blocking before any could forget it.
-pub fn is_still_binding(first_incarnation: u64, second_incarnation: u64, stage: ExclusionStage) -> bool {
-    first_incarnation == second_incarnation && stage.binds_partners()
-}
-
-/// Whether [`decide_from_reports`] may omit the minority, given the stages of all remaining voters.
-///
-/// An old disk can hold an exclusion that has ended, but not all of these disks are old. A node that takes its fence
-/// from any other source must first delete a stored exclusion.
-pub fn may_omit_minority(stages: impl IntoIterator<Item = ExclusionStage>) -> bool {
-    stages.into_iter().all(|stage| stage == ExclusionStage::Stored)
 }
 
 #[cfg(test)]

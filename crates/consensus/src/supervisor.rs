@@ -15,7 +15,7 @@ use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, archive, contact, exclusion, joining, latency, monitor, recovery, startup};
+use crate::{Consensus, Phase, Status, archive, contact, joining, latency, monitor, recovery, startup};
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
@@ -37,7 +37,8 @@ pub enum Restart {
     Removed(Identity),
     /// openraft reads its timeouts only when it starts.
     TimeoutsChanged,
-    /// A copy of the data directory has run on another machine since the runtime record was written.
+    /// A copy of the data directory has run on another machine since the runtime record was written, or the archive
+    /// has another history.
     Superseded,
     /// The node continues from the archive.
     Rebuild,
@@ -120,7 +121,6 @@ async fn run_node(consensus: &Consensus, is_rebuild: bool) -> Result<Infallible,
         tracing::warn!(owner, "the data directory holds the Raft state of another node");
         return Err(Restart::Leave);
     }
-    recovery::load_exclusion(node, &storage).await?;
     node.replace_state(State::Recovering(storage.clone()));
     if is_rebuild {
         archive::rebuild_storage(node, &mut storage).await?;
@@ -157,7 +157,6 @@ async fn run_session(consensus: &Consensus, storage: &Storage) -> Result<Infalli
         _ = timeout_factor.changed() => Err(Restart::TimeoutsChanged),
         result = recovery::watch_generation(node) => result,
         result = take_part => result,
-        result = exclusion::maintain_exclusion(node, storage) => Ok(result?),
         never = maintain_reserve_file(node) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),

@@ -2,15 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use pessimist_check::Sandbox;
-use pessimist_consensus::{DEFAULT_EXCLUSION_DELAY, get_runtime_directory, get_runtime_record_path};
+use pessimist_consensus::{get_runtime_directory, get_runtime_record_path};
 use serde::{Deserialize, Serialize};
-
-/// Readiness relies on polls that are up to 10 s old.
-const MIN_EXCLUSION_DELAY_SECONDS: u64 = 20;
 
 /// Settings of one coordinator node. Relative paths are resolved against the directory of the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,8 +37,8 @@ pub struct CoordinatorConfig {
     /// The lifetime of a certificate that a site gets at enrolment. The default is 365 days.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate_lifetime_seconds: Option<std::num::NonZeroU64>,
-    /// How long a minority must be silent before the others exclude it. The default is 300, and 0 means never.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Ignored. Release 0.3.0 had this key, and its configurations must stay valid.
+    #[serde(default, skip_serializing)]
     pub exclusion_delay_seconds: Option<u64>,
     /// Set by `--sole-replica`. It must not be in the file, which can be rolled back together with the disk.
     #[serde(skip)]
@@ -132,25 +128,12 @@ impl CoordinatorConfig {
             *path = base_directory.join(&*path);
         }
         config.get_own_node()?;
-        let delay_seconds = config.get_exclusion_delay().as_secs();
-        ensure!(
-            delay_seconds >= MIN_EXCLUSION_DELAY_SECONDS,
-            "exclusion_delay_seconds must be 0 or at least {MIN_EXCLUSION_DELAY_SECONDS}, but is {delay_seconds}"
-        );
         for (index, node) in config.nodes.iter().enumerate() {
             if config.nodes[..index].iter().any(|earlier| earlier.name == node.name) {
                 bail!("`nodes` lists the name {:?} twice", node.name);
             }
         }
         Ok(config)
-    }
-
-    pub(crate) fn get_exclusion_delay(&self) -> Duration {
-        match self.exclusion_delay_seconds {
-            None => DEFAULT_EXCLUSION_DELAY,
-            Some(0) => Duration::MAX,
-            Some(seconds) => Duration::from_secs(seconds),
-        }
     }
 
     pub(crate) fn create_sandbox(&self) -> Sandbox {
@@ -195,11 +178,10 @@ mod tests {
     }
 
     #[test]
-    fn short_exclusion_delay_and_stored_confirmation_are_refused() {
+    fn key_of_release_0_3_0_is_accepted_and_a_stored_confirmation_is_refused() {
         let node = "[[nodes]]\nname = 'a'\napi_address = 'h:1'\nraft_address = 'h:2'";
         let parse_line = |line| CoordinatorConfig::parse_toml(&format!("{HEADER}\n{line}\n{node}"), Path::new("/"));
-        assert_eq!(parse_line("exclusion_delay_seconds = 0").unwrap().get_exclusion_delay(), Duration::MAX);
-        assert!(parse_line("exclusion_delay_seconds = 19").unwrap_err().to_string().contains("at least 20, but is 19"));
+        parse_line("exclusion_delay_seconds = 300").unwrap();
         assert!(parse_line("is_sole_replica = true").unwrap_err().to_string().contains("unknown field"));
     }
 

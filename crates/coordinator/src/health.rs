@@ -24,13 +24,10 @@ fn reports_disk_problem(peer: &Peer) -> bool {
 }
 
 fn describe_wait(contact: &Contact) -> String {
-    let names = &contact.awaited_names;
-    let remedy = if contact.has_intact_majority {
-        format!("otherwise run `pessimist nodes resume-without {}`", names.join(" "))
-    } else {
-        "only if a majority is lost for good, run `pessimist recover`".into()
-    };
-    format!("waiting for {0} (start {0}; {remedy})", names.join(", "))
+    format!(
+        "waiting for {0} (start {0}; if that is impossible, run `pessimist recover`)",
+        contact.awaited_names.join(", ")
+    )
 }
 
 fn describe_offset(offset_ms: i64) -> String {
@@ -84,19 +81,7 @@ impl Coordinator {
             driver_phase: *self.driver_phase.lock(),
             archive: archive
                 .map(|archive| ArchiveHealth { url: archive.location.to_string(), is_current: archive.is_current }),
-            wait_revision: Some(self.update_wait_revision(&contact)),
         }
-    }
-
-    /// Returns a value that is new for each wait for silent replicas. Each ping that this node answers updates it.
-    pub fn update_wait_revision(&self, contact: &Contact) -> String {
-        let mut revision = self.wait_revision.lock();
-        if !contact.awaited_names.is_empty() {
-            revision.get_or_insert_with(rand::random);
-        } else if contact.has_quorum {
-            *revision = None;
-        }
-        format!("{:x}", revision.unwrap_or(0))
     }
 
     fn find_disk_problem(&self, phase: &Phase) -> Option<NodeProblem> {
@@ -158,11 +143,7 @@ impl Coordinator {
         if names.is_empty() {
             return None;
         }
-        let mut message = format!("cannot reach {}", names.join(", "));
-        if !contact.excluded_names.is_empty() {
-            message += &format!(" (a reboot does not wait for {})", contact.excluded_names.join(", "));
-        }
-        create_problem(UnreachablePeers, message)
+        create_problem(UnreachablePeers, format!("cannot reach {}", names.join(", ")))
     }
 
     fn find_clock_problem(&self, offset_ms: Option<i64>) -> Option<NodeProblem> {
@@ -189,12 +170,8 @@ fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProb
         return create_problem(NotJoined, cause);
     }
     match status.phase {
-        Phase::Ready if contact.has_quorum && !contact.is_admitted => {
-            create_problem(NotJoined, "waiting until every replica counts it in the quorum")
-        }
         Phase::Ready if contact.has_quorum && status.leader.is_some() => None,
         Phase::Ready if contact.has_quorum => create_problem(NotJoined, "no leader is known"),
-        Phase::Ready if is_waiting => create_problem(AwaitedReplica, format!("no quorum; {}", describe_wait(contact))),
         Phase::Ready => create_problem(NoQuorum, "no contact with a quorum of replicas"),
         Phase::Recovering { .. } if is_waiting => {
             create_problem(AwaitedReplica, format!("recovering; {}", describe_wait(contact)))

@@ -98,7 +98,6 @@ pub(crate) fn create_consensus_config(
         bootstrap,
         is_sole_replica: config.is_sole_replica,
         has_unique_names: config.has_unique_names,
-        exclusion_delay: config.get_exclusion_delay(),
         credentials: credentials.clone(),
     })
 }

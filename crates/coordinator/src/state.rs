@@ -61,8 +61,6 @@ pub struct Coordinator {
     pub failed_store_count: AtomicU32,
     /// Set by `monitor_disk_latency`.
     pub slow_disk_cause: Mutex<Option<String>>,
-    /// See `update_wait_revision`.
-    pub wait_revision: Mutex<Option<u64>>,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
     pub metrics: Metrics,
@@ -114,7 +112,6 @@ impl Coordinator {
             leadership_transfers: Mutex::default(),
             failed_store_count: AtomicU32::new(0),
             slow_disk_cause: Mutex::default(),
-            wait_revision: Mutex::default(),
             record_offers: Default::default(),
             metrics: Metrics::default(),
         })

@@ -1,4 +1,4 @@
-//! The client's side of revoking keys, attaching an archive and waiving silent replicas.
+//! The client's side of revoking keys and attaching an archive.
 
 use reqwest::Method;
 
@@ -20,10 +20,5 @@ impl Client {
 
     pub async fn detach_archive(&self) -> Result<(), ClientError> {
         self.begin_change().await?.send_command(Method::DELETE, "/v1/archive", &()).await
-    }
-
-    /// Makes the node at `address` stop waiting for the silent replica `name`.
-    pub async fn waive_replica(&self, address: &str, name: &str) -> Result<(), ClientError> {
-        self.pin_address(address).begin_waiver().await?.send_command(Method::POST, "/v1/waived-replicas", &name).await
     }
 }

@@ -8,9 +8,9 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use pessimist_ledger::RoundTiming;
 use pessimist_simulation::PlantedBug;
 use pessimist_simulation::faults::{simulate_faults, simulate_storage_faults};
+use pessimist_simulation::recovery::archive::ArchiveModel;
 use pessimist_simulation::recovery::chain::ChainModel;
 use pessimist_simulation::recovery::membership::MembershipModel;
-use pessimist_simulation::recovery::stages::StageModel;
 use pessimist_simulation::recovery::{RecoveryModel, Verdict, check_model};
 use pessimist_simulation::stragglers::{Measurement, Scenario, measure_night};
 use rayon::prelude::*;
@@ -45,8 +45,8 @@ enum Command {
     Recovery(RecoveryModel),
     /// Model-check membership changes with old disks.
     Membership(MembershipModel),
-    /// Model-check the exclusion of one voter of five, or two of seven.
-    Stages(StageModel),
+    /// Model-check rebuilds from the archive, and its suspension.
+    Archive(ArchiveModel),
     /// Model-check `pessimist recover`.
     Chain(ChainModel),
 }
@@ -74,7 +74,7 @@ fn main() -> ExitCode {
         }
         Command::Recovery(model) => print_verdict(check_model(model, rayon::current_num_threads())),
         Command::Chain(model) => print_verdict(check_model(model, rayon::current_num_threads())),
-        Command::Stages(model) => print_verdict(check_model(model, rayon::current_num_threads())),
+        Command::Archive(model) => print_verdict(check_model(model, rayon::current_num_threads())),
         Command::Membership(model) => print_verdict(check_model(model, rayon::current_num_threads())),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

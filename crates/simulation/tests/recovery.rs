@@ -1,28 +1,23 @@
 //! Model checks of restart recovery at sizes that take seconds. journal/decisions/cluster/recovery-model.md has the
 //! larger ones.
 
-use clap::ValueEnum;
+use pessimist_simulation::recovery::archive::{ArchiveFlaw, ArchiveModel};
 use pessimist_simulation::recovery::chain::{ChainFlaw, ChainModel};
 use pessimist_simulation::recovery::membership::{MembershipFlaw, MembershipModel, parse_node_set};
-use pessimist_simulation::recovery::stages::{StageFlaw, StageModel};
 use pessimist_simulation::recovery::{Flaw, RecoveryModel, check_model};
 
 fn create_model(node_count: u8, campaign_limit: u8, log_limit: u8) -> RecoveryModel {
-    let (excluded_count, has_crashes, checks_liveness) = (0, false, false);
+    let (has_crashes, has_reboots, checks_liveness) = (false, false, false);
     RecoveryModel {
         node_count,
         campaign_limit,
         log_limit,
-        excluded_count,
         has_crashes,
+        has_reboots,
         checks_liveness,
         recovery_limit: 3,
         flaw: None,
     }
-}
-
-fn create_exclusion_model() -> RecoveryModel {
-    RecoveryModel { excluded_count: 1, has_crashes: true, ..create_model(3, 1, 1) }
 }
 
 fn assert_correct(model: RecoveryModel) {
@@ -48,21 +43,6 @@ fn five_replicas_lose_no_committed_entry_under_one_leader() {
 }
 
 #[test]
-fn exclusion_loses_no_committed_entry_and_needs_each_of_its_rules() {
-    assert_correct(RecoveryModel { checks_liveness: true, ..create_exclusion_model() });
-    for (log_limit, flaw) in [
-        (1, Flaw::OneSidedExclusion),
-        (1, Flaw::UncoveredExclusion),
-        (1, Flaw::EarlyReadmission),
-        (1, Flaw::ForgottenExclusion),
-        (1, Flaw::RecordWithoutExclusion),
-        (2, Flaw::KeptExclusion),
-    ] {
-        find_violated_property(RecoveryModel { log_limit, ..create_exclusion_model() }, flaw);
-    }
-}
-
-#[test]
 fn each_rule_is_needed() {
     for (node_count, campaign_limit, log_limit, flaw) in [
         (3, 2, 2, Flaw::NoVoteFence),
@@ -84,9 +64,10 @@ fn each_rule_is_needed() {
 
 #[test]
 fn each_rule_for_liveness_is_needed() {
-    for flaw in [Flaw::NoRecord, Flaw::EarlyReadiness, Flaw::NoFenceRefresh] {
-        let property =
-            find_violated_property(RecoveryModel { checks_liveness: true, ..create_exclusion_model() }, flaw);
+    let model = RecoveryModel { has_crashes: true, has_reboots: true, checks_liveness: true, ..create_model(3, 1, 1) };
+    assert_correct(model);
+    for flaw in [Flaw::NoRecord, Flaw::NoFenceRefresh] {
+        let property = find_violated_property(model, flaw);
         assert!(property.ends_with("can elect a leader"), "{flaw:?} violates: {property}");
     }
 }
@@ -112,18 +93,19 @@ fn growth_and_replacement_lose_no_committed_entry_and_need_each_of_their_rules()
 }
 
 #[test]
-fn exclusion_of_one_of_five_needs_exactly_its_releases() {
-    for flaw in [None, Some(StageFlaw::EarlyBarrier), Some(StageFlaw::EarlyReadmission)] {
-        let verdict = check_model(StageModel { partner_count: 4, flaw }, 4);
-        println!("{flaw:?}: {verdict:?}");
-        assert_eq!(verdict.violation.is_some(), flaw.is_some());
-    }
-}
-
-#[test]
-fn exclusion_of_two_of_seven_needs_each_of_its_rules() {
-    for flaw in StageFlaw::value_variants().iter().copied().map(Some).chain([None]) {
-        let verdict = check_model(StageModel { partner_count: 5, flaw }, 4);
+fn archive_keeps_one_history_and_needs_each_of_its_rules() {
+    use ArchiveFlaw::{InactiveHead, MajoritySuspension, NoGate, NoWitness};
+    // The other two flaws need a third branch.
+    for flaw in [None, Some(NoGate), Some(MajoritySuspension), Some(NoWitness), Some(InactiveHead)] {
+        let model = ArchiveModel {
+            node_count: 3,
+            log_limit: 2,
+            branch_limit: 2,
+            rollback_limit: 1,
+            has_snapshots: false,
+            flaw,
+        };
+        let verdict = check_model(model, 4);
         assert_eq!(verdict.violation.is_some(), flaw.is_some(), "{flaw:?}: {verdict:?}");
     }
 }
@@ -158,9 +140,9 @@ fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
     }
 }
 
+/// docs/guarantees.md excludes this for a backup. An archive has both enrolments.
 #[test]
-#[should_panic(expected = "assertion")]
-fn recovery_is_correct_if_no_reporting_site_knows_two_enrolments() {
+fn recovery_from_a_backup_cannot_know_two_enrolments_that_no_reporting_site_has() {
     let model = ChainModel { enrolled_count: 1, roster_change_limit: 2, ..create_chain_model(1, 1) };
-    assert_eq!(check_model(model, 4).violation, None);
+    assert!(check_model(model, 4).violation.is_some());
 }

@@ -11,7 +11,7 @@ Exclusions and waivers ended that wait by guessing, and five open bugs lost data
   whatever Raft forgets. The leader sends the archived position with each append, and a follower verifies it by a hash over the entries: a leader that
   resumes from a memory snapshot can give two entries one log ID.
 - **A blocked majority rebuilds.** Each node brings its ledger to the archive's head, and joins a Raft cluster whose ID is a hash of that head. The first cluster to
-  create the next segment wins. Members of any other see it commit, and join as after a disk loss. Node IDs stay, so the holders of pending uploads do too.
+  create the next segment wins. Members of any other join it as after a disk loss. A log that continues the head stays, since the archive may be an earlier copy. Node IDs stay, so the holders of pending uploads do too.
 - **Suspension has two entries.** `Suspending` forbids rebuilds at each node that stores it. `Suspended` is proposed when every voter has the first, so each
   majority with at most f bad disks has a witness. The leader then writes a new snapshot, follows the log, and proposes `Active`.
 - **A read asks whether segment n+1 exists.** Otherwise a resumed leader and a lagging follower would answer from their own history.
@@ -37,6 +37,14 @@ Exclusions and waivers ended that wait by guessing, and five open bugs lost data
   such an upload is now rejected as `bytes_lost`.
 - A write to a directory archive would have created its missing root, and so filled the disk below a missing mount.
 - A rebuilt sole replica still waited for the removed replicas in its configuration.
+- A tester found four stalls and one loss in the first version:
+  - An archive that could be read but not written reset the failure timer at each retry. A slow one never counted as failing.
+  - An earlier copy of the archive, after a power loss, erased confirmed entries from three intact disks: applying is not durable, and the rebuild dropped the log.
+  - A replica that returned empty, or from before a rebuild, needed an applied entry to rejoin, while the suspension needed that replica. It now counts as a bad disk.
+  - A removed replica that led a stale quorum could not rebuild, and kept the others from it.
+- Dropping the first entry of a rebuilt cluster, which ends a joint configuration, looked safe since that lasts milliseconds. But each rebuild makes the late replicas
+  rejoin, and a test hit the window at once.
+- The model showed that a segment can arrive after all nodes of its cluster have left. It must not void another cluster's suspension.
 
 ## Limits
 

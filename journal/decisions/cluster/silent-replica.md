@@ -1,5 +1,7 @@
 # Restarting beside a silent replica
 
+The [archive](archive.md) has replaced the exclusions and waivers of this entry. Commit 78eb645a is the last with both.
+
 ## Problem
 
 With one of three replicas dead, a restart of another stopped the night: it waited for the reports of all voters

@@ -42,7 +42,6 @@ pub fn create_configs(directory: &Path, node_count: usize, voter_count: usize) -
             bootstrap: true,
             is_sole_replica: false,
             has_unique_names: false,
-            exclusion_delay: pessimist_consensus::DEFAULT_EXCLUSION_DELAY,
             credentials: credentials.unwrap(),
         }
     };

@@ -27,6 +27,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Commits wait this long for a failing archive.
 const SUSPENSION_DELAY: Duration = Duration::from_secs(5);
+/// An archive whose segments take longer would slow every round, and counts as failing.
+pub const SLOW_WRITE: Duration = Duration::from_secs(2);
+/// A slow write is forgotten after a fast one, or after this time.
+const SLOW_WRITE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Supplies the models, tasks and merge states that log entries name.
 pub trait BlobSource: Sync {
@@ -50,6 +54,7 @@ struct Progress {
     attempted_at: Option<Instant>,
     error: Option<ArchiveError>,
     archived_index: u64,
+    slow_write_at: Option<Instant>,
 }
 
 /// The archive's tasks during one term of this node.
@@ -78,15 +83,28 @@ impl Leadership<'_> {
         self.update_progress(|progress| _ = progress.attempted_at.get_or_insert_with(Instant::now));
     }
 
+    /// Returns whether the previous attempt had failed too.
+    pub fn record_failure(&self, error: ArchiveError) -> bool {
+        self.node.set_archive_error(Some(&error));
+        self.update_progress(|progress| progress.error.replace(error)).is_some()
+    }
+
+    pub fn record_write_duration(&self, duration: Duration) {
+        self.update_progress(|progress| progress.slow_write_at = (duration > SLOW_WRITE).then(Instant::now));
+    }
+
     pub fn record_progress(&self, head: &Head) {
-        self.update_progress(|progress| {
-            *progress = Progress { archived_index: head.state.get_index(), ..Progress::default() }
+        let error = self.update_progress(|progress| {
+            let is_slow = progress.slow_write_at.is_some_and(|time| time.elapsed() < SLOW_WRITE_LIFETIME);
+            (progress.error, progress.archived_index) = (is_slow.then_some(ArchiveError::Slow), head.state.get_index());
+            progress.attempted_at = progress.attempted_at.filter(|_| is_slow);
+            progress.error.clone()
         });
-        self.node.set_archive_error(None);
+        self.node.set_archive_error(error.as_ref());
         self.release_state(&head.state);
     }
 
-    fn release_state(&self, state: &ArchiveState) {
+    pub fn release_state(&self, state: &ArchiveState) {
         if self.session.storage.get_gate().release_position(state.position) {
             let raft = self.session.raft.clone();
             // An error means that Raft has stopped.
@@ -101,13 +119,12 @@ impl Leadership<'_> {
             if error == ArchiveError::Diverged {
                 self.node.divergence.notify_one();
             }
-            self.node.set_archive_error(Some(&error));
+            let is_repeated = self.record_failure(error.clone());
             if error == ArchiveError::Sealed {
-                self.update_progress(|progress| progress.error = Some(error));
                 return std::future::pending().await;
             }
             // The previous leader's last segment can arrive late, which needs no delay.
-            if self.update_progress(|progress| progress.error.replace(error)).is_some() {
+            if is_repeated {
                 sleep(RETRY_DELAY).await;
             }
         }
@@ -121,13 +138,18 @@ impl Leadership<'_> {
                 self.release_state(&committed);
             }
             let uncommitted = self.session.storage.log.list_entries(committed.get_index() + 1..=u64::MAX);
-            let changed_index = committed.changed_index;
-            if committed.clone().with_entries(&uncommitted).changed_index == changed_index
-                && let Some(mode) = self.choose_mode(&applied, &committed)
-            {
-                tracing::info!(?mode, "changing the archive's mode");
-                let proposal = ArchiveCommand::SetMode { changed_index, mode }.to_proposal();
-                self.session.raft.client_write_ff(proposal, None).await.ok();
+            let (latest, cluster_id) =
+                (committed.clone().with_entries(&uncommitted), self.session.storage.identity.cluster.id);
+            let command = if latest.cluster_id != cluster_id {
+                Some(ArchiveCommand::Establish { cluster_id })
+            } else {
+                let changed_index = committed.changed_index;
+                let mode = self.choose_mode(&applied, &committed).filter(|_| latest.changed_index == changed_index);
+                mode.inspect(|mode| tracing::info!(?mode, "changing the archive's mode"))
+                    .map(|mode| ArchiveCommand::SetMode { changed_index, mode })
+            };
+            if let Some(command) = command {
+                self.session.raft.client_write_ff(command.to_proposal(), None).await.ok();
             }
             sleep(STEP_INTERVAL).await;
         }
@@ -137,10 +159,11 @@ impl Leadership<'_> {
         let (has_failed, is_working, archived_index) = self.update_progress(|progress| {
             let is_overdue = progress.attempted_at.is_some_and(|start| start.elapsed() >= SUSPENSION_DELAY);
             // A cluster that the archive contradicts must not continue without it.
-            let has_failed = progress
-                .error
-                .as_ref()
-                .is_some_and(|error| !matches!(error, ArchiveError::Sealed | ArchiveError::Diverged));
+            let has_failed = match progress.error {
+                None | Some(ArchiveError::Sealed | ArchiveError::Diverged) => false,
+                Some(ArchiveError::Slow) => progress.archived_index < committed.get_index(),
+                Some(_) => true,
+            };
             (is_overdue && has_failed, progress.error.is_none() && progress.archived_index > 0, progress.archived_index)
         });
         let may_continue_alone = |index| has_failed && self.have_all_voters_stored(applied, index);
@@ -156,6 +179,8 @@ impl Leadership<'_> {
     }
 
     /// Whether the entry at `index` is on every node that could vote in a cluster which is rebuilt from the archive.
+    ///
+    /// A voter that has lost its disk cannot rejoin before an entry is applied. It counts as one of the f bad disks.
     fn have_all_voters_stored(&self, applied: &ArchiveState, index: u64) -> bool {
         let (storage, metrics) = (&self.session.storage, self.session.get_metrics());
         let Ok(meta) = storage.state_machine.create_view().and_then(|view| view.get_applied_state()) else {
@@ -167,8 +192,11 @@ impl Leadership<'_> {
             memberships.flat_map(|membership| Vec::from_iter(membership.voter_ids())).collect();
         let replication = metrics.replication.unwrap_or_default();
         let has_stored = |id| replication.get(id).copied().flatten().is_some_and(|log_id| log_id.index >= index);
+        let contact = &self.node.contact;
+        let is_witness = |id| has_stored(id) && (*id == metrics.id || contact.is_answering(*id));
         is_established(storage)
-            && voter_ids.iter().all(|id| has_stored(id) && (*id == metrics.id || self.node.contact.is_answering(*id)))
+            && !contact.has_other_cluster()
+            && voter_ids.iter().all(|id| is_witness(id) || contact.has_lost_disk(*id))
     }
 }
 

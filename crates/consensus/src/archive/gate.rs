@@ -18,6 +18,12 @@ struct GateState {
     confirmed_read_count: u64,
 }
 
+impl GateState {
+    fn is_gated(&self) -> bool {
+        self.applied.as_ref().is_some_and(|applied| applied.mode.is_gated())
+    }
+}
+
 #[derive(Clone)]
 pub struct Gate {
     log: LogStore,
@@ -35,6 +41,10 @@ impl Gate {
 
     pub fn get_applied(&self) -> Option<ArchiveState> {
         self.state.borrow().applied.clone()
+    }
+
+    pub fn is_gated(&self) -> bool {
+        self.state.borrow().is_gated()
     }
 
     pub fn record_applied(&self, applied: Option<ArchiveState>) {
@@ -97,14 +107,13 @@ impl Gate {
 
     /// On the leader, returns when no other cluster had written to the archive at the time of the call.
     pub async fn confirm_read(&self) {
-        let is_gated = |state: &GateState| state.applied.as_ref().is_some_and(|applied| applied.mode.is_gated());
         let mut read_number = 0;
         self.state.send_if_modified(|state| {
-            state.requested_read_count += u64::from(is_gated(state));
+            state.requested_read_count += u64::from(state.is_gated());
             read_number = state.requested_read_count;
-            is_gated(state)
+            state.is_gated()
         });
-        self.wait_for_state(|state| !is_gated(state) || state.confirmed_read_count >= read_number).await
+        self.wait_for_state(|state| !state.is_gated() || state.confirmed_read_count >= read_number).await
     }
 
     pub async fn wait_for_read(&self) {

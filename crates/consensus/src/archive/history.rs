@@ -179,7 +179,10 @@ impl History {
             async { Ok(self.segments.create_object(&get_segment_name(*number), encode_object(segment)).await?) };
         let require_previous =
             async { if *number > snapshot.first_segment { self.require_segment(number - 1).await } else { Ok(()) } };
-        tokio::try_join!(create_object, require_previous, self.require_snapshot(snapshot)).map(drop)
+        // The write is always awaited, so that the caller's next listing shows its result.
+        let (created, previous, snapshot) =
+            tokio::join!(create_object, require_previous, self.require_snapshot(snapshot));
+        created.and(previous).and(snapshot)
     }
 
     /// Succeeds if no segment follows `head`.

@@ -40,6 +40,8 @@ pub enum ArchiveError {
     Diverged,
     #[error("it has lost objects")]
     Incomplete,
+    #[error("a write takes over {} s", control::SLOW_WRITE.as_secs())]
+    Slow,
     #[error("{0}")]
     Other(String),
 }

@@ -1,6 +1,6 @@
 //! Lets a majority continue that Raft's own rules block, as after a reboot beside a silent replica.
 //!
-//! Each node brings its ledger to the archive's head, drops its log and its vote, and joins a Raft cluster whose ID is
+//! Each node brings its ledger to the archive's head, drops its vote and any log that contradicts that head, and joins a Raft cluster whose ID is
 //! derived from that head. The nodes need not agree on anything: whichever cluster creates the next segment is the
 //! current one, and the members of any other join it as after a disk loss.
 
@@ -17,19 +17,19 @@ use tokio::time::{sleep, timeout};
 use super::history::{Head, History, READ_CONCURRENCY};
 use super::state::{ArchiveCommand, ArchiveState, Mode, advance_state};
 use super::{ArchiveError, ArchiveResult};
-use crate::network::{Call, NodeReport, ProposalResult};
+use crate::network::NodeReport;
 use crate::node::Node;
 use crate::poll::{Poll, poll_until};
-use crate::rules;
+use crate::rules::ArchiveHead;
 use crate::storage::{Storage, StorageResult};
 use crate::supervisor::Restart;
-use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, Vote, list_members};
-use crate::{Member, Peer};
+use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, Vote, list_members};
+use crate::{Member, Peer, Role};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// How long a majority tries Raft's own recovery, after which a silent replica can return without a copy of the ledger.
 const REBUILD_DELAY: Duration = Duration::from_millis(1500);
-/// No node has this ID. It is the proposer of a rebuilt cluster's first entry.
+/// No node has this ID. A rebuilt node's first vote names it.
 pub const NO_NODE: NodeId = 0;
 
 /// The part of a node's report that concerns the archive.
@@ -54,18 +54,23 @@ impl ArchiveReport {
             state
         })?;
         let is_change =
-            |entry: &Entry| !matches!(ArchiveCommand::from_entry(entry), None | Some(ArchiveCommand::Probe));
+            |entry: &Entry| !matches!(ArchiveCommand::from_entry(entry), None | Some(ArchiveCommand::Establish { .. }));
         let changed_index =
             storage.log.find_last_index(applied.get_index(), is_change).unwrap_or(applied.changed_index);
         Some(Self { is_established: is_established(storage), applied, changed_index })
+    }
+
+    /// Whether this report's cluster has replaced that of `other`. A rebuilt cluster starts with all that was applied.
+    fn succeeds(&self, other: Option<&Self>) -> bool {
+        let get_rank = |report: &Self| (report.applied.get_index(), report.is_established);
+        self.is_established && Some(get_rank(self)) > other.map(get_rank)
     }
 }
 
 /// Whether the storage's Raft cluster has written a segment. Until then, a late segment of its predecessor can replace it.
 pub fn is_established(storage: &Storage) -> bool {
-    let Some(applied) = storage.get_gate().get_applied() else { return true };
-    let index = applied.get_index() + 1;
-    storage.log.list_entries(index..=index).iter().all(|entry| entry.log_id.leader_id.node_id != NO_NODE)
+    let is_own = |applied: ArchiveState| applied.cluster_id == storage.identity.cluster.id || !applied.mode.is_gated();
+    storage.get_gate().get_applied().is_none_or(is_own)
 }
 
 impl Poll {
@@ -83,8 +88,11 @@ impl Poll {
     }
 
     fn has_answering_majority(&self, members: &[Member]) -> bool {
+        // A replica that is rejoining is a voter twice.
         let voters = || members.iter().filter(|member| member.is_voter);
-        2 * voters().filter(|voter| self.find_report(voter).is_some()).count() > voters().count()
+        let answering: BTreeSet<_> =
+            voters().filter(|voter| self.find_report(voter).is_some()).map(|voter| &voter.peer.name).collect();
+        2 * answering.len() > BTreeSet::from_iter(voters().map(|voter| &voter.peer.name)).len()
     }
 
     /// Whether `cluster` has had a leader with a majority in the last seconds, or a node of it has just started.
@@ -117,13 +125,14 @@ pub async fn watch_history(node: &Node, storage: &Storage) -> Restart {
         let reports = poll.list_archive_reports(cluster);
         let Some(&(latest_report, _)) = reports.first() else { continue };
         let others = || reports.iter().filter(|(report, _)| report.cluster != Some(cluster));
-        let successor = others().find(|(report, _)| report.is_leader && !report.is_isolated && report.has_caught_up);
-        if let Some(successor) = successor.and_then(|(report, _)| report.cluster)
-            && is_successor(node, storage, &poll, successor).await
+        let own = reports.iter().find(|(report, _)| report.peer == node.config.node).map(|&(_, archive)| archive);
+        let is_working = poll.is_working(cluster);
+        if !is_working
+            && others().any(|&(report, archive)| report.is_leader && !report.is_isolated && archive.succeeds(own))
         {
             return Restart::Discard("the other replicas have continued from the archive".into());
         }
-        let is_blocked = !poll.is_working(cluster) && poll.has_answering_majority(&latest_report.replicas);
+        let is_blocked = !is_working && poll.has_answering_majority(&latest_report.replicas);
         blocked_since = blocked_since.or(Some(Instant::now())).filter(|_| is_blocked);
         let has_begun = others().any(|(_, archive)| !archive.is_established);
         let delay = node.transport.scale_timeout(REBUILD_DELAY);
@@ -131,23 +140,18 @@ pub async fn watch_history(node: &Node, storage: &Storage) -> Restart {
             if node.record_archive_result(plan_rebuild(node, storage, &poll).await).flatten().is_some() {
                 return Restart::Rebuild;
             }
+            // Without its runtime record, a leader that the archive contradicts keeps no other node from a rebuild.
+            if has_diverged && own.is_some_and(|own| own.applied.mode.is_gated()) {
+                return Restart::Superseded;
+            }
             sleep(CHECK_INTERVAL).await;
         }
     }
 }
 
-/// Whether `other` commits an entry that is later than all that this node has applied.
-async fn is_successor(node: &Node, storage: &Storage, poll: &Poll, other: Cluster) -> bool {
-    let call = Call::Propose(vec![ArchiveCommand::Probe.to_proposal()]);
-    let reply = poll.call_leader::<Vec<ProposalResult>>(node, other, call).await;
-    let applied_index = storage.get_gate().get_applied().map(|applied| applied.get_index());
-    matches!(reply.as_deref(), Ok([Ok(reply)]) if Some(reply.index) > applied_index)
-}
-
 struct Plan {
     history: History,
     head: Head,
-    membership: Membership,
     node_id: NodeId,
 }
 
@@ -162,33 +166,35 @@ async fn plan_rebuild(node: &Node, storage: &Storage, poll: &Poll) -> ArchiveRes
     if head.is_sealed {
         return Err(ArchiveError::Sealed);
     }
+    let is_in_same_cluster = |report: &NodeReport| report.cluster == Some(head.cluster);
+    let is_established = reports.iter().any(|(report, archive)| is_in_same_cluster(report) && archive.is_established);
+    let end = ArchiveHead { index: head.state.get_index(), changed_index: head.state.changed_index, is_established };
     let permits_rebuild = |(report, archive): &(&NodeReport, &ArchiveReport)| {
-        let changed_index = Some(archive.changed_index).filter(|_| report.cluster == Some(head.cluster));
-        rules::permits_rebuild(archive.applied.get_index(), changed_index, head.state.get_index())
+        end.permits_rebuild(archive.applied.get_index(), archive.changed_index, is_in_same_cluster(report))
     };
-    let membership = complete_membership(&head.membership);
-    let members = list_members(&membership);
+    let members = list_members(&complete_membership(&head.membership));
     let is_own = |peer: &Peer| {
         let Peer { name, consensus_address, .. } = &node.config.node;
         peer.name == *name && (peer.consensus_address == *consensus_address || node.config.has_unique_names)
     };
-    let own = members
-        .iter()
-        .find(|member| member.is_voter && (member.id == storage.identity.node_id || is_own(&member.peer)));
+    let voters = || members.iter().filter(|member| member.is_voter);
+    let own = voters()
+        .find(|voter| voter.id == storage.identity.node_id)
+        .or_else(|| voters().find(|voter| is_own(&voter.peer)));
     let is_permitted =
         head.state.mode == Mode::Active && reports.iter().all(permits_rebuild) && poll.has_answering_majority(&members);
-    Ok(own.filter(|_| is_permitted).map(|own| Plan { history, head, membership, node_id: own.id }))
+    Ok(own.filter(|_| is_permitted).map(|own| Plan { history, head, node_id: own.id }))
 }
 
-/// Completes a change of the voters, and leaves each voter one ID.
+/// Ends a joint configuration, in which a rejoining replica would need two IDs.
 fn complete_membership(membership: &Membership) -> Membership {
     let voter_ids = membership.get_joint_config().last().cloned().unwrap_or_default();
-    let voter_names: BTreeSet<_> =
-        membership.nodes().filter(|(id, _)| voter_ids.contains(id)).map(|(_, record)| &record.peer.name).collect();
-    let nodes = membership.nodes().filter(|(id, record)| {
-        voter_ids.contains(id)
-            || !voter_names.contains(&record.peer.name) && membership.voter_ids().all(|voter| voter != **id)
-    });
+    let has_left = |id: &NodeId| !voter_ids.contains(id) && membership.voter_ids().any(|voter| voter == *id);
+    let is_replaced = |record: &NodeRecord| {
+        voter_ids.iter().any(|id| membership.get_node(id).is_some_and(|voter| voter.peer.name == record.peer.name))
+    };
+    let nodes =
+        membership.nodes().filter(|(id, record)| !has_left(id) || record.role == Role::Standby && !is_replaced(record));
     let nodes: BTreeMap<_, _> = nodes.map(|(&id, record)| (id, record.clone())).collect();
     Membership::new(vec![voter_ids], nodes).expect("every voter has a record")
 }
@@ -204,23 +210,20 @@ pub async fn rebuild_storage(node: &Node, storage: &mut Storage) -> StorageResul
         };
         Ok(Some((plan, changes)))
     };
-    let Some((Plan { head, membership, node_id, .. }, changes)) =
-        node.record_archive_result(download_history.await).flatten()
+    let Some((Plan { head, node_id, .. }, changes)) = node.record_archive_result(download_history.await).flatten()
     else {
         return Ok(());
     };
     let position = head.state.position;
     let id = u64::from_le_bytes(*position.digest.first_chunk().expect("a digest has 32 bytes")) >> 11;
     let identity = Identity { cluster: Cluster { id, ..head.cluster }, node_id };
-    let leader_id = LeaderId { term: position.log_id.leader_id.term + 1, node_id: NO_NODE };
-    let log_id = LogId::new(leader_id, position.log_id.index + 1);
-    let term = storage.log.get_vote().map_or(0, |vote| vote.leader_id().term).max(leader_id.term);
+    let term = storage.log.get_vote().map_or(0, |vote| vote.leader_id().term).max(position.log_id.leader_id.term) + 1;
+    let tail = list_continuing_entries(storage, &head);
     tracing::warn!(index = position.log_id.index, "the replicas that answer continue from the archive");
 
     // After a crash between these steps, the ledger ends before the log begins, and the node discards both.
     node.directory.require_recovery();
-    let first_entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
-    storage.log.replace_log(identity, Vote::new(term, NO_NODE), position.log_id, first_entry).await?;
+    storage.log.replace_log(identity, Vote::new(term, NO_NODE), position.log_id, tail).await?;
     let state_machine = storage.state_machine.clone();
     run_blocking(move || {
         match changes {
@@ -232,10 +235,32 @@ pub async fn rebuild_storage(node: &Node, storage: &mut Storage) -> StorageResul
     .await?;
     storage.identity = identity;
     node.directory.runtime_record.update_state(|state| {
-        (state.node_id, state.exclusion) = (node_id, Default::default());
+        state.node_id = node_id;
         state.mark_recovered(None);
     });
     Ok(())
+}
+
+/// Returns the new log. It keeps the entries after `head`, which are confirmed if the archive is an earlier copy.
+fn list_continuing_entries(storage: &Storage, head: &Head) -> Vec<Entry> {
+    let index = head.state.get_index();
+    if head.membership.get_joint_config().len() > 1 {
+        let leader_id = LeaderId { term: head.state.position.log_id.leader_id.term + 1, node_id: NO_NODE };
+        let payload = EntryPayload::Membership(complete_membership(&head.membership));
+        return vec![Entry { log_id: LogId::new(leader_id, index + 1), payload }];
+    }
+    let has_head = |applied: ArchiveState| {
+        let entries = storage.log.list_entries(applied.get_index() + 1..=index);
+        applied.with_entries(&entries) == head.state
+    };
+    let mut entries = storage.log.list_entries(index + 1..=u64::MAX);
+    // All nodes must start with the same voters and mode. Applying such an entry is durable, and would have shown the copy.
+    let is_change = |entry: &Entry| {
+        matches!(entry.payload, EntryPayload::Membership(_)) || ArchiveCommand::from_entry(entry).is_some()
+    };
+    let count = entries.iter().position(is_change).unwrap_or(entries.len());
+    entries.truncate(if storage.get_gate().get_applied().is_some_and(has_head) { count } else { 0 });
+    entries
 }
 
 /// Returns the entries from the ledger to the archive's head, or `None` if the ledger needs the snapshot.

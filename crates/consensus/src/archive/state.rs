@@ -50,6 +50,8 @@ pub struct Position {
 pub struct ArchiveState {
     /// The ID of the Raft cluster that first attached an archive. A rebuild keeps it.
     pub lineage: u64,
+    /// The ID of the last Raft cluster that is known to have extended the history.
+    pub cluster_id: u64,
     pub attachment: Attachment,
     pub mode: Mode,
     /// The index of the entry that set `mode`.
@@ -70,8 +72,10 @@ pub enum ArchiveCommand {
         changed_index: u64,
         mode: Mode,
     },
-    /// Its reply proves that the receiver's cluster is the current one.
-    Probe,
+    /// The first command of a new Raft cluster.
+    Establish {
+        cluster_id: u64,
+    },
 }
 
 impl ArchiveCommand {
@@ -107,6 +111,7 @@ impl ArchiveState {
             Some(ArchiveCommand::SetMode { changed_index, mode }) if changed_index == self.changed_index => {
                 (self.mode, self.changed_index) = (mode, entry.log_id.index);
             }
+            Some(ArchiveCommand::Establish { cluster_id }) => self.cluster_id = cluster_id,
             _ => {}
         }
     }
@@ -122,7 +127,14 @@ pub fn advance_state(state: &mut Option<ArchiveState>, entry: &Entry) {
         && let Some(ArchiveCommand::Attach { lineage, attachment, .. }) = ArchiveCommand::from_entry(entry)
     {
         let position = Position { log_id: entry.log_id, digest: [0; 32] };
-        *state = Some(ArchiveState { lineage, attachment, mode: Mode::Detached, changed_index: 0, position });
+        *state = Some(ArchiveState {
+            lineage,
+            cluster_id: lineage,
+            attachment,
+            mode: Mode::Detached,
+            changed_index: 0,
+            position,
+        });
     }
     if let Some(state) = state {
         state.apply_entry(entry);

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::control::Leadership;
 use super::history::{Head, History, Listing, Segment, Snapshot, prepare_attachment};
+use super::rebuild::is_established;
 use super::state::{ArchiveState, Mode};
 use super::{ArchiveError, ArchiveResult};
 use crate::storage::LedgerView;
@@ -48,18 +49,24 @@ impl Leadership<'_> {
         if listing.head.as_ref().is_some_and(|head| head.is_sealed) {
             return Err(ArchiveError::Sealed);
         }
-        // Only a suspension proves that this ledger is complete, and may thus replace what the archive has.
-        let (mut head, mut compaction): (_, Option<Compaction>) = if state.mode == Mode::Suspended {
-            let obsolete_number = listing.head.as_ref().map_or(0, |head| head.snapshot.first_segment);
-            let head = self.begin_history(history, listing, view, state).await?;
-            (head, Some(self.delete_obsolete_objects(history, obsolete_number).boxed()))
-        } else {
-            drop(view);
-            (self.verify_head(listing, state).await?, None)
+        let (mut head, mut compaction): (_, Option<Compaction>) = match self.verify_head(&listing, &state).await? {
+            Some(head) => {
+                drop(view);
+                (head, None)
+            }
+            None => {
+                let obsolete_number = listing.head.as_ref().map_or(0, |head| head.snapshot.first_segment);
+                let head = self.begin_history(history, listing, view, state).await?;
+                (head, Some(self.delete_obsolete_objects(history, obsolete_number).boxed()))
+            }
         };
+        self.release_state(&head.state);
+        // An archive that can only be read has not recovered.
+        if compaction.is_some() || head.state.get_index() >= self.get_committed_index() {
+            self.record_progress(&head);
+        }
         let (gate, mut probed_at) = (self.session.storage.get_gate(), Instant::now());
         loop {
-            self.record_progress(&head);
             if compaction.is_none() && head.replay_bytes > MIN_REPLAY_BYTES.max(head.snapshot.size_bytes) {
                 compaction = Some(self.compact_history(history, head.clone()).boxed());
             }
@@ -84,11 +91,13 @@ impl Leadership<'_> {
                 Ok(head.clone())
             };
             let (mut new_head, step) = run_beside(append_or_confirm, &mut compaction).await?;
+            self.record_progress(&new_head);
             if let Some(snapshot) = step {
                 let obsolete_number = std::mem::replace(&mut new_head.snapshot, snapshot).first_segment;
                 new_head.replay_bytes = 0;
                 self.record_attempt();
                 new_head = self.append_segment(history, &new_head, new_head.number + 1).await?;
+                self.record_progress(&new_head);
                 // The previous snapshot stays for readers that have begun with it.
                 compaction = Some(self.delete_obsolete_objects(history, obsolete_number).boxed());
             }
@@ -96,16 +105,26 @@ impl Leadership<'_> {
         }
     }
 
-    /// Returns the archive's head, which must be in the committed log, at or after `applied`.
-    async fn verify_head(&self, listing: Listing, applied: ArchiveState) -> ArchiveResult<Head> {
-        let head = listing.head.filter(|head| head.state.get_index() >= applied.get_index());
-        let head = head.ok_or(ArchiveError::Incomplete)?;
-        let last_index = head.state.get_index().min(self.get_committed_index());
-        let entries = self.session.storage.log.list_entries(applied.get_index() + 1..=last_index);
-        if applied.with_entries(&entries) != head.state {
-            return Err(self.confirm_divergence().await);
+    /// Returns the head if the log continues it, and `None` if the archive needs a new snapshot.
+    async fn verify_head(&self, listing: &Listing, applied: &ArchiveState) -> ArchiveResult<Option<Head>> {
+        if applied.mode == Mode::Suspended {
+            return Ok(None);
         }
-        if listing.is_complete { Ok(head) } else { Err(ArchiveError::Incomplete) }
+        if let Some(head) = listing.head.as_ref().filter(|head| head.state.get_index() >= applied.get_index()) {
+            let last_index = head.state.get_index().min(self.get_committed_index());
+            let entries = self.session.storage.log.list_entries(applied.get_index() + 1..=last_index);
+            if applied.clone().with_entries(&entries) != head.state {
+                return Err(self.confirm_divergence().await);
+            }
+            if listing.is_complete {
+                return Ok(Some(head.clone()));
+            }
+        }
+        // The archive can no longer tell which cluster is the current one, so this one must have no rival.
+        self.record_failure(ArchiveError::Incomplete);
+        let is_leader = self.session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok();
+        let has_rival = !is_established(&self.session.storage) || self.node.contact.has_other_cluster();
+        if is_leader && !has_rival { Ok(None) } else { Err(ArchiveError::Incomplete) }
     }
 
     /// A later leader of the same cluster also writes segments that this node lacks.
@@ -164,7 +183,9 @@ impl Leadership<'_> {
         // No reader needs a replaced merge state, but only a compaction deletes it.
         head.replay_bytes += SEGMENT_COST_BYTES.max(entry_bytes + blob_bytes / 8);
         let segment = Segment { head, previous: previous.state.position, entries };
+        let start = Instant::now();
         history.create_segment(&segment).await?;
+        self.record_write_duration(start.elapsed());
         Ok(segment.head)
     }
 

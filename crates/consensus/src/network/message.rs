@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::archive::{ArchiveReport, Position};
-use crate::exclusion::Exclusion;
 use crate::rules::Barrier;
 use crate::types::{Cluster, Identity, LeaderId, LogId, NodeRecord, Proposal, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Member, Peer, Role};
@@ -63,19 +62,6 @@ pub enum Call {
     ChangeMembership { change: MembershipChange, origin_index: u64 },
 }
 
-impl Call {
-    /// Returns the leader or candidate that sent one of Raft's own messages.
-    pub fn find_raft_sender(&self) -> Option<NodeId> {
-        let vote = match self {
-            Self::Append(request, _) => &request.vote,
-            Self::Vote(request) | Self::PreVote(request) => &request.vote,
-            Self::TransferLeader(request) => request.from_leader(),
-            _ => return None,
-        };
-        Some(vote.leader_id().node_id)
-    }
-}
-
 /// A change that an operator or the leader's coordinator asks for.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum MembershipChange {
@@ -120,15 +106,12 @@ pub struct NodeReport {
     /// The node handles Raft messages, but has not heard from a leader for a few heartbeats.
     pub is_leaderless: bool,
     pub has_caught_up: bool,
-    pub exclusion: Exclusion,
     /// The node has heard no leader, or as the leader no majority, for a few seconds.
     pub is_isolated: bool,
     pub known_generations: BTreeMap<NodeId, u64>,
     /// The replicas that are not voters in this log, but may be in another one.
     pub possible_voters: Vec<Member>,
     pub workers: Vec<Member>,
-    /// The last entry that the node wrote, if its runtime record shows that its disk was rolled back since.
-    pub forgotten_log_id: Option<LogId>,
     pub generation: Option<u64>,
     /// The node handles Raft messages.
     pub is_running: bool,

@@ -52,7 +52,6 @@ impl RaftClient {
     }
 
     async fn send_call<T: DeserializeOwned>(&self, call: Call, duration: Duration) -> CallResult<T> {
-        self.node.check_not_excluded(self.target.node_id).map_err(convert_error::<RPCError<_>>)?;
         self.node.transport.send_call(&self.get_address(), self.target, call, duration).await.map_err(convert_error)
     }
 }
@@ -113,7 +112,6 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         if snapshot.meta.last_log_id.is_some_and(|log_id| log_id.leader_id > *vote.leader_id()) {
             return Err(convert_error(Error::from_unavailable("this node no longer leads")));
         }
-        self.node.check_not_excluded(self.target.node_id).map_err(convert_error::<StreamingError<_>>)?;
         let address = self.get_address();
         tokio::select! {
             closed = cancel => Err(closed.into()),

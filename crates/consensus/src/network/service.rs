@@ -52,14 +52,13 @@ async fn serve_connection(node: Arc<Node>, mut connection: Connection) -> io::Re
         if let Some(address) = sender_address {
             node.record_caller(address);
         }
-        if let Some((id, _)) = sender {
-            node.contact.record_call(id);
+        if sender.is_some() {
             node.directory.runtime_record.update_state(|state| state.merge_generations(known_generations));
         }
         let is_sender_superseded = sender.is_some_and(|(id, generation)| {
             node.directory.runtime_record.read_state(|state| state.has_later_generation(id, generation))
         });
-        // A node gets its new generation only after the barrier.
+        // A removed node must get this answer too.
         let is_barrier = matches!(request, Request::Call { call: Call::CommitBarrier { .. }, .. });
         let reply = match request {
             Request::GetReport => encode_message(&node.create_report()),
@@ -108,7 +107,6 @@ async fn receive_snapshot(
     vote: Vote,
     meta: SnapshotMeta,
 ) -> Result<SnapshotResponse<TypeConfig>, Error> {
-    node.check_not_excluded(vote.leader_id().node_id)?;
     let storage = node.get_addressed_session(target)?.storage.clone();
     if storage.get_gate().is_waiting() {
         // The snapshot would be installed after entries whose release this log can no longer verify.
@@ -119,9 +117,11 @@ async fn receive_snapshot(
     drop(storage);
     accept_transfer(connection).await.map_err(Error::from_unavailable)?;
     let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(connection.receive_ledger(destination).await?) };
-    let result = node.get_addressed_session(target)?.raft.install_full_snapshot(vote, snapshot).await;
-    node.check_not_excluded(vote.leader_id().node_id)?;
-    result.map_err(Error::from_unavailable)
+    node.get_addressed_session(target)?
+        .raft
+        .install_full_snapshot(vote, snapshot)
+        .await
+        .map_err(Error::from_unavailable)
 }
 
 /// Handles a call that this node makes to itself.
@@ -130,19 +130,14 @@ pub async fn handle_call<T: DeserializeOwned>(node: &Node, target: Identity, cal
 }
 
 async fn create_reply(node: &Node, target: Identity, call: Call) -> Vec<u8> {
-    let sender = call.find_raft_sender();
-    let check_sender = || sender.map_or(Ok(()), |id| node.check_not_excluded(id));
     let result = async {
-        check_sender()?;
         let session = node.get_addressed_session(target)?;
         let is_client_call = matches!(call, Call::Propose(_) | Call::GetReadIndex);
-        let reply = tokio::select! {
+        tokio::select! {
             biased;
-            reply = dispatch_call(node, &session, call) => reply.map_err(|error| if is_client_call && session.is_isolated(node) { Error::from_isolation() } else { error })?,
-            () = session.wait_for_isolation(node), if is_client_call => return Err(Error::from_isolation()),
-        };
-        // An exclusion that began meanwhile may not cover what this reply promises.
-        check_sender().map(|()| reply)
+            reply = dispatch_call(node, &session, call) => reply.map_err(|error| if is_client_call && session.is_isolated(node) { Error::from_isolation() } else { error }),
+            () = session.wait_for_isolation(node), if is_client_call => Err(Error::from_isolation()),
+        }
     };
     result.await.unwrap_or_else(encode_error)
 }
@@ -201,8 +196,11 @@ fn check_committed_entries(
     if log.has_committed_conflict(log_ids, applied_index)
         && log.get_vote().is_none_or(|vote| vote.leader_id() <= request.vote.leader_id())
     {
-        tracing::error!("the leader lacks committed entries of this node, whose state is therefore kept aside");
-        node.diverged_id.send_replace(Some(session.storage.identity.node_id));
+        // With an archive, such a leader can apply nothing, and soon stops.
+        if !session.storage.get_gate().is_gated() {
+            tracing::error!("the leader lacks committed entries of this node, whose state is therefore kept aside");
+            node.diverged_id.send_replace(Some(session.storage.identity.node_id));
+        }
         return Err(Error::from_unavailable("the leader's log contradicts committed entries"));
     }
     Ok(())

@@ -19,13 +19,11 @@ use tokio::sync::{mpsc, oneshot};
 use super::fault::{Fault, FaultLatch, StorageResult};
 use super::runtime_record::RuntimeRecord;
 use super::table::{Database, ReadRows, Row, create_index_key, decode_record, delete_rows, encode_record, put_row};
-use crate::exclusion::Exclusion;
 use crate::types::{Entry, Identity, LogId, StoredMembership, TypeConfig, Vote};
 
 const IDENTITY_KEY: &[u8] = b"identity";
 const VOTE_KEY: &[u8] = b"vote";
 const PURGED_KEY: &[u8] = b"purged";
-const EXCLUSION_KEY: &[u8] = b"exclusion-v1";
 /// The random IDs of the last two transactions. A process can die after a commit, before it updates the runtime record.
 const TRANSACTION_IDS_KEY: &[u8] = b"transaction-ids-v1";
 const ENTRY_PREFIX: u8 = 0;
@@ -36,7 +34,6 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 struct LogContents {
     vote: Option<Vote>,
     last_purged: Option<LogId>,
-    exclusion_at_open: Option<Exclusion>,
     entries: BTreeMap<u64, Entry>,
 }
 
@@ -62,8 +59,6 @@ fn is_publication(entry: &Entry) -> bool {
 }
 
 struct Write {
-    /// The end of the log after this write.
-    last_log_id: Option<LogId>,
     /// A half-open range of entry indexes.
     deleted: Option<(u64, u64)>,
     rows: Vec<Row>,
@@ -111,7 +106,6 @@ impl LogStore {
         let mut contents = LogContents {
             vote: table.get_record(VOTE_KEY)?,
             last_purged: table.get_record(PURGED_KEY)?,
-            exclusion_at_open: table.get_record(EXCLUSION_KEY)?.flatten(),
             entries: BTreeMap::new(),
         };
         for row in table.scan_rows(&[ENTRY_PREFIX], &[ENTRY_PREFIX + 1])? {
@@ -122,8 +116,6 @@ impl LogStore {
         drop(table);
         runtime_record.update_state(|state| {
             state.is_recovered &= transaction_ids.zip(state.transaction_id).is_some_and(|(ids, id)| ids.contains(&id));
-            state.last_log_id =
-                state.last_log_id.filter(|_| state.node_id == identity.node_id).max(contents.get_last_log_id());
             (state.node_id, state.transaction_id) = (identity.node_id, transaction_ids.map(|[_, last_id]| last_id));
         });
         let (writes, queue) = mpsc::unbounded_channel();
@@ -158,24 +150,24 @@ impl LogStore {
         self.lock_contents().entries.range(start_index..).rfind(|(_, entry)| predicate(entry)).map(|(&index, _)| index)
     }
 
-    /// Atomically makes this the log of another cluster, with `entry` after `last_purged`.
+    /// Atomically makes this the log of another cluster, with `entries` after `last_purged`.
     pub async fn replace_log(
         &self,
         identity: Identity,
         vote: Vote,
         last_purged: LogId,
-        entry: Entry,
+        entries: Vec<Entry>,
     ) -> StorageResult<()> {
-        let rows = vec![
+        let mut rows = vec![
             (IDENTITY_KEY.into(), encode_record(&identity)),
             (VOTE_KEY.into(), encode_record(&vote)),
             (PURGED_KEY.into(), encode_record(&last_purged)),
-            (EXCLUSION_KEY.into(), encode_record(&None::<Exclusion>)),
-            (create_index_key(ENTRY_PREFIX, entry.log_id.index), encode_record(&entry)),
         ];
-        let entries = BTreeMap::from([(entry.log_id.index, entry)]);
-        *self.lock_contents() =
-            LogContents { vote: Some(vote), last_purged: Some(last_purged), entries, exclusion_at_open: None };
+        rows.extend(
+            entries.iter().map(|entry| (create_index_key(ENTRY_PREFIX, entry.log_id.index), encode_record(entry))),
+        );
+        let entries = entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect();
+        *self.lock_contents() = LogContents { vote: Some(vote), last_purged: Some(last_purged), entries };
         self.write_durably(Some((0, u64::MAX)), rows).await
     }
 
@@ -221,15 +213,6 @@ impl LogStore {
         self.write_durably(None, vec![(VOTE_KEY.into(), encode_record(&vote))]).await
     }
 
-    pub fn get_exclusion_at_open(&self) -> Exclusion {
-        self.lock_contents().exclusion_at_open.clone().unwrap_or_default()
-    }
-
-    /// The vote and the entries that were written earlier are durable no later than `exclusion`.
-    pub async fn write_exclusion(&self, exclusion: Option<&Exclusion>) -> StorageResult<()> {
-        self.write_durably(None, vec![(EXCLUSION_KEY.into(), encode_record(&exclusion))]).await
-    }
-
     /// Returns when all earlier writes are durable.
     pub async fn flush_writes(&self) -> StorageResult<()> {
         self.write_durably(None, Vec::new()).await
@@ -247,7 +230,7 @@ impl LogStore {
         rows: Vec<Row>,
         on_durable: impl FnOnce(StorageResult<()>) + Send + 'static,
     ) -> StorageResult<()> {
-        let write = Write { last_log_id: self.get_last_log_id(), deleted, rows, on_durable: Box::new(on_durable) };
+        let write = Write { deleted, rows, on_durable: Box::new(on_durable) };
         self.writes.send(write).map_err(|_| create_stopped_fault())
     }
 }
@@ -282,12 +265,7 @@ fn run_writer(
             put_row(table, TRANSACTION_IDS_KEY, &encode_record(&[previous_id, transaction_id]))
         }));
         if result.is_ok() {
-            runtime_record.update_state(|state| {
-                state.transaction_id = Some(transaction_id);
-                if state.is_recovered {
-                    state.last_log_id = batch.last().and_then(|write| write.last_log_id);
-                }
-            });
+            runtime_record.update_state(|state| state.transaction_id = Some(transaction_id));
         }
         batch.drain(..).for_each(|write| (write.on_durable)(result.clone()));
         if result.is_err() {

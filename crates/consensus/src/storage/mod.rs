@@ -155,7 +155,6 @@ impl DataDirectory {
         // A new ID has made no promises.
         self.runtime_record.update_state(|state| {
             (state.node_id, state.transaction_id) = (identity.node_id, Some(transaction_id));
-            (state.exclusion, state.last_log_id) = Default::default();
             state.mark_recovered(None);
         });
         Ok(())

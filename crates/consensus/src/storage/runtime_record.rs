@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::table::{decode_record, encode_record};
-use crate::exclusion::Exclusion;
 use crate::types::LogId;
 
 const FORMAT_VERSION: u8 = 1;
@@ -31,13 +30,13 @@ pub struct RuntimeState {
     pub node_id: NodeId,
     /// The log's last durable transaction. `None` for a log that only earlier releases have written.
     pub transaction_id: Option<u64>,
-    /// The last durable entry of `node_id` during this boot. A disk that ends before it was rolled back.
-    pub last_log_id: Option<LogId>,
+    /// Unused, like `retired_exclusion`. With both, a record of release 0.3.0 stays valid through an upgrade.
+    retired_log_id: Option<LogId>,
     /// Whether the disk and `fence_log_id` cover everything that the node has acknowledged.
     pub is_recovered: bool,
     /// `rules::Fence::last_log_id`, until the node has caught up.
     pub fence_log_id: Option<LogId>,
-    pub exclusion: Exclusion,
+    retired_exclusion: (u8, Vec<NodeId>, Vec<NodeId>),
     /// Increases with every recovery of `node_id`, on any machine. It is 0 before the first one of this boot.
     pub generation: u64,
     /// The highest generation heard of for each node. A higher one than `generation` for `node_id` means that a copy of
@@ -46,13 +45,12 @@ pub struct RuntimeState {
 }
 
 impl RuntimeState {
-    /// Returns the last entry that the node wrote, if its disk now ends before it and it has not recovered since.
-    pub fn find_forgotten_log_id(&self, last_log_id: Option<LogId>) -> Option<LogId> {
-        self.last_log_id.filter(|_| !self.is_recovered && last_log_id < self.last_log_id)
-    }
-
     pub fn mark_recovered(&mut self, fence_log_id: Option<LogId>) {
         (self.is_recovered, self.fence_log_id) = (true, fence_log_id);
+        self.raise_generation();
+    }
+
+    pub fn raise_generation(&mut self) {
         // The clock orders two recoveries that have no running peer in common.
         self.generation = (self.get_known_generation() + 1).max(get_system_time_ms());
         self.known_generations.insert(self.node_id, self.generation);

@@ -1,9 +1,11 @@
 //! Clusters with an archive in a directory. Every stop is a power loss, unless a test keeps the runtime records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
+use openraft::EntryPayload;
+use openraft::async_runtime::WatchReceiver;
 use pessimist_archive::Location;
 use pessimist_files::copy_directory;
 use pessimist_ledger::Queries;
@@ -12,10 +14,15 @@ use tokio::time::timeout;
 
 use super::cluster::{TestCluster, read_sites, register_site, replace_directory};
 use super::recovery::{ELECTION_DURATION, save_disk_of_running_node};
+use crate::types::Membership;
 use crate::{ArchiveSource, Role, get_runtime_record_path, open_ledger_file};
 
 impl TestCluster {
-    pub async fn start_with_archive(voter_count: usize) -> Self {
+    pub async fn start_cluster(voter_count: usize, has_archive: bool) -> Self {
+        if has_archive { Self::start_with_archive(voter_count).await } else { Self::start_voters(voter_count).await }
+    }
+
+    async fn start_with_archive(voter_count: usize) -> Self {
         let cluster = Self::start_voters(voter_count).await;
         fs::create_dir(cluster.get_archive_path()).unwrap();
         let attach_archive = async || cluster.get_node(0).attach_archive(cluster.get_archive_location()).await.ok();
@@ -34,8 +41,15 @@ impl TestCluster {
 
     pub fn set_archive_reachable(&self, is_reachable: bool) {
         let (path, hidden_path) = (self.get_archive_path(), self.directory.path().join("hidden-archive"));
-        if is_reachable != path.exists() {
-            if is_reachable { fs::rename(hidden_path, path) } else { fs::rename(path, hidden_path) }.unwrap();
+        match (is_reachable, hidden_path.exists()) {
+            // A write that was in progress can have created the directory again.
+            (true, true) => {
+                while fs::rename(&hidden_path, &path).is_err() {
+                    fs::remove_dir_all(&path).ok();
+                }
+            }
+            (false, false) => fs::rename(path, hidden_path).unwrap(),
+            _ => {}
         }
     }
 
@@ -62,19 +76,23 @@ impl TestCluster {
         sites.into_iter().map(|site| site.id.to_string()).collect()
     }
 
-    fn count_archived_objects(&self, kind: &str) -> usize {
+    fn get_epoch_path(&self) -> PathBuf {
         let mut paths = fs::read_dir(self.get_archive_path()).unwrap().map(|entry| entry.unwrap().path());
-        fs::read_dir(paths.find(|path| path.is_dir()).unwrap().join("epoch-0").join(kind)).unwrap().count()
+        paths.find(|path| path.is_dir()).unwrap().join("epoch-0")
+    }
+
+    fn count_archived_objects(&self, kind: &str) -> usize {
+        fs::read_dir(self.get_epoch_path().join(kind)).unwrap().count()
     }
 
     /// Stops a node, and returns its runtime record. Its disk is saved for `resume_memory_snapshot`.
-    async fn take_memory_snapshot(&mut self, index: usize) -> Vec<u8> {
+    pub async fn take_memory_snapshot(&mut self, index: usize) -> Vec<u8> {
         self.stop_node(index).await;
         self.save_disk(index);
         fs::read(self.get_record_path(index)).unwrap()
     }
 
-    fn resume_memory_snapshot(&mut self, index: usize, record: &[u8]) {
+    pub fn resume_memory_snapshot(&mut self, index: usize, record: &[u8]) {
         self.roll_back_disk(index);
         fs::write(self.get_record_path(index), record).unwrap();
         self.start_node(index);
@@ -85,7 +103,7 @@ impl TestCluster {
     }
 }
 
-async fn assert_no_read(cluster: &TestCluster, index: usize) {
+pub async fn assert_no_read(cluster: &TestCluster, index: usize) {
     let result = timeout(3 * ELECTION_DURATION, cluster.read_sites(index)).await;
     assert!(result.is_err(), "the node answered with {result:?}");
 }
@@ -111,27 +129,79 @@ async fn every_confirmed_command_is_archived_and_compaction_bounds_the_archive()
     assert_eq!(cluster.read_archived_sites().await, expected);
 }
 
+async fn reboot_beside_silent_replicas(voter_count: usize, running_count: usize) {
+    let mut cluster = TestCluster::start_with_archive(voter_count).await;
+    for index in running_count..voter_count {
+        cluster.stop_node(index).await;
+    }
+    cluster.commit_site(0, "1").await;
+    cluster.stop_node(0).await;
+    cluster.start_node(0);
+    cluster.commit_site(0, "2").await;
+    cluster.stop_all_nodes().await;
+    (0..running_count).for_each(|index| cluster.start_node(index));
+    cluster.commit_site(0, "3").await;
+
+    // The silent replicas return, one with an empty disk, as others fall silent and all machines reboot.
+    cluster.stop_all_nodes().await;
+    if running_count < voter_count {
+        cluster.wipe_disk(running_count);
+    }
+    (voter_count / 2..voter_count).for_each(|index| cluster.start_node(index));
+    cluster.commit_site(voter_count - 1, "4").await;
+    cluster.start_stopped_nodes();
+    cluster.wait_for_complete_membership().await;
+    cluster.assert_sites_everywhere(&["1", "2", "3", "4"]).await;
+}
+
 #[tokio::test]
 async fn every_majority_commits_after_reboots_beside_silent_replicas() {
-    for voter_count in [1, 3, 5] {
-        let (mut cluster, silent_count) = (TestCluster::start_with_archive(voter_count).await, voter_count / 2);
-        for index in 0..silent_count {
-            cluster.stop_node(index).await;
-        }
-        let last = voter_count - 1;
-        cluster.commit_site(last, "first").await;
-        cluster.stop_node(last).await;
-        cluster.start_node(last);
-        cluster.commit_site(last, "second").await;
+    let sizes = [(1, 1), (3, 2), (5, 3), (5, 4), (7, 5)];
+    futures::future::join_all(
+        sizes.map(|(voter_count, running_count)| reboot_beside_silent_replicas(voter_count, running_count)),
+    )
+    .await;
+}
 
-        // The silent replicas return as others fall silent, and all machines reboot.
+#[tokio::test]
+async fn majority_with_a_rejoining_replica_commits_at_each_step_of_its_return() {
+    let reboot_at_step = async |is_joint: bool| {
+        let mut cluster = TestCluster::start_with_archive(3).await;
+        let [leader, follower, rejoining] = cluster.sort_by_leadership().await[..] else { unreachable!() };
+        cluster.stop_node(rejoining).await;
+        cluster.wipe_disk(rejoining);
+        cluster.hook.is_blocked.send_replace(true);
+        cluster.start_node(rejoining);
+        cluster
+            .wait_until("it has caught up", async || (!cluster.hook.calls.lock().unwrap().is_empty()).then_some(()))
+            .await;
+        if is_joint {
+            let voter_ids = [leader, follower, rejoining].map(|index| cluster.get_node_id(index));
+            let raft = cluster.get_node(leader).node.get_session().unwrap().raft.clone();
+            let membership = raft.metrics().borrow_watched().membership_config.membership().clone();
+            let configs = vec![membership.voter_ids().collect(), voter_ids.into()];
+            let nodes: BTreeMap<_, _> = membership.nodes().map(|(&id, record)| (id, record.clone())).collect();
+            raft.append_membership(Membership::new(configs, nodes).unwrap(), EntryPayload::Blank, []).await.unwrap();
+        }
         cluster.stop_all_nodes().await;
-        (0..voter_count - silent_count).for_each(|index| cluster.start_node(index));
-        cluster.commit_site(0, "third").await;
-        cluster.start_stopped_nodes();
+        cluster.hook.is_blocked.send_replace(false);
+        [follower, rejoining].into_iter().for_each(|index| cluster.start_node(index));
+        cluster.commit_site(rejoining, "site").await;
+        cluster.start_node(leader);
         cluster.wait_for_complete_membership().await;
-        cluster.assert_sites_everywhere(&["first", "second", "third"]).await;
-    }
+    };
+    tokio::join!(reboot_at_step(false), reboot_at_step(true));
+}
+
+#[tokio::test]
+async fn minority_does_not_continue_from_the_archive() {
+    let mut cluster = TestCluster::start_with_archive(3).await;
+    cluster.commit_site(0, "site").await;
+    cluster.stop_all_nodes().await;
+    cluster.start_node(0);
+    assert_no_read(&cluster, 0).await;
+    cluster.start_node(1);
+    cluster.assert_sites_everywhere(&["site"]).await;
 }
 
 #[tokio::test]
@@ -330,4 +400,97 @@ async fn detaching_needs_the_archive_or_every_replica() {
         cluster.wait_for_archive(true).await;
         assert_eq!(BTreeSet::from_iter(cluster.read_archived_sites().await), cluster.read_sites(2).await);
     }
+}
+
+#[tokio::test]
+async fn archive_that_can_only_be_read_is_suspended() {
+    let cluster = TestCluster::start_with_archive(3).await;
+    cluster.commit_site(0, "first").await;
+    // No object can be created where a directory is, and listings omit an empty one.
+    let next_number = cluster.count_archived_objects("segments");
+    fs::create_dir(cluster.get_epoch_path().join(format!("segments/{next_number:020}"))).unwrap();
+    cluster.commit_site(0, "second").await;
+}
+
+#[tokio::test]
+async fn earlier_copy_of_the_archive_erases_nothing_after_a_power_loss() {
+    let mut cluster = TestCluster::start_with_archive(3).await;
+    let (path, copy_path) = (cluster.get_archive_path(), cluster.directory.path().join("copy"));
+    cluster.commit_site(0, "first").await;
+    cluster.stop_node(2).await;
+    cluster.commit_site(0, "first").await;
+    copy_directory(&path, &copy_path, &[]).unwrap();
+    cluster.stop_all_nodes().await;
+    (0..2).for_each(|index| cluster.save_disk(index));
+    cluster.start_stopped_nodes();
+    cluster.commit_site(0, "second").await;
+    cluster.assert_sites_everywhere(&["first", "second"]).await;
+    cluster.stop_all_nodes().await;
+    // A power loss keeps the log, but not what was applied since the ledger's last fsync.
+    for index in 0..2 {
+        let saved_path = cluster.directory.path().join(format!("saved-{index}/ledger.redb"));
+        fs::copy(saved_path, cluster.get_state_directory(index).join("ledger.redb")).unwrap();
+    }
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(copy_path, path).unwrap();
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.assert_sites_everywhere(&["first", "second"]).await;
+    assert_eq!(cluster.read_archived_sites().await, ["first", "second"]);
+}
+
+#[tokio::test]
+async fn replica_that_returns_without_the_current_state_lets_the_others_suspend_the_archive() {
+    for is_wiped in [false, true] {
+        let mut cluster = TestCluster::start_with_archive(3).await;
+        cluster.stop_node(2).await;
+        if is_wiped {
+            cluster.wipe_disk(2);
+        } else {
+            cluster.stop_node(0).await;
+            cluster.start_node(0);
+        }
+        cluster.commit_site(0, "first").await;
+        cluster.set_archive_reachable(false);
+        cluster.start_node(2);
+        cluster.commit_site(2, "second").await;
+        cluster.assert_sites_everywhere(&["first", "second"]).await;
+    }
+}
+
+#[tokio::test]
+async fn majority_fills_an_emptied_archive_without_the_silent_replica() {
+    let mut cluster = TestCluster::start_with_archive(3).await;
+    cluster.stop_node(2).await;
+    cluster.commit_site(0, "first").await;
+    cluster.set_archive_reachable(false);
+    fs::create_dir_all(cluster.get_archive_path()).unwrap();
+    cluster.commit_site(0, "second").await;
+    assert_eq!(cluster.read_archived_sites().await, ["first", "second"]);
+}
+
+/// The stale quorum elects the removed replica, which cannot take part in a rebuild.
+#[tokio::test]
+async fn memory_snapshot_and_removed_replica_give_way_to_the_current_disks() {
+    let mut cluster = TestCluster::start_with_archive(3).await;
+    cluster.keeps_runtime_records = true;
+    let record = cluster.take_memory_snapshot(0).await;
+    cluster.commit_site(2, "first").await;
+    cluster.stop_node(2).await;
+    cluster.start_node(0);
+    let index = cluster.add_config(Role::Voter);
+    let peer = cluster.configs[index].node.clone();
+    cluster
+        .wait_until("it is admitted", async || cluster.get_node(1).admit_node(peer.clone(), Role::Voter).await.ok())
+        .await;
+    cluster.wait_until("it is removed", async || cluster.get_node(1).remove_node("node-2").await.ok()).await;
+    cluster.start_node(index);
+    cluster.wait_for_complete_membership().await;
+    cluster.commit_site(1, "second").await;
+    cluster.stop_all_nodes().await;
+
+    cluster.resume_memory_snapshot(0, &record);
+    cluster.start_node(2);
+    assert_no_read(&cluster, 2).await;
+    cluster.start_stopped_nodes();
+    assert_eq!(Vec::from_iter(cluster.read_sites(0).await), ["first", "second"]);
 }

@@ -51,7 +51,6 @@ pub struct TestCluster {
     pub hook: Arc<TestHook>,
     pub directory: TempDir,
     pub runtime_directory: TempDir,
-    pub exclusion_delay: Duration,
     /// If false, every stop is a power loss.
     pub keeps_runtime_records: bool,
     /// Pairs for `block_link`, which stay blocked when a node starts.
@@ -72,7 +71,6 @@ impl TestCluster {
             configs: Vec::new(),
             nodes: Vec::new(),
             hook: Arc::default(),
-            exclusion_delay: Duration::MAX,
             directory: TempDir::new().unwrap(),
             runtime_directory: TempDir::new_in("/dev/shm").unwrap(),
             keeps_runtime_records: false,
@@ -119,7 +117,6 @@ impl TestCluster {
             bootstrap: true,
             is_sole_replica: false,
             has_unique_names: false,
-            exclusion_delay: self.exclusion_delay,
         });
         self.nodes.push(None);
         index
@@ -153,7 +150,6 @@ impl TestCluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        self.configs[index].exclusion_delay = self.exclusion_delay;
         let (node, hook) =
             (Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap(), self.hook.clone());
         self.nodes[index] = Some(node.clone());

@@ -1,12 +1,11 @@
-//! Copies of a node's data directory, and of its memory.
+//! Copies of a node's data directory.
 
-use std::fs;
 use std::time::Duration;
 
 use tokio::time::timeout;
 
 use super::cluster::{TestCluster, replace_directory};
-use crate::{Phase, Role, Status, get_runtime_record_path};
+use crate::{Phase, Role, Status};
 
 #[tokio::test]
 async fn replica_with_the_directory_of_another_joins_under_a_new_id() {
@@ -45,31 +44,6 @@ async fn copy_at_another_address_waits_while_its_original_runs() {
     assert!(!cluster.get_state_directory(copy).with_extension("discarded").exists());
     cluster.stop_node(0).await;
     cluster.commit_site(1, "later").await;
-}
-
-/// A known issue: the two running replicas have exactly the state that they would have without the lost command.
-#[tokio::test]
-#[should_panic(expected = "a leader without the entry was elected")]
-async fn entry_survives_a_memory_snapshot_while_its_other_holder_is_down() {
-    let mut cluster = TestCluster::start_voters(3).await;
-    cluster.keeps_runtime_records = true;
-    let [holder, resumed, lagging] = cluster.sort_by_leadership().await[..] else { unreachable!() };
-    cluster.stop_node(lagging).await;
-    cluster.stop_node(resumed).await;
-    let config = &cluster.configs[resumed];
-    let record_path = get_runtime_record_path(&config.runtime_directory, &config.node.consensus_address);
-    let record = fs::read(&record_path).unwrap();
-    cluster.save_disk(resumed);
-    cluster.start_node(resumed);
-    cluster.commit_site(holder, "acknowledged").await;
-    cluster.stop_all_nodes().await;
-
-    cluster.roll_back_disk(resumed);
-    fs::write(record_path, record).unwrap();
-    cluster.start_node(resumed);
-    cluster.start_node(lagging);
-    let read = timeout(Duration::from_secs(60), cluster.read_sites(lagging)).await;
-    assert!(read.is_err(), "a leader without the entry was elected");
 }
 
 #[tokio::test]
@@ -119,4 +93,24 @@ async fn original_that_returns_after_its_directory_has_moved_joins_no_quorum() {
     cluster.wait_for_status(original, |status| matches!(status.phase, Phase::Failed { .. })).await;
     cluster.commit_site(moved, "third").await;
     assert_eq!(Vec::from_iter(cluster.read_sites(moved).await), ["first", "second", "third"]);
+}
+
+/// Otherwise a partition at that moment would leave the original a quorum.
+#[tokio::test]
+async fn every_peer_has_superseded_the_original_before_its_copy_resumes() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    let [leader, follower, original] = cluster.sort_by_leadership().await[..] else { unreachable!() };
+    cluster.commit_site(leader, "site").await;
+    cluster.assert_sites_everywhere(&["site"]).await;
+    let (id, copy) = (cluster.get_node_id(original), cluster.add_config(Role::Voter));
+    let generation = cluster.get_node(original).node.directory.runtime_record.read_state(|state| state.generation);
+    cluster.stop_node(original).await;
+    cluster.configs[copy].node.name = cluster.configs[original].node.name.clone();
+    replace_directory(&cluster.get_state_directory(original), &cluster.get_state_directory(copy));
+    cluster.blocked_links.push((copy, follower));
+    cluster.start_node(copy);
+    cluster.get_node(copy).node.transport.faults.round_trip.send_replace(Duration::from_millis(100));
+    let read_record = |index: usize| cluster.get_node(index).node.directory.runtime_record.read_state(Clone::clone);
+    let find_peer_state = async || read_record(copy).is_recovered.then(|| read_record(follower));
+    assert!(cluster.wait_until("the copy resumes", find_peer_state).await.has_later_generation(id, generation));
 }

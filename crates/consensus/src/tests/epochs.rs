@@ -202,13 +202,3 @@ async fn only_remaining_replica_waits_for_the_replicas_in_its_configuration() {
     cluster.start_node(0);
     cluster.assert_sites_everywhere(&["saved"]).await;
 }
-
-/// See `journal/bugs/open/bug-sole-replica-waits-for-removed-replicas.md`.
-#[tokio::test]
-#[should_panic(expected = "the replica waits for the removed ones")]
-async fn only_remaining_replica_restarts_without_the_removed_ones() {
-    let mut cluster = shrink_to_one_replica().await;
-    cluster.start_node(0);
-    let result = timeout(ELECTION_DURATION, cluster.assert_sites_everywhere(&["saved"])).await;
-    result.expect("the replica waits for the removed ones");
-}

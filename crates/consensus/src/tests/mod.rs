@@ -4,7 +4,6 @@ mod archive;
 mod cluster;
 mod copies;
 mod epochs;
-mod exclusion;
 mod first_start;
 mod membership;
 mod old_disks;
@@ -15,11 +14,10 @@ mod roles;
 mod runtime_record;
 mod standby;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use pessimist_ledger::NodeId;
 use tokio::sync::watch;
 
 /// Delays one node's calls to chosen addresses until the partition ends or the call times out.
@@ -31,8 +29,6 @@ pub struct NetworkFaults {
     are_commands_blocked: watch::Sender<bool>,
     round_trip: watch::Sender<Duration>,
     request_count: AtomicUsize,
-    /// Replaces `Config::exclusion_delay` for the silence of these voters.
-    pub exclusion_delays: watch::Sender<BTreeMap<NodeId, Duration>>,
 }
 
 impl NetworkFaults {

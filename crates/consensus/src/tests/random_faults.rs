@@ -14,7 +14,6 @@ use super::cluster::{TestCluster, read_sites, register_site};
 use crate::Consensus;
 
 const FAULT_COUNT: usize = 12;
-const EXCLUSION_DELAY: Duration = Duration::from_secs(20);
 
 type SiteNames = Arc<Mutex<BTreeSet<String>>>;
 
@@ -34,11 +33,11 @@ async fn run_client(node: Consensus, acknowledged: SiteNames) {
     }
 }
 
-async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration, power_loss_probability: f64) {
+async fn run_faults(voter_count: usize, seed: u64, has_archive: bool, power_loss_probability: f64) {
     let (mut random, mut power_random) = (StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed));
-    let mut cluster = TestCluster::start_voters(voter_count).await;
+    let mut archive_random = StdRng::seed_from_u64(seed + 1);
+    let mut cluster = TestCluster::start_cluster(voter_count, has_archive).await;
     cluster.stop_all_nodes().await;
-    cluster.exclusion_delay = exclusion_delay;
     (0..voter_count).for_each(|index| cluster.save_disk(index));
     let acknowledged = SiteNames::default();
     let mut clients = JoinSet::new();
@@ -58,6 +57,9 @@ async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration, po
         for index in 0..voter_count {
             cluster.read_sites(index).await;
         }
+        if has_archive {
+            cluster.set_archive_reachable(archive_random.random_bool(0.8));
+        }
         let mut indexes: Vec<_> = (0..voter_count).collect();
         indexes.shuffle(&mut random);
         for _ in 0..random.random_range(0..=voter_count) {
@@ -76,8 +78,13 @@ async fn run_faults(voter_count: usize, seed: u64, exclusion_delay: Duration, po
         }
         sleep(Duration::from_millis(random.random_range(0..300))).await;
         start_stopped_nodes(&mut cluster);
-        sleep(Duration::from_millis(random.random_range(0..2_500))).await;
+        // Rebuilds and suspensions begin only after seconds.
+        let fault_duration = Duration::from_millis(random.random_range(0..2_500));
+        sleep(if has_archive { 3 * fault_duration } else { fault_duration }).await;
         cluster.heal_network();
+        if has_archive {
+            cluster.set_archive_reachable(true);
+        }
     }
     cluster.wait_for_complete_membership().await;
     let expected = acknowledged.lock().unwrap().clone();
@@ -95,25 +102,30 @@ fn get_seed() -> u64 {
 
 #[tokio::test]
 async fn three_replicas_lose_nothing() {
-    run_faults(3, get_seed(), EXCLUSION_DELAY, 1.0).await;
+    run_faults(3, get_seed(), false, 1.0).await;
 }
 
 #[tokio::test]
 async fn five_replicas_lose_nothing() {
-    run_faults(5, get_seed(), EXCLUSION_DELAY, 1.0).await;
+    run_faults(5, get_seed(), false, 1.0).await;
 }
 
 #[tokio::test]
-async fn replicas_that_exclude_at_once_lose_nothing() {
-    run_faults(3, get_seed(), Duration::ZERO, 1.0).await;
+async fn three_replicas_with_an_archive_lose_nothing() {
+    run_faults(3, get_seed(), true, 1.0).await;
+}
+
+#[tokio::test]
+async fn five_replicas_with_an_archive_lose_nothing() {
+    run_faults(5, get_seed(), true, 0.5).await;
 }
 
 #[tokio::test]
 async fn three_replicas_lose_nothing_in_crashes_and_power_losses() {
-    run_faults(3, get_seed(), Duration::ZERO, 0.3).await;
+    run_faults(3, get_seed(), false, 0.3).await;
 }
 
 #[tokio::test]
 async fn five_replicas_lose_nothing_in_crashes_and_power_losses() {
-    run_faults(5, get_seed(), Duration::ZERO, 0.3).await;
+    run_faults(5, get_seed(), false, 0.3).await;
 }

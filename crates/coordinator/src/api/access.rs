@@ -96,11 +96,6 @@ pub struct OperatorCaller {
     pub revision: Revision,
 }
 
-/// An operator, without a read barrier, for calls that concern one node and must work without a quorum.
-pub struct LocalOperatorCaller {
-    pub name: String,
-}
-
 /// A monitoring system or an operator, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
 
@@ -191,14 +186,6 @@ impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
             None => (coordinator.read_ledger(|ledger| ledger.get_request_revision())?, None),
         };
         Ok(Self { name, request_id, revision })
-    }
-}
-
-impl FromRequestParts<Arc<Coordinator>> for LocalOperatorCaller {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
-        require_role(parts, &[Role::Operator]).map(|certificate| Self { name: certificate.identity.name.clone() })
     }
 }
 

@@ -1,8 +1,5 @@
 //! Records and lists which operator changed what.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::{Query, State};
 use pessimist_ledger::{Change, Command, CommandError, NodeRequest, OperatorRequest, Queries, Response};
@@ -14,8 +11,6 @@ use super::access::OperatorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::Result;
 use crate::state::{Coordinator, propose_for};
-
-const WAIVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(list_changes))
@@ -54,26 +49,6 @@ impl Coordinator {
             }
             result = change => Ok(result?),
         }
-    }
-
-    /// A waiver is given without a quorum, so this commits its record in the background.
-    pub fn record_waiver(self: Arc<Self>, operator: String, node: String) {
-        let coordinator = Arc::downgrade(&self);
-        let command = Command::RecordNodeRequest { request: NodeRequest::ResumeWithout, node };
-        tokio::spawn(async move {
-            while let Some(coordinator) = coordinator.upgrade()
-                && coordinator.record_past_change(&operator, command.clone()).await.is_err()
-            {
-                drop(coordinator);
-                tokio::time::sleep(WAIVER_RETRY_DELAY).await;
-            }
-        });
-    }
-
-    async fn record_past_change(&self, operator: &str, command: Command) -> Result<()> {
-        self.wait_for_read_barrier().await?;
-        let command = command.with_operator(operator.to_owned(), get_now_ms());
-        self.propose_and_log_changes(operator, command).await.map(drop)
     }
 
     async fn propose_and_log_changes(&self, operator: &str, command: Command) -> Result<Response> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{
@@ -15,15 +15,13 @@ use pessimist_ledger::{
 };
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{
-    AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, REVISION_HEADER, StatusQuery,
-};
+use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
 use tokio::io::AsyncSeekExt;
 use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::routes;
 
-use super::access::{LocalOperatorCaller, MonitoringCaller, OperatorCaller};
+use super::access::{MonitoringCaller, OperatorCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::maintenance::require_no_last_copy;
@@ -42,7 +40,6 @@ pub fn create_routes() -> Routes {
         .routes(routes!(get_status))
         .routes(routes!(download_ledger))
         .routes(routes!(add_node, remove_node))
-        .routes(routes!(waive_replica))
 }
 
 /// Check that the process responds
@@ -252,31 +249,5 @@ async fn remove_node(
         coordinator.consensus.remove_node(&name).await
     };
     coordinator.change_membership(&operator, NodeRequest::Remove, &name, removal).await?;
-    Ok(StatusCode::NO_CONTENT)
-}
-
-/// Make this node stop waiting for a silent replica
-///
-/// The body is the replica's name. It has no effect unless the node waits for that replica, and it needs no quorum.
-/// Acknowledged data can be lost only if the disk of a running replica was rolled back.
-#[utoipa::path(
-    post, path = "/v1/waived-replicas", tag = "operator", request_body(content = String, content_type = "application/json"),
-    params(("Pessimist-Revision" = Option<String>, Header, description = "The `wait_revision` of this node's health.")),
-    responses((status = NO_CONTENT, description = "Done")),
-)]
-async fn waive_replica(
-    State(coordinator): CoordinatorState,
-    operator: LocalOperatorCaller,
-    headers: HeaderMap,
-    Json(name): Json<String>,
-) -> Result<StatusCode> {
-    let contact = coordinator.consensus.get_contact();
-    if headers.get(REVISION_HEADER).is_some_and(|revision| *revision != coordinator.update_wait_revision(&contact)) {
-        let message = format!("the node began to wait for {name} after the request was made");
-        let is_awaited = contact.awaited_names.contains(&name);
-        return if is_awaited { Err(Error::new(ErrorCode::Conflict, message)) } else { Ok(StatusCode::NO_CONTENT) };
-    }
-    coordinator.consensus.waive_voter(&name)?;
-    coordinator.record_waiver(operator.name, name);
     Ok(StatusCode::NO_CONTENT)
 }

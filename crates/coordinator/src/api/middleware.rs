@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
 use pessimist_ledger::Queries;
 use pessimist_protocol::pki::Role;
-use pessimist_protocol::wire::{AVOID_HEADER, COMMIT_HEADER, ErrorCode};
+use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
 
 use super::CoordinatorState;
 use super::access::{check_revocation, get_certificate};
@@ -52,18 +52,7 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
     if let Some(Err(error)) = upload_slot {
         return error.into_response();
     }
-    if let Some(proof) = parts.headers.get(COMMIT_HEADER) {
-        coordinator.record_commit_proof(proof);
-    }
     let mut response = next.run(Request::from_parts(parts, body)).await;
-    // Unlike the other calls of a site, a ping is also answered by a replica that is behind.
-    if identity.role == Role::Site
-        && response.status().is_success()
-        && route.1.path() != "/v1/ping"
-        && let Some(proof) = coordinator.create_commit_proof()
-    {
-        response.headers_mut().insert(COMMIT_HEADER, proof);
-    }
     if (is_upload || route.1.path() == "/v1/ping")
         && response.status().is_success()
         && coordinator

@@ -6,7 +6,6 @@ mod archive;
 mod certificates;
 mod changes;
 mod cluster;
-mod commit_proofs;
 mod connection_limits;
 mod connections;
 mod internal;

@@ -45,7 +45,7 @@ pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
         "description": "The `revision` of `GET /v1/status`, read before the first attempt and sent with each one.",
     });
     for (method, operation) in paths.filter_map(|path| path.as_object_mut()).flatten() {
-        if method != "get" && operation["tags"] == json!(["operator"]) && operation["operationId"] != "waive_replica" {
+        if method != "get" && operation["tags"] == json!(["operator"]) {
             let parameters = operation["parameters"].as_array().into_iter().flatten();
             operation["parameters"] = parameters.chain([&revision_parameter]).cloned().collect();
         }

@@ -19,6 +19,9 @@ use crate::blob::{BlobError, BlobKey};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
+/// With an archive, an upload is lost if one holder lacks it and the others have been silent for this long.
+const LAST_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
 pub fn compute_hedge_delay(size_bytes: u64) -> Duration {
     Duration::from_millis(2000 + size_bytes / 10_000)
@@ -224,8 +227,10 @@ impl Coordinator {
         causes.push(own_error.into());
         let failure_count = causes.iter().filter(|cause| cause.get_code() != ErrorCode::NotFound).count();
         // With an archive, an old disk can continue beside a silent replica, and a round must not wait for that one.
-        let is_expendable = has_known_holders && self.consensus.get_archive_status().is_some();
-        Err(if failure_count == 0 || is_expendable && failure_count < required_count {
+        let is_expendable = has_known_holders
+            && self.consensus.get_archive_status().is_some()
+            && failure_count <= self.consensus.count_silent_voters(LAST_HOLDER_TIMEOUT).min(required_count - 1);
+        Err(if failure_count == 0 || is_expendable {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {
             Error::from_causes(ErrorCode::Unavailable, &format!("{BLOB_FETCH_FAILURE} {}", key.hash), &causes)

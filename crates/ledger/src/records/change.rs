@@ -91,6 +91,7 @@ impl FromStr for Revision {
 pub enum NodeRequest {
     Add,
     Remove,
+    /// Only in logs of release 0.3.0 and earlier.
     ResumeWithout,
     /// `node` is the archive's URL.
     AttachArchive,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use pessimist_protocol::wire::AddNodeRequest;
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{NodeReport, format_gigabytes, inspect_nodes};
@@ -35,11 +35,6 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
-    /// Continue the run without silent replicas that the others wait for; unsafe only if a running one has an old disk
-    ResumeWithout {
-        #[arg(required = true)]
-        names: Vec<String>,
-    },
 }
 
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
@@ -54,7 +49,6 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         Command::Remove { name, force } => {
             ensure!(remove_member(client, &name, force).await?, "no node is named {name}; see `pessimist nodes list`");
         }
-        Command::ResumeWithout { names } => waive_replicas(client, &names).await?,
     }
     let status = tokio::time::timeout(MEMBERSHIP_TIMEOUT, client.get_status()).await;
     let is_refused = matches!(status, Ok(Err(ClientError::Refused(_))));
@@ -75,15 +69,6 @@ pub async fn remove_member(client: &Client, name: &str, force: bool) -> anyhow::
     addresses.retain(|address| *address != node.address);
     client.get_credentials().set_replica_addresses(&addresses)?;
     Ok(true)
-}
-
-async fn waive_replicas(client: &Client, names: &[String]) -> anyhow::Result<()> {
-    for report in inspect_nodes(client, None).await?.iter().filter(|report| report.health.is_some()) {
-        for name in names {
-            client.waive_replica(&report.address, name).await?;
-        }
-    }
-    client.get_status().await.map(drop).context("the cluster has not resumed; see `pessimist nodes list`")
 }
 
 fn format_node_table(reports: &[NodeReport]) -> String {

@@ -278,12 +278,6 @@ impl Client {
         Ok(Self { revision, ..self.clone() })
     }
 
-    /// Like `begin_change`, for a pinned node that may have no quorum.
-    pub(crate) async fn begin_waiver(&self) -> Result<Self> {
-        let NodeHealth { wait_revision, .. } = self.get_json("/v1/health", &()).await?;
-        Ok(Self { revision: wait_revision, ..self.clone() })
-    }
-
     /// Like `begin_change`, and also returns the next release number.
     async fn begin_release(&self) -> Result<(Self, u64)> {
         let ClusterStatus { revision, state, .. } = self.get_status().await?;

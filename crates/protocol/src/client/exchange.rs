@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::diagnosis::diagnose_error;
 use super::{Client, Failure};
 use crate::pki::Role;
-use crate::wire::{AVOID_HEADER, ApiError, COMMIT_HEADER, ErrorCode};
+use crate::wire::{AVOID_HEADER, ApiError, ErrorCode};
 
 const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
 /// For a request that has only just started, since a needless failover costs it little.
@@ -62,12 +62,7 @@ impl Activity {
 
 impl Client {
     pub(super) fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
-        let request =
-            self.http.lock().expect("lock is not poisoned").request(method, format!("https://{address}{path}"));
-        match self.commit_proof.lock().expect("lock is not poisoned").clone() {
-            Some(proof) => request.header(COMMIT_HEADER, proof),
-            None => request,
-        }
+        self.http.lock().expect("lock is not poisoned").request(method, format!("https://{address}{path}"))
     }
 
     /// Passes each chunk of a successful response to `receive_chunk`.
@@ -88,9 +83,6 @@ impl Client {
             }
             if response.headers().contains_key(AVOID_HEADER) {
                 self.demote_node(address);
-            }
-            if let Some(proof) = response.headers().get(COMMIT_HEADER) {
-                *self.commit_proof.lock().expect("lock is not poisoned") = Some(proof.clone());
             }
             while let Some(chunk) = response.chunk().await? {
                 activity.record_progress(Duration::ZERO);

@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use reqwest::Url;
-use reqwest::header::HeaderValue;
 use tokio::sync::broadcast;
 use tokio::time::Instant;
 
@@ -93,8 +92,6 @@ pub struct Client {
     stall_events: broadcast::Sender<String>,
     /// From the last poll.
     roster_size: Arc<AtomicU32>,
-    /// The last `COMMIT_HEADER` of a reply.
-    commit_proof: Arc<Mutex<Option<HeaderValue>>>,
     pinned_address: Option<String>,
     /// See `begin_change`.
     revision: Option<String>,
@@ -116,7 +113,6 @@ impl Client {
             stall_events: broadcast::Sender::new(4),
             login_refusal: Arc::default(),
             roster_size: Arc::default(),
-            commit_proof: Arc::default(),
             pinned_address: None,
             revision: None,
         })

@@ -108,11 +108,6 @@ impl Authority {
         self.trust.get_pem()
     }
 
-    /// Returns a MAC of `message`, under a key that is derived from the authority's for `context` alone.
-    pub fn compute_mac(&self, context: &str, message: &[u8]) -> blake3::Hash {
-        blake3::keyed_hash(&blake3::derive_key(context, self.issuer.key().serialized_der()), message)
-    }
-
     /// Returns the proof that a holder of this authority's key lets the replicas run the reference command in `archive`.
     pub fn approve_task(&self, archive: &[u8]) -> blake3::Hash {
         blake3::keyed_hash(

@@ -38,8 +38,6 @@ pub struct NodeHealth {
     pub driver_phase: Option<DriverPhase>,
     /// Present while an archive is attached.
     pub archive: Option<ArchiveHealth>,
-    /// The value of the header `Pessimist-Revision` for a waiver, which then cannot end a later wait.
-    pub wait_revision: Option<String>,
 }
 
 impl NodeHealth {

@@ -10,8 +10,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{DecisionCursor, DecisionUpdate, SiteHealth};
 
-/// Carries an opaque proof of a commit in a replica's replies to a site, which sends the last one with each request.
-pub const COMMIT_HEADER: &str = "Pessimist-Commit";
 /// On a reply, asks the client to prefer the other nodes for a while.
 pub const AVOID_HEADER: &str = "Pessimist-Avoid";
 

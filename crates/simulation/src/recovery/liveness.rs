@@ -4,14 +4,13 @@
 
 use std::collections::HashSet;
 
-use pessimist_consensus::rules::ExclusionStage::{Blocking, Inactive, Stored};
 use stateright::{Model, Property};
 
 use super::state::{Node, State};
-use super::{Flaw, RecoveryModel, Step};
+use super::{RecoveryModel, Step};
 
 impl RecoveryModel {
-    pub(super) fn list_liveness_properties() -> [Property<Self>; 3] {
+    pub(super) fn list_liveness_properties() -> [Property<Self>; 2] {
         [
             Property::always("all nodes together can elect a leader", |model: &Self, state| model.can_recover(*state)),
             Property::always("every majority of ready nodes can elect a leader", |model: &Self, state| {
@@ -19,28 +18,11 @@ impl RecoveryModel {
                     (0..1u8 << model.node_count).filter(|set| model.is_majority(set.count_ones() as _));
                 majorities.all(|set| {
                     let is_member = |node: usize| set & 1 << node != 0;
-                    (0..model.node_count as usize).any(|node| is_member(node) && !model.is_ready(state, node))
+                    (0..model.node_count as usize).any(|node| is_member(node) && !is_ready(state, node))
                         || model.can_recover(stop_other_nodes(state, is_member))
                 })
             }),
-            Property::always("the nodes that stored an exclusion can elect a leader", |model: &Self, state: &State| {
-                model.excluded_count == 0
-                    || state.nodes.iter().any(|node| node.partner.is_some() && node.get_stage() != Stored)
-                    || model.can_recover(stop_other_nodes(state, |node| state.nodes[node].partner.is_some()))
-            }),
         ]
-    }
-
-    /// A node stays ready through a crash of its process.
-    fn is_ready(&self, state: &State, node: usize) -> bool {
-        let own = &state.nodes[node];
-        let mut stages = state.nodes.iter().filter_map(|node| node.partner).map(|partner| partner.stage);
-        let is_admitted = if self.has_flaw(Flaw::EarlyReadiness) {
-            stages.any(|stage| stage == Inactive)
-        } else {
-            stages.all(|stage| stage == Inactive)
-        };
-        (own.recovery.is_none() || own.has_only_crashed) && (own.partner.is_some() || is_admitted)
     }
 
     fn can_recover(&self, mut start: State) -> bool {
@@ -52,16 +34,11 @@ impl RecoveryModel {
                 return true;
             }
             for node in self.iterate_running_nodes(&state) {
-                self.add_exclusion_steps(&state, node, &mut steps);
                 self.add_recovery_steps(&state, node, &mut steps);
             }
-            let is_fault_free = |step: &Step| match *step {
-                Step::RestartIntact { .. } | Step::SetStage { stage: Blocking, .. } => false,
-                // A barrier needs a leader, which is what the search looks for.
-                Step::ReceiveBarrier { .. } => false,
-                _ => true,
-            };
-            let successors = steps.drain(..).filter(is_fault_free).filter_map(|step| self.next_state(&state, step));
+            // A barrier needs a leader, which is what the search looks for.
+            let needs_no_leader = |step: &Step| !matches!(step, Step::ReceiveBarrier { .. });
+            let successors = steps.drain(..).filter(needs_no_leader).filter_map(|step| self.next_state(&state, step));
             pending.extend(successors.filter(|successor| visited.insert(*successor)));
         }
         false
@@ -72,17 +49,17 @@ impl RecoveryModel {
     }
 
     fn has_electable_node(&self, state: &State) -> bool {
-        let blocks_node = |own: &Node, other: &Node| own.get_stage() != Inactive && other.partner.is_none();
         self.iterate_running_nodes(state).any(|node| {
             let candidate = &state.nodes[node];
-            let grants_vote = |voter: &usize| {
-                self.may_vote(state, *voter, candidate.log)
-                    && !blocks_node(candidate, &state.nodes[*voter])
-                    && !blocks_node(&state.nodes[*voter], candidate)
-            };
+            let grants_vote = |voter: &usize| self.may_vote(state, *voter, candidate.log);
             grants_vote(&node) && self.is_majority(self.iterate_running_nodes(state).filter(grants_vote).count())
         })
     }
+}
+
+/// A node stays ready through a crash of its process.
+fn is_ready(state: &State, node: usize) -> bool {
+    state.nodes[node].recovery.is_none() || state.nodes[node].has_only_crashed
 }
 
 fn stop_other_nodes(state: &State, is_running: impl Fn(usize) -> bool) -> State {

@@ -5,25 +5,22 @@
 //! when it is sent, so it outlives the rollback of its sender. The numbers of campaigns and entries are bounded.
 //!
 //! Snapshots are not modelled, and [`membership`] has its own model. A node that would rejoin under a new ID resumes under
-//! its old one here, which gives it more influence. Outside an exclusion, a power loss without a rollback only restricts
-//! a node, so it is left out too.
+//! its old one here, which gives it more influence. A power loss without a rollback only restricts a node,
+//! so it is optional.
 
+pub mod archive;
 pub mod chain;
-mod exclusion;
 mod liveness;
 pub mod membership;
-pub mod stages;
 mod state;
 
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use pessimist_consensus::rules::{self, Barrier, BarrierDecision, ExclusionStage, Fence, Report};
+use pessimist_consensus::rules::{self, Barrier, BarrierDecision, Fence, Report};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use state::{
-    Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, MAX_RECOVERIES, Partner, Recovery, State,
-};
+use state::{Ballot, Campaign, Log, LogId, MAX_CAMPAIGNS, MAX_ENTRIES, MAX_NODES, MAX_RECOVERIES, Recovery, State};
 
 /// A weakened rule. Each one must lead to a violation, which shows that the rule is needed and that the model can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -44,28 +41,14 @@ pub enum Flaw {
     EarlyFenceEnd,
     /// A majority may be rolled back at once.
     MajorityRollback,
-    /// A node omits the minority although its partners have not stored the exclusion.
-    OneSidedExclusion,
-    /// A node stores the exclusion before its vote and log cover its partners'.
-    UncoveredExclusion,
-    /// A node readmits the minority without asking its partners.
-    EarlyReadmission,
-    /// A restarted node readmits the minority although a partner reports an exclusion.
-    ForgottenExclusion,
-    /// A stored exclusion survives a fence from a barrier.
-    KeptExclusion,
     /// A node trusts a disk that holds all that a running leader has, although the other voters are silent.
     LeaderVouching,
     /// The runtime record is updated after the acknowledgement, and so matches a disk without the last entry.
     LateRecord,
     /// The runtime record lacks the fence.
     RecordWithoutFence,
-    /// The runtime record lacks the stages of an exclusion that are not on the disk.
-    RecordWithoutExclusion,
     /// A crash of the process needs a recovery. This and the following flaws violate only liveness.
     NoRecord,
-    /// An excluded node is ready as soon as one voter has readmitted it.
-    EarlyReadiness,
     /// A fenced node does not poll again.
     NoFenceRefresh,
 }
@@ -79,12 +62,12 @@ pub struct RecoveryModel {
     pub campaign_limit: u8,
     #[arg(long = "entries", value_parser = clap::value_parser!(u8).range(1..=MAX_ENTRIES as i64))]
     pub log_limit: u8,
-    /// The size of a minority that the others may exclude.
-    #[arg(long = "excluded", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=MAX_NODES as i64 / 2))]
-    pub excluded_count: u8,
     /// Also model crashes of a process, which keep its runtime record.
     #[arg(long = "crashes")]
     pub has_crashes: bool,
+    /// Also model power losses without a rollback.
+    #[arg(long = "reboots")]
+    pub has_reboots: bool,
     /// Also check that the running nodes can elect a leader.
     #[arg(long = "liveness")]
     pub checks_liveness: bool,
@@ -102,7 +85,7 @@ pub enum Step {
     GrantVote { node: usize, campaign: usize },
     Append { node: usize, campaign: usize },
     Replicate { node: usize, campaign: usize, length: u8 },
-    Restart { node: usize, vote: Ballot, log: Log, stage: ExclusionStage },
+    Restart { node: usize, vote: Ballot, log: Log },
     FinishFirstPoll { node: usize },
     AnswerSecondPoll { node: usize, peer: usize },
     FinishSecondPoll { node: usize },
@@ -111,7 +94,6 @@ pub enum Step {
     RestartIntact { node: usize },
     CrashProcess { node: usize },
     TrustDisk { node: usize },
-    SetStage { node: usize, stage: ExclusionStage },
 }
 
 #[derive(Debug)]
@@ -134,10 +116,6 @@ where
 }
 
 impl RecoveryModel {
-    fn get_partner_count(&self) -> usize {
-        if self.excluded_count == 0 { 0 } else { usize::from(self.node_count - self.excluded_count) }
-    }
-
     fn has_flaw(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
@@ -177,13 +155,12 @@ impl RecoveryModel {
             }
         }
         for (index, campaign) in iterate_campaigns().filter(|(_, campaign)| campaign.ballot >= own.vote) {
-            let Some(max_length) = Self::find_deliverable_length(state, node, index) else { continue };
             if campaign.is_running && own.is_owner[index] {
                 if campaign.has_won && own.log.length < self.log_limit {
                     steps.push(Step::Append { node, campaign: index });
                 }
             } else if campaign.has_won && !own.is_owner[index] {
-                steps.extend((0..=max_length).map(|length| Step::Replicate { node, campaign: index, length }));
+                steps.extend((0..=campaign.log.length).map(|length| Step::Replicate { node, campaign: index, length }));
             } else if campaign.is_running && self.may_vote(state, node, campaign.log) {
                 steps.push(Step::GrantVote { node, campaign: index });
             }
@@ -194,6 +171,9 @@ impl RecoveryModel {
         let own = &state.nodes[node];
         if self.has_crashes && state.get_fence_log_id(node).is_some() && self.may_start_recovery(state) {
             steps.push(Step::CrashProcess { node });
+        }
+        if self.has_reboots && own.recovery.is_none() && self.may_start_recovery(state) {
+            steps.push(Step::RestartIntact { node });
         }
         let is_behind = |other: &&state::Node| other.recovery.is_some() && !other.is_intact;
         let behind_count = state.nodes.iter().filter(is_behind).count() + usize::from(!is_behind(&own));
@@ -210,10 +190,7 @@ impl RecoveryModel {
         logs.dedup();
         for log in logs.into_iter().filter(|log| state.get_last_log_id(*log) <= state.get_last_log_id(own.log)) {
             let lowest_vote = state.get_last_log_id(log).0.max(1 - u8::from(own.is_owner[0]));
-            let stored = own.partner.map(|_| ExclusionStage::Stored);
-            for stage in stored.into_iter().chain([ExclusionStage::Inactive]) {
-                steps.extend((lowest_vote..=own.vote).map(|vote| Step::Restart { node, vote, log, stage }));
-            }
+            steps.extend((lowest_vote..=own.vote).map(|vote| Step::Restart { node, vote, log }));
         }
     }
 
@@ -228,9 +205,6 @@ impl RecoveryModel {
                         .any(|(_, leader)| leader.is_running && (leader.ballot, leader.log) == (own.vote, own.log))
                 {
                     steps.push(Step::TrustDisk { node });
-                }
-                if !self.may_accept_barrier(own) {
-                    return;
                 }
                 for (campaign, leader) in iterate_leaders().filter(|(index, _)| !state.nodes[node].is_owner[*index]) {
                     let first_length = if self.has_flaw(Flaw::OldBarrier) { 1 } else { log_lengths[campaign] + 1 };
@@ -272,22 +246,15 @@ impl RecoveryModel {
     fn start_campaign(state: &mut State, node: usize, has_won: bool) {
         let index = state.campaign_count as usize;
         let own = &mut state.nodes[node];
-        state.campaigns[index] = Campaign {
-            ballot: own.vote,
-            log: own.log,
-            committed_length: 0,
-            has_won,
-            is_running: true,
-            sent_length: None,
-        };
+        state.campaigns[index] =
+            Campaign { ballot: own.vote, log: own.log, committed_length: 0, has_won, is_running: true };
         state.campaign_count += 1;
         own.is_owner[index] = true;
         own.has_granted[index] = true;
     }
 
-    fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log, stage: ExclusionStage) {
+    fn restart_node(&self, state: &mut State, node: usize, vote: Ballot, log: Log) {
         state.stop_campaigns(node);
-        state.nodes[node].set_stage(stage);
         (state.nodes[node].is_intact, state.nodes[node].has_only_crashed) = (false, false);
         (state.nodes[node].vote, state.nodes[node].log) = (vote, log);
         state.set_recovery(node, Some(state.create_restarted_recovery()));
@@ -306,7 +273,7 @@ impl RecoveryModel {
 
     fn restart_intact_node(&self, state: &mut State, node: usize) {
         let own = state.nodes[node];
-        self.restart_node(state, node, own.vote, own.log, own.get_stored_stage());
+        self.restart_node(state, node, own.vote, own.log);
         state.nodes[node].is_intact = true;
     }
 
@@ -317,7 +284,6 @@ impl RecoveryModel {
         match self.flaw {
             Some(Flaw::LateRecord) => state.nodes[node].log = own.log.get_prefix(own.log.length.saturating_sub(1)),
             Some(Flaw::RecordWithoutFence) if own.recovery.is_some() => state.set_recovery(node, None),
-            Some(Flaw::RecordWithoutExclusion) => state.nodes[node].set_stage(own.get_stored_stage()),
             Some(Flaw::NoRecord) if own.recovery.is_none() => {
                 self.restart_intact_node(state, node);
                 state.nodes[node].has_only_crashed = true;
@@ -327,13 +293,9 @@ impl RecoveryModel {
     }
 
     fn may_answer(&self, state: &State, recovery_index: usize, peer: usize) -> bool {
-        let poller = state.nodes.iter().position(|node| node.recovery == Some(recovery_index as u8));
-        let omits_minority =
-            matches!(state.recoveries[recovery_index], Some(Recovery::Polling { omits_minority: true, .. }));
         !state.nodes[peer].has_reported[recovery_index]
             && !state.nodes[peer].is_stopped
             && (state.nodes[peer].recovery.is_none() || !self.has_flaw(Flaw::MajorityPoll))
-            && self.has_countable_stage(state, poller.expect("a recovery has a node"), peer, omits_minority)
     }
 
     /// Only the running maximum of the answers is kept, which merges states that differ in who reported what.
@@ -354,8 +316,6 @@ impl RecoveryModel {
     /// Takes every step that only counts replies, ends a fence or answers a poll without raising it.
     /// Taking them early allows more, never less.
     fn settle_state(&self, state: &mut State) {
-        self.read_partners(state);
-        Self::send_to_minority(state);
         let nodes = &mut state.nodes[..self.node_count as usize];
         for (index, campaign) in state.campaigns.iter_mut().enumerate() {
             if campaign.is_running {
@@ -370,7 +330,7 @@ impl RecoveryModel {
                 }
             }
             if !campaign.is_running && !campaign.has_won {
-                (campaign.log, campaign.sent_length) = (Log::default(), None);
+                campaign.log = Log::default();
             }
             // Forgetting replies that can no longer matter merges equivalent states.
             for node in nodes.iter_mut() {
@@ -392,18 +352,14 @@ impl RecoveryModel {
             }
         }
         for (index, recovery) in state.recoveries.into_iter().enumerate() {
-            let Some(Recovery::Polling { highest, omits_minority, .. }) = recovery else { continue };
+            let Some(Recovery::Polling { highest, .. }) = recovery else { continue };
             for peer in 0..self.node_count as usize {
                 let is_answered =
                     self.may_answer(state, index, peer) && Self::add_answer(state, highest, peer) == highest;
-                state.nodes[peer].has_reported[index] |=
-                    is_answered || omits_minority && state.nodes[peer].partner.is_none();
+                state.nodes[peer].has_reported[index] |= is_answered;
             }
         }
         state.sort_recoveries();
-        if self.get_partner_count() > 2 {
-            state.sort_partners();
-        }
         state.nodes[..self.node_count as usize].sort_unstable();
     }
 }
@@ -414,20 +370,11 @@ impl Model for RecoveryModel {
 
     /// One node leads under ballot 1. Entries that every node holds are left out of the logs.
     fn init_states(&self) -> Vec<State> {
-        let partner_count = self.get_partner_count() as u8;
-        let create_state = |leader| {
-            let mut state = State::default();
-            for (index, node) in (0..self.node_count).zip(&mut state.nodes) {
-                node.vote = 1;
-                // A node with one partner need not tell it from others, and equal indexes keep the two symmetric.
-                let partner_index = if partner_count == 2 { 0 } else { index };
-                node.partner = (index < partner_count).then(|| Partner { index: partner_index, ..Partner::default() });
-            }
-            Self::start_campaign(&mut state, leader, true);
-            self.settle_state(&mut state);
-            state
-        };
-        vec![create_state(0), create_state(self.node_count as usize - 1)]
+        let mut state = State::default();
+        state.nodes[..self.node_count as usize].iter_mut().for_each(|node| node.vote = 1);
+        Self::start_campaign(&mut state, 0, true);
+        self.settle_state(&mut state);
+        vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -440,7 +387,6 @@ impl Model for RecoveryModel {
             }
             self.add_restart_steps(state, node, steps);
             self.add_recovery_steps(state, node, steps);
-            self.add_exclusion_steps(state, node, steps);
         }
     }
 
@@ -471,26 +417,20 @@ impl Model for RecoveryModel {
                 }
                 own.acknowledged_length[campaign] = own.acknowledged_length[campaign].max(length);
             }
-            Step::Restart { node, vote, log, stage } => self.restart_node(&mut state, node, vote, log, stage),
+            Step::Restart { node, vote, log } => self.restart_node(&mut state, node, vote, log),
             Step::RestartIntact { node } => self.restart_intact_node(&mut state, node),
             Step::CrashProcess { node } => self.crash_process(&mut state, node),
-            Step::SetStage { node, stage } => state.nodes[node].set_stage(stage),
             Step::FinishFirstPoll { node } => state.set_recovery(
                 node,
-                Some(Recovery::Polling {
-                    highest: Fence::default(),
-                    fence_log_id: previous.get_fence_log_id(node),
-                    omits_minority: previous.nodes[node].get_stage() == ExclusionStage::Stored,
-                }),
+                Some(Recovery::Polling { highest: Fence::default(), fence_log_id: previous.get_fence_log_id(node) }),
             ),
             Step::AnswerSecondPoll { node, peer } => {
-                let Some(Recovery::Polling { highest, fence_log_id, omits_minority }) = previous.get_recovery(node)
-                else {
+                let Some(Recovery::Polling { highest, fence_log_id }) = previous.get_recovery(node) else {
                     return None;
                 };
                 let highest = Self::add_answer(previous, highest, peer);
                 state.recoveries[previous.nodes[node].recovery? as usize] =
-                    Some(Recovery::Polling { highest, fence_log_id, omits_minority });
+                    Some(Recovery::Polling { highest, fence_log_id });
             }
             Step::FinishSecondPoll { node } => {
                 let Some(Recovery::Polling { highest, fence_log_id, .. }) = previous.get_recovery(node) else {

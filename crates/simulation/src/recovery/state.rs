@@ -2,13 +2,12 @@
 
 use std::cmp::Reverse;
 
-use pessimist_consensus::rules::{ExclusionStage, Fence};
+use pessimist_consensus::rules::Fence;
 
 pub const MAX_NODES: usize = 5;
 pub const MAX_CAMPAIGNS: usize = 4;
 pub const MAX_ENTRIES: usize = 4;
 pub const MAX_RECOVERIES: usize = 3;
-pub const MAX_PARTNERS: usize = 4;
 
 /// Stands for openraft's totally ordered (term, candidate).
 pub type Ballot = u8;
@@ -52,8 +51,6 @@ pub struct Campaign {
     pub has_won: bool,
     /// False once the owner has restarted or accepted a higher ballot.
     pub is_running: bool,
-    /// How much of the log the owner has sent to the minority. `None` if it has not even sent a vote request.
-    pub sent_length: Option<u8>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,33 +71,6 @@ pub struct Node {
     pub has_only_crashed: bool,
     /// The node takes no step and answers nobody. Only the liveness check sets this.
     pub is_stopped: bool,
-    /// `None` for a node of the minority, and for all nodes if exclusions are not modelled.
-    pub partner: Option<Partner>,
-}
-
-/// A node of the majority that may exclude the others.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Partner {
-    pub index: u8,
-    pub stage: ExclusionStage,
-    /// By partner, its vote and last log ID in a report that lets this node leave its stage.
-    pub reports: [Option<(Ballot, LogId)>; MAX_PARTNERS],
-}
-
-impl Node {
-    pub fn get_stage(&self) -> ExclusionStage {
-        self.partner.unwrap_or_default().stage
-    }
-
-    pub fn get_stored_stage(&self) -> ExclusionStage {
-        Some(self.get_stage()).filter(|stage| *stage == ExclusionStage::Stored).unwrap_or_default()
-    }
-
-    pub fn set_stage(&mut self, stage: ExclusionStage) {
-        if let Some(partner) = &mut self.partner {
-            (partner.stage, partner.reports) = (stage, Default::default());
-        }
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -114,7 +84,6 @@ pub enum Recovery {
     Polling {
         highest: Fence<Ballot, LogId>,
         fence_log_id: Option<LogId>,
-        omits_minority: bool,
     },
     Fenced {
         last_log_id: LogId,
@@ -177,34 +146,12 @@ impl State {
         let mut order: [usize; MAX_RECOVERIES] = std::array::from_fn(|index| index);
         order.sort_unstable_by_key(|&index| {
             let node = self.nodes.iter().find(|node| node.recovery == Some(index as u8));
-            Reverse(node.map(|node| (node.partner, node.is_intact, node.is_owner, node.vote, node.log)))
+            Reverse(node.map(|node| (node.is_intact, node.is_owner, node.vote, node.log)))
         });
         self.recoveries = order.map(|index| self.recoveries[index]);
         for node in &mut self.nodes {
             node.has_reported = order.map(|index| node.has_reported[index]);
             node.recovery = order.iter().position(|&index| node.recovery == Some(index as u8)).map(|index| index as u8);
-        }
-    }
-
-    /// Numbers the partners by their states, so that their identities do not distinguish states.
-    pub fn sort_partners(&mut self) {
-        let mut nodes = self.nodes;
-        nodes.sort_by_cached_key(|node| {
-            let partner = node.partner.map(|mut partner| {
-                partner.reports.sort_unstable();
-                Partner { index: 0, ..partner }
-            });
-            let index = node.partner.map_or(0, |partner| partner.index as usize);
-            let mut readers =
-                self.nodes.map(|reader| reader.partner.map(|reader| (reader.stage, reader.reports[index])));
-            readers.sort_unstable();
-            (Node { partner, ..*node }, readers)
-        });
-        let order: Vec<_> = nodes.iter().filter_map(|node| Some(node.partner?.index)).collect();
-        for partner in self.nodes.iter_mut().filter_map(|node| node.partner.as_mut()) {
-            partner.index =
-                order.iter().position(|index| *index == partner.index).expect("order has every partner") as u8;
-            partner.reports = std::array::from_fn(|index| partner.reports[*order.get(index)? as usize]);
         }
     }
 

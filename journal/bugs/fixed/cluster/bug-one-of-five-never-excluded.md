@@ -8,6 +8,6 @@ Case: `five-replicas-one-dead-stall`. **Found by** a tester of release 0.2.0.
 
 **Fix.** Already fixed in 0.3.0: restarted processes continue with any majority, and one of five is excluded. The case passes,
 also with the runtime records deleted as in a reboot and `exclusion_delay_seconds = 20`. A reboot before the exclusion [still
-waits](../../open/bug-majority-waits-after-reboot.md).
+waits](bug-majority-waits-after-reboot.md).
 
 **Tests.** `any_majority_of_restarted_processes_commits`, `exclusion_of_one_of_five_needs_exactly_its_releases`.

@@ -1,4 +1,4 @@
-"""Scenarios in which the largest minority is silent, with or without its exclusion."""
+"""Scenarios in which the largest minority is silent."""
 
 import asyncio
 import signal
@@ -9,12 +9,12 @@ from .processes import Replica
 from .relay import list_all_flows
 from .scenarios import Scenario, kill_processes, list_names, lose_recent_data, start_processes
 
-EXCLUSION_DELAY_SECONDS = 20
-SILENCE_SECONDS = 30
+# Outlasts the timeouts after which a replica counts as silent or isolated.
+MAX_SILENCE_SECONDS = 6
 
 
 async def silence_minority(
-    injector: Injector, state: str, seconds: float = SILENCE_SECONDS
+    injector: Injector, state: str, seconds: float | None = None
 ) -> tuple[list[Replica], list[Replica]]:
     """Returns the silent replicas and the others. `state` is `dead`, `paused` or `cut off`."""
     await injector.wait_for_repair()
@@ -27,12 +27,12 @@ async def silence_minority(
             replica.send_signal(signal.SIGSTOP)
     else:
         kill_processes(silent)
-    await asyncio.sleep(seconds)
+    await asyncio.sleep(injector.random.uniform(0, MAX_SILENCE_SECONDS) if seconds is None else seconds)
     return silent, others
 
 
 async def restart_beside_silent_replica(injector: Injector) -> None:
-    """One of the others restarts, and then all of them. Rounds must resume each time."""
+    """One of the others restarts, and then all of them. Rounds must resume each time, given an archive."""
     state = injector.random.choice(["dead", "paused", "cut off"])
     silent, others = await silence_minority(injector, state)
     await injector.begin_fault(list_names(others))
@@ -50,8 +50,8 @@ def end_silence(injector: Injector, silent: list[Replica], state: str) -> None:
         replica.send_signal(signal.SIGCONT)
 
 
-async def roll_back_to_ended_exclusion(injector: Injector) -> None:
-    """f disks return to an exclusion of the replicas that were readmitted, and that now hold the only recent copies."""
+async def roll_back_to_ended_silence(injector: Injector) -> None:
+    """f disks return to a silence of the replicas that have returned, and that now hold the only recent copies."""
     readmitted, (outdated, *damaged) = await silence_minority(injector, "dead")
     for replica in damaged:
         await replica.take_snapshot()
@@ -65,7 +65,7 @@ async def roll_back_to_ended_exclusion(injector: Injector) -> None:
 
 
 async def crash_beside_silent_replica(injector: Injector) -> None:
-    """Without an exclusion, one of the other processes crashes, and then all of them. Rounds must resume each time."""
+    """One of the other processes crashes, and then all of them. Rounds must resume each time."""
     state = injector.random.choice(["dead", "paused", "cut off"])
     silent, others = await silence_minority(injector, state, seconds=0)
     await injector.begin_fault(list_names(others))
@@ -78,9 +78,9 @@ async def crash_beside_silent_replica(injector: Injector) -> None:
 
 
 async def kill_after_readmission(injector: Injector) -> None:
-    """A minority returns just as its exclusion begins. Once it is ready, another one dies."""
+    """A silent minority returns. Once it is ready, another one dies."""
     state = injector.random.choice(["dead", "paused", "cut off"])
-    silent, others = await silence_minority(injector, state, EXCLUSION_DELAY_SECONDS + injector.random.uniform(-0.5, 1))
+    silent, others = await silence_minority(injector, state)
     end_silence(injector, silent, state)
     async with injector.expect_completion("liveness", "the readmission"):
         await injector.workload.wait_until_ready()
@@ -96,6 +96,6 @@ async def kill_after_readmission(injector: Injector) -> None:
 SILENCE_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario for scenario in (crash_beside_silent_replica, kill_after_readmission)
 }
-EXCLUSION_SCENARIOS: dict[str, Scenario] = {
-    scenario.__name__: scenario for scenario in (restart_beside_silent_replica, roll_back_to_ended_exclusion)
+REBOOT_SCENARIOS: dict[str, Scenario] = {
+    scenario.__name__: scenario for scenario in (restart_beside_silent_replica, roll_back_to_ended_silence)
 }
