@@ -366,6 +366,10 @@ def end_lease_before_rollback(events):
     find_advice(events).update(is_unleased=True, time=0)
 
 
+def remove_policy_before_rollback(events):
+    find_advice(events).update(installed_hash=None, time=0)
+
+
 def release_untrained_version(events):
     for ledger in list_ledgers(events):
         ledger["releases"][0]["version"] = 0

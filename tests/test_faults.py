@@ -297,6 +297,7 @@ def test_checker_reports_an_undone_revocation(revocation_history, client):
         (planted_violations.decline_valid_row, "plant", "the fallback has setpoints"),
         (planted_violations.install_unreleased_version, "plant", "is not its last release"),
         (planted_violations.end_lease_of_last_release, "plant", "which nothing has undone"),
+        (planted_violations.remove_policy_before_rollback, "plant", "has no policy, although nothing has undone"),
         (planted_violations.end_lease_before_rollback, "plant", "which nothing has undone"),
         (planted_violations.release_untrained_version, "plant", "release 1 is untrained"),
         (planted_violations.roll_back_to_same_version, "operator", "gave version"),

@@ -32,7 +32,7 @@ def find_advice_errors(event: Json) -> Iterator[str]:
         yield f"the setpoint {force} is not from the installed policy, {policy}"
 
 
-def is_undone_by(reversal: Json, version_hash: str, releases: list[Json]) -> bool:
+def is_undone_by(reversal: Json, version_hash: str | None, releases: list[Json]) -> bool:
     """A withdrawal undoes every version, and a rollback those that were released after its target."""
     numbers = range((reversal["restored_release"] or reversal["release"]) + 1, reversal["release"])
     return reversal["is_withdrawal"] or any(
@@ -50,15 +50,22 @@ def find_installation_errors(
     hashes = [None if release["is_withdrawal"] else release["hash"] for release in releases]
     indices: dict[str, int] = {}
     for event in events:
-        site, start = event["site"], indices.get(event["site"], 0)
-        if event["installed_hash"] in hashes[start:]:
-            indices[site] = hashes.index(event["installed_hash"], start)
-            is_undone = any(
-                is_undone_by(release, event["installed_hash"], releases)
-                for release in releases[indices[site] + 1 :]
-                if request_times.get(release["release"], math.inf) < event["time"]
-            )
-            if event["is_unleased"] and not is_undone:
-                yield f"the lease of {site} omits {event['installed_hash']}, which nothing has undone"
+        site, installed_hash, start = event["site"], event["installed_hash"], indices.get(event["site"], 0)
+        requested = [release for release in releases if request_times.get(release["release"], math.inf) < event["time"]]
+        if installed_hash is None and not any(
+            release["is_withdrawal"] for release in releases[start:] if release in requested
+        ):
+            # After a rollback, the agent removes the undone policy before it has derived the restored one.
+            candidate_hashes = hashes[start:] if site not in indices else hashes[start : start + 1]
+            reversals = [release for release in releases[start + 1 :] if release in requested]
+            if not any(is_undone_by(release, item, releases) for release in reversals for item in candidate_hashes):
+                yield f"{site} has no policy, although nothing has undone its last release"
+        elif installed_hash in hashes[start:]:
+            indices[site] = hashes.index(installed_hash, start)
+            later_reversals = [release for release in releases[indices[site] + 1 :] if release in requested]
+            if event["is_unleased"] and not any(
+                is_undone_by(item, installed_hash, releases) for item in later_reversals
+            ):
+                yield f"the lease of {site} omits {installed_hash}, which nothing has undone"
         else:
-            yield f"{site} installed {event['installed_hash']}, which is not its last release or a later one"
+            yield f"{site} installed {installed_hash}, which is not its last release or a later one"
