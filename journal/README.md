@@ -131,7 +131,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
-- [one-step-episodes](bugs/open/bug-one-step-episodes.md): A log of one-step episodes could not train (partly open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [recovery-from-lagging-disk](bugs/open/bug-recovery-from-lagging-disk.md): A recovery from one disk ignores what only another has (partly open)
@@ -646,6 +645,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
+- [one-step-episodes](bugs/fixed/learner/bug-one-step-episodes.md): A log of one-step episodes could not train
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)

@@ -209,7 +209,7 @@ impl Effects {
         }
         let mut inputs = Matrix::from_vec(successors.len(), values.len() / successors.len(), values);
         let (_, scales) = standardize_columns(&mut outcomes);
-        let rows = &sample.list_linked_rows();
+        let rows = &sample.list_outcome_rows();
         let network =
             Regression { inputs: &inputs, targets: &outcomes, rows, width: 64, step_count: 5000, autocorrelation: 0.0 }
                 .fit_network();

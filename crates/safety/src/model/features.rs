@@ -39,7 +39,8 @@ impl LagFilter {
     pub fn new(sample: &Sample, function_count: usize, offsets: &Matrix, action: usize, is_usable: bool) -> Self {
         let offsets = &copy_column(offsets, action);
         let correlate_lag = |lag: usize| compute_robust_correlation(&offsets[lag..], &offsets[..offsets.len() - lag]);
-        let autocorrelation = correlate_lag(1);
+        // A single step is its own steady state.
+        let autocorrelation = if sample.has_only_single_steps() { 1.0 } else { correlate_lag(1) };
         let rates = LAG_FRACTIONS.map(|fraction| (1.0 + fraction * sample.horizon).recip());
         Self {
             function_count,

@@ -103,8 +103,16 @@ impl Sample {
         !self.log.constraints.is_empty() && !self.has_unmeasured_constraint()
     }
 
+    /// Returns whether every row is an episode, so that its reward shows the whole effect of its action. A constraint's
+    /// response would need the next row.
+    pub fn has_only_single_steps(&self) -> bool {
+        self.task.constraints.is_empty()
+            && self.log.segments.len() == self.log.count_rows()
+            && self.log.segments.iter().all(|segment| segment.is_terminal)
+    }
+
     pub fn count_block_steps(&self) -> usize {
-        (self.horizon / 12.0).round() as usize
+        if self.has_only_single_steps() { 1 } else { (self.horizon / 12.0).round() as usize }
     }
 
     /// Returns today's cost per step, of which gains are given as fractions.
@@ -151,9 +159,18 @@ impl Sample {
         self.log.segments.iter().flat_map(|segment| segment.start_row..segment.end_row - 1).collect()
     }
 
-    /// Returns the rows in which, and after which, the own controller acted.
+    /// Returns the rows whose outcomes are known.
+    pub fn list_outcome_rows(&self) -> Vec<usize> {
+        if self.has_only_single_steps() { (0..self.log.count_rows()).collect() } else { self.list_linked_rows() }
+    }
+
+    /// Returns those in which the own controller acted, as it did in any successor.
     pub fn list_own_rows(&self) -> Vec<usize> {
-        self.list_linked_rows().into_iter().filter(|&row| self.is_own_row[row] && self.is_own_row[row + 1]).collect()
+        let step = usize::from(!self.has_only_single_steps());
+        self.list_outcome_rows()
+            .into_iter()
+            .filter(|&row| self.is_own_row[row] && self.is_own_row[row + step])
+            .collect()
     }
 
     /// Returns at most `count` rows. A multiplicative sequence, because a fixed stride can alias with the daily cycle.

@@ -102,8 +102,9 @@ fn split_into_episodes(log: &Log) -> Log {
 }
 
 #[test]
-fn one_step_episodes_give_a_model_that_vetoes() {
-    let (log, mut task) = (split_into_episodes(&Plant::default().simulate_log()), TASK.clone());
+fn one_step_episodes_with_a_constraint_give_a_model_that_vetoes() {
+    let (mut task, log) = add_constraint(Plant::default().simulate_log(), |observation| observation[1], 0.0);
+    let log = split_into_episodes(&log);
     for role in [task.observations[1].role, None] {
         task.observations[1].role = role;
         let verdict = derive_policy(&SiteModel::from_log(&task, &log).unwrap(), -2.0).verdict;
@@ -211,15 +212,18 @@ fn control_returns_where_a_sensor_saturates_unless_constraints_guard_the_plant()
     }
 }
 
-/// See `journal/bugs/open/bug-one-step-episodes.md`.
 #[test]
-#[should_panic(expected = "in the same episode")]
 fn one_step_episodes_with_a_clear_gain_are_not_vetoed() {
     let mut log = Plant::default().simulate_log();
     log.actions.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
     log.rewards = log.actions.iter().map(|supply| -COST_PER_KELVIN * supply).collect();
-    let verdict = derive_policy(&SiteModel::from_log(&TASK, &split_into_episodes(&log)).unwrap(), -2.0).verdict;
-    assert_ne!(verdict.kind, VerdictKind::Vetoed, "{}", verdict.reason);
+    let policy = derive_policy(&SiteModel::from_log(&TASK, &split_into_episodes(&log)).unwrap(), -2.0);
+    assert!(policy.verdict.is_adopted(), "{:?}", policy.verdict);
+    let (actions, _) = policy.compute_actions(&Matrix::from_slice(log.count_rows(), 5, &log.observations));
+    let saving: f32 = log.actions.iter().zip(actions.as_slice()).map(|(logged, action)| logged - action).sum();
+    let gain = f64::from(COST_PER_KELVIN * saving) / log.count_rows() as f64;
+    let estimate = policy.verdict.estimated_gain.unwrap();
+    assert!((estimate.lower..estimate.upper).contains(&gain), "the gain is {gain}, estimated as {estimate:?}");
 }
 
 /// See `journal/bugs/open/bug-policy-file-overrides-operator.md`.
