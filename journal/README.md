@@ -128,7 +128,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [many-series-slow-the-journal](bugs/open/bug-many-series-slow-the-journal.md): Live advice for many series is eight times slower (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
@@ -562,6 +561,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [live-wide-rows-not-held](bugs/fixed/supervisor/bug-live-wide-rows-not-held.md): `hold_seconds` did not hold wide live rows
 - [low-price-widens-loss-budget](bugs/fixed/supervisor/bug-low-price-widens-loss-budget.md): A price far below the log's widened the loss budget
 - [many-series-save-per-row](bugs/fixed/supervisor/bug-many-series-save-per-row.md): Every series' step stored the state of all series
+- [many-series-slow-the-journal](bugs/fixed/supervisor/bug-many-series-slow-the-journal.md): Live advice for many series was eight times slower
 - [minute-feed-invalidates-meter](bugs/fixed/supervisor/bug-minute-feed-invalidates-meter.md): A one-minute feed with a meter that is read once a step had no reward
 - [missed-withdrawal-keeps-trust-region](bugs/fixed/supervisor/bug-missed-withdrawal-keeps-trust-region.md): A missed withdrawal kept the trust region
 - [missing-reading-spends-violation-budget](bugs/fixed/supervisor/bug-missing-reading-spends-violation-budget.md): Blank readings spent the violation budget

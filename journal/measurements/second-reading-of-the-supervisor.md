@@ -48,3 +48,8 @@ The other tests of resent, revised and piped rows became the property test in `j
 and read-only or copied directories now pass with their bounds.
 
 Only the names were read in `test_clearance.py`, `test_site_lease.py` and `policy_store/tests.rs`. The deleted inline tests of `crates/site`, and the benchmarks, were not read.
+
+## Restored since
+
+The checks of revoked advice, of the saves for many series, of ignored advice with a constraint, and of a loss under wrong timestamps run again. The last three are
+rewritten for the journal, and no second reader has seen them.

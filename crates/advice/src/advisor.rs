@@ -366,6 +366,10 @@ impl Advisor {
         }
         let accounts = &self.state.series[&row.series];
         let (microseconds, has_clear_saving) = (row.timestamp.as_microsecond(), accounts.loss.has_clear_saving());
+        // While no advice reaches the plant, a block is no trial of the policy.
+        if accounts.revoked_step_count > 2 * self.settings.settling_step_count {
+            return state.clone().record_row(&row.series, microseconds, 0, has_clear_saving);
+        }
         let is_changed = new_fallback_count > 0 || !state.has_block(&row.series, microseconds);
         let is_policy_block = state.record_row(&row.series, microseconds, new_fallback_count, has_clear_saving);
         if is_changed {

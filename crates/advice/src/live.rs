@@ -21,6 +21,8 @@ use crate::{AdvicePolicy, Advisor, Decision, SupervisorConfig, TrialConfig, Tria
 
 /// The monitors are stored this often while rows arrive faster than in real time.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+/// The monitors of all series are one file, so a current row pays for storing those of at most this many.
+const MAX_SERIES_PER_ROW: usize = 4;
 /// A lease can end while the policy file stays. Its check reads several files, which is too slow for each row.
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -52,6 +54,8 @@ pub struct LiveAdvisor {
     stored_trial: Option<TrialState>,
     /// It is `None` while the monitors must be stored at once.
     monitors_saved_at: Option<Instant>,
+    /// The current rows since then.
+    unsaved_row_count: usize,
     /// Admits one trial.
     trial_lock: Option<File>,
 }
@@ -79,6 +83,7 @@ impl LiveAdvisor {
             trial_version: Err(ErrorKind::Other),
             stored_trial: None,
             monitors_saved_at: None,
+            unsaved_row_count: 0,
             trial_lock: None,
         };
         reader.set_sensor_history(Monitors::load_file(policy_path).unwrap_or_default().sensor_history);
@@ -264,8 +269,10 @@ impl LiveAdvisor {
         let has_violation = events.iter().any(|event| matches!(event, Event::Violation { .. }));
         let is_synced =
             now.is_some() && (has_violation || events.iter().any(|event| matches!(event, Event::Advice(_))));
-        let is_current = now.is_some_and(|now| self.advisor.is_current(row, now));
-        if is_current || self.monitors_saved_at.is_none_or(|time| time.elapsed() > SAVE_INTERVAL) {
+        self.unsaved_row_count += usize::from(now.is_some_and(|now| self.advisor.is_current(row, now)));
+        if self.unsaved_row_count * MAX_SERIES_PER_ROW >= self.advisor.monitors.series.len()
+            || self.monitors_saved_at.is_none_or(|time| time.elapsed() > SAVE_INTERVAL)
+        {
             self.store_monitors()?;
         }
         self.store_trial()?;
@@ -275,7 +282,7 @@ impl LiveAdvisor {
     fn store_monitors(&mut self) -> anyhow::Result<()> {
         self.advisor.monitors.sensor_history = self.reader.get_sensor_history();
         self.advisor.monitors.save_file(&self.policy_path)?;
-        self.monitors_saved_at = Some(Instant::now());
+        (self.monitors_saved_at, self.unsaved_row_count) = (Some(Instant::now()), 0);
         Ok(())
     }
 

@@ -86,11 +86,12 @@ impl StepRecord {
         let step = SignedDuration::from_secs_f64(inputs.task.step_seconds);
         let pending_row = recorder.get_pending_row();
         let start = pending_row.map_or(Timestamp::UNIX_EPOCH, |row| row.timestamp);
-        let reason = pending_row.and_then(|row| row.cells.get(REASON_COLUMN)).map_or(INACTIVE_PREFIX, String::as_str);
+        let has_cell =
+            |column, expected| pending_row.and_then(|row| row.cells.get(column)).is_some_and(|cell| cell == expected);
         // The polls of the previous process are lost.
         let create_mean = |tag| {
             let mut mean = SetpointMean::new([start; 2], step, None);
-            mean.start_gap(mode == Mode::Control && !reason.starts_with(INACTIVE_PREFIX));
+            mean.start_gap(has_cell(ACTIVE_COLUMN, "1"));
             (tag, mean)
         };
         let tags = reader.list_tags();
@@ -101,7 +102,7 @@ impl StepRecord {
         let shared_tags = setpoint_tags.clone().filter(|tag| is_sensor(tag)).collect();
         let setpoint_means = setpoint_tags.map(create_mean).collect();
         let reward_tag = outcome_tags.filter(|tag| tag.is_reward).map(|tag| tag.tag.clone()).next();
-        let phase = if reason.is_empty() { Phase::Active } else { Phase::Inactive };
+        let phase = if has_cell(REASON_COLUMN, "") { Phase::Active } else { Phase::Inactive };
         let mut record = Self {
             recorder,
             mode,

@@ -101,6 +101,9 @@ pub(crate) struct Accounts {
     pub advice: Option<Advice>,
     /// 1 if the previous step got advice. It is `None` before the first advice.
     steps_since_advice: Option<usize>,
+    /// The steps since then whose advice was revoked.
+    #[serde(default)]
+    pub revoked_step_count: usize,
     /// Whether a stop has been charged to the latest advised step.
     has_stopped: bool,
     /// The steps, from the current one, in which the own controller must act, and the cause.
@@ -205,7 +208,7 @@ impl Accounts {
                 self.loss.convert_level(terms, step_index, conversion);
             }
             Event::Advice(advice) => self.has_stopped &= self.advice.replace(advice.clone()).is_some(),
-            Event::Revocation => self.advice = None,
+            Event::Revocation => self.revoked_step_count += usize::from(self.advice.take().is_some()),
         }
     }
 
@@ -231,7 +234,7 @@ impl Accounts {
         self.recorded_steps.limit_range_count(MAX_GAP_COUNT);
         self.steps_since_advice = self.steps_since_advice.map(|count| count + 1);
         if let Some(advice) = self.advice.take() {
-            self.steps_since_advice = Some(1);
+            (self.steps_since_advice, self.revoked_step_count) = (Some(1), 0);
             self.loss.add_expected_gain(terms, advice.expected_gain.into());
         }
         self.fallback_step_count = self.fallback_step_count.saturating_sub(1);

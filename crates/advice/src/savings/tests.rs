@@ -222,7 +222,7 @@ fn violations_under_the_policy_do_not_count_against_the_own_controller() {
     let ViolationChange { baseline_percent, policy_percent } = savings.violations.unwrap();
     assert!(baseline_percent == 0.0 && policy_percent > 10.0, "{savings:?}");
     let rates = &ViolationRates::measure_constraints(&trial.log, trial.load_assignments().as_ref())[0];
-    assert_eq!(rates.find_rise().unwrap().baseline_percent, 0.0);
+    assert_eq!((rates.find_rise().unwrap().baseline_percent, rates.block_percent), (0.0, Some(0.0)));
 
     let cases = [(0.03, 0.33), (0.0, 0.1), (0.6, 1.0), (5.0, 6.5)];
     assert_eq!(cases.map(|(baseline, recent)| is_violation_rise(baseline, recent)), [true, false, false, true]);

@@ -38,6 +38,8 @@ pub struct ViolationRates {
     /// Under the plant's own controller: outside the trial, and in its baseline blocks once they have settled. Without
     /// a trial the log does not show who acted, so these are the steps before the recent ones.
     pub baseline_percent: Option<f64>,
+    /// In those baseline blocks alone, which have the seasons of the policy's.
+    pub block_percent: Option<f64>,
     /// In the policy's blocks.
     pub policy_percent: Option<f64>,
     /// In the log's [`RecentPeriod`].
@@ -51,12 +53,13 @@ impl ViolationRates {
             segment.get_transition_rows().map(|row| (row, segment.series_index, log.timestamps[row]))
         });
         let recent_period = RecentPeriod::from_log(log);
-        let mut sums = vec![[WeightedSum::default(); 3]; log.constraints.len()];
+        let mut sums = vec![[WeightedSum::default(); 4]; log.constraints.len()];
         let mut add_step = |series_index, time: i64, find_violation: &dyn Fn(usize) -> Option<bool>| {
             let is_recent = recent_period.contains_time(time);
             let is_baseline = assignments.map_or(!is_recent, |trial| trial.is_settled(series_index, time));
             let assignment = assignments.and_then(|trial| trial.find_assignment(series_index, time));
-            let weights = [is_baseline, assignment.is_some_and(|block| block.is_policy), is_recent].map(f64::from);
+            let is_policy = assignment.is_some_and(|block| block.is_policy);
+            let weights = [is_baseline, is_baseline && assignment.is_some(), is_policy, is_recent].map(f64::from);
             for (index, sums) in sums.iter_mut().enumerate() {
                 let Some(is_violated) = find_violation(index) else { continue };
                 for (sum, weight) in sums.iter_mut().zip(weights) {
@@ -70,9 +73,15 @@ impl ViolationRates {
         for step in &log.omitted_steps {
             add_step(step.series_index, step.microseconds, &|index| step.is_violated[index]);
         }
-        let create_rates = |(constraint, sums): (&LoggedConstraint, [WeightedSum; 3])| {
-            let [baseline_percent, policy_percent, recent_percent] = sums.map(WeightedSum::compute_mean);
-            Self { constraint: constraint.name.clone(), baseline_percent, policy_percent, recent_percent }
+        let create_rates = |(constraint, sums): (&LoggedConstraint, [WeightedSum; 4])| {
+            let [baseline_percent, block_percent, policy_percent, recent_percent] = sums.map(WeightedSum::compute_mean);
+            Self {
+                constraint: constraint.name.clone(),
+                baseline_percent,
+                block_percent,
+                policy_percent,
+                recent_percent,
+            }
         };
         log.constraints.iter().zip(sums).map(create_rates).collect()
     }

@@ -424,3 +424,47 @@ fn a_held_setpoint_follows_an_operator_a_restart_and_a_veto() {
     fs::write(&path, encode_site_policy(110.0, VerdictKind::Vetoed, 2)).unwrap();
     assert_eq!(request_supply(240, 109.0), None);
 }
+
+#[test]
+fn a_trial_records_no_block_while_its_advice_cannot_be_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut advisor = open_advisor(&plant.reader, Some(&create_trial_config()), &path).unwrap();
+    let mut run_days = |day_count: usize, is_written: bool| {
+        plant.is_following = is_written;
+        plant.run_steps(day_count * STEPS_PER_DAY, |row| {
+            let decision = advisor.decide_row(row);
+            if decision.reason.is_none() && !is_written {
+                advisor.revoke_decision();
+            }
+            decision
+        });
+        advisor.save_state().unwrap();
+        (TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len(), read_advised_hours(&path))
+    };
+    let (initial_block_count, advised_hours) = run_days(6, true);
+    assert!(initial_block_count > 0 && advised_hours > 0.0);
+    let (block_count, later_hours) = run_days(3, false);
+    // The last written step's period is complete only once the next step has begun.
+    assert!((advised_hours..advised_hours + 0.1).contains(&later_hours), "{advised_hours} {later_hours}");
+    assert_eq!(run_days(6, false), (block_count, later_hours));
+    assert!(run_days(9, true).0 >= block_count + initial_block_count);
+}
+
+#[test]
+fn the_monitors_of_many_series_are_not_stored_for_each_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let (mut advisor, mut save_count) = (open_advisor(&plant.reader, None, &path).unwrap(), 0);
+    plant.run_steps(2, |row| {
+        save_count = 0;
+        let decide_series = |index: usize| {
+            let decision = advisor.decide_row_at(&Row { series: index.to_string(), ..row.clone() }, row.timestamp);
+            save_count += usize::from(fs::remove_file(path.with_extension("monitors.json")).is_ok());
+            decision
+        };
+        (0..40).map(decide_series).collect::<Vec<_>>().remove(0)
+    });
+    // A slow machine adds the saves that are due by time.
+    assert!((4..10).contains(&save_count), "{save_count}");
+}

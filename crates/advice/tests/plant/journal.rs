@@ -231,6 +231,27 @@ fn no_sequence_of_wrong_timestamps_gets_advice_that_is_not_charged() {
 }
 
 #[test]
+fn no_sequence_of_wrong_timestamps_refunds_a_loss() {
+    for seed in 0..6 {
+        let (mut plant, mut rng, mut shift) = (Plant::new(""), StdRng::seed_from_u64(seed), 0);
+        let mut advisor = plant.create_advisor(&encode_adopted_policy(), None);
+        plant.advice_cost = 0.6;
+        plant.run_steps(28 * STEPS_PER_DAY, |row| {
+            if rng.random_bool(0.002) {
+                shift = *[0, -4, -144, -1000, 200, 100_000].choose(&mut rng).unwrap();
+            }
+            if rng.random_bool(0.002) {
+                advisor.decide_row(&shift_row(row, rng.random_range(-2000..2000)));
+            }
+            advisor.decide_row(&shift_row(row, shift))
+        });
+        // Without the budgets, it is 8%.
+        let loss = -plant.true_saving / (28.0 * crate::supervisor::MEAN_DAILY_COST);
+        assert!(loss < 0.03, "seed {seed}: {loss}");
+    }
+}
+
+#[test]
 fn shadow_mode_makes_the_same_decisions_and_spends_nothing() {
     let [(expected, advised_hours), (decisions, shadow_hours)] = [false, true].map(|is_shadow| {
         let directory = tempfile::tempdir().unwrap();

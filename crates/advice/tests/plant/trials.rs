@@ -132,8 +132,8 @@ fn ignored_advice_does_not_drift_and_shows_no_saving() {
     assert!((-1.0..0.0).contains(&lower) && (0.0..1.0).contains(&upper), "{lower} {upper}");
 }
 
-#[test]
-fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region() {
+/// Returns the mean advised offset in the first and in the last ten of 40 days, at a plant that ignores advice.
+fn measure_ignored_offsets(task: &pessimist_task::Task) -> [f64; 2] {
     let (mut plant, mut rng) = (Plant::new(""), StdRng::seed_from_u64(3));
     let mut run_hours = |plant: &mut Plant, hour_count, decide_row: &mut dyn FnMut(&Row) -> Decision| {
         for _ in 0..hour_count {
@@ -142,11 +142,9 @@ fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region
         }
     };
     run_hours(&mut plant, 30 * 24, &mut |_| Decision::decline_row(1, None));
-    // With a constraint, its limit would give a wide region from the start.
-    let task = pessimist_task::Task { constraints: Vec::new(), ..TASK.clone() };
-    plant.use_task(&task);
-    let mut advisor = Advisor::new(&task, &plant.reader, Some(&create_trial_config())).unwrap();
-    advisor.set_policy(fit_constant_policy(&task, &plant.import_task_log(&task), 40.0));
+    plant.use_task(task);
+    let mut advisor = Advisor::new(task, &plant.reader, Some(&create_trial_config())).unwrap();
+    advisor.set_policy(fit_constant_policy(task, &plant.import_task_log(task), 40.0));
     plant.is_following = false;
     let mut offsets = Vec::new();
     run_hours(&mut plant, 40 * 24, &mut |row| {
@@ -154,9 +152,19 @@ fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region
         offsets.extend(decision.setpoints[0].map(|supply| supply - 70.0 - 20.0 * f64::from(row.observation[0])));
         decision
     });
+    let count = 10 * STEPS_PER_DAY;
+    assert!(offsets.len() > 2 * count, "{}", offsets.len());
+    [&offsets[..count], &offsets[offsets.len() - count..]].map(|offsets| offsets.iter().sum::<f64>() / count as f64)
+}
+
+#[test]
+fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region() {
     // The initial region reaches two amplitudes below the baseline, which follows the operators' latest setpoints.
-    let mean_offset = offsets.iter().rev().take(10 * STEPS_PER_DAY).sum::<f64>() / (10 * STEPS_PER_DAY) as f64;
-    assert!(offsets.len() > 20 * STEPS_PER_DAY && mean_offset > -1.3, "{} {mean_offset}", offsets.len());
+    let [_, offset] = measure_ignored_offsets(&pessimist_task::Task { constraints: Vec::new(), ..TASK.clone() });
+    assert!(offset > -1.3, "{offset}");
+    // A constraint's limit gives a wide region from the start, but ignored advice must not move beyond the margin of 12.
+    let [first_offset, offset] = measure_ignored_offsets(&TASK);
+    assert!(offset > -12.0 && offset > first_offset - 1.3, "{first_offset} {offset}");
 }
 
 #[test]

@@ -40,11 +40,18 @@ fn render_constraint_bounds(task: &Task, constraint: &Constraint, bounds: String
 
 pub fn render_limits(plant: &Plant) -> Markup {
     let Plant { task, log, .. } = plant;
+    let has_trial = plant.has_trial_run();
     let constraints = task.constraints.iter().map(|constraint| {
         let logged = log.constraints.iter().find(|logged| logged.name == constraint.name);
         let rates = plant.violation_rates.iter().find(|rates| rates.constraint == constraint.name);
         let [baseline, policy, recent] = (rates
-            .map(|rates| [rates.baseline_percent, rates.policy_percent, rates.recent_percent])
+            .map(|rates| {
+                [
+                    if has_trial { rates.block_percent } else { rates.baseline_percent },
+                    rates.policy_percent,
+                    rates.recent_percent,
+                ]
+            })
             .unwrap_or_default())
         .map(|percent| render_optional(percent.map(format_rate)));
         let bounds = match logged {
@@ -56,7 +63,6 @@ pub fn render_limits(plant: &Plant) -> Markup {
         let description = html! { @if let Some(text) = &constraint.description { .note { (text) } } };
         render_cells![constraint.name, html! { (bounds) (description) }, baseline, policy, recent]
     });
-    let has_trial = plant.has_trial_run();
     let recent_heading = format!("Violated in the last {RECENT_DAY_COUNT} days");
     let baseline_heading = if has_trial { "Violated under own controller" } else { "Violated earlier" };
     let actions =
@@ -87,8 +93,8 @@ pub fn render_limits(plant: &Plant) -> Markup {
             p.note {
                 "Violations are shares of the time. "
                 @if has_trial {
-                    "The own controller's time is the log outside the trial, and the trial's baseline blocks once the "
-                    "plant has settled."
+                    "The own controller's time is the baseline blocks once the plant has settled, so it has the seasons "
+                    "of the policy's blocks."
                 } @else { "Without a trial, the log does not show which controller acted." }
             }
         }
