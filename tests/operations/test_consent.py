@@ -3,7 +3,6 @@
 import json
 import os
 import tomllib
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,8 +12,13 @@ from deployment import NEW_SENSOR, SITE_CONFIG, SITES, TASK, create_rows, write_
 from intermediaries import Relay
 from test_upgrade import FIXTURE_DIRECTORY, extract_deployment
 
+from tools.harness.blobs import read_stored_uploads
 from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
+
+
+def list_stored_uploads(cluster):
+    return [upload for name in "abc" for upload in read_stored_uploads(cluster.root / name / "data")]
 
 
 def install_task(cluster, text):
@@ -122,8 +126,7 @@ def test_state_summaries_of_a_small_log_hold_no_row(cluster):
         cluster.enrol_site(name).check_returncode()
         cluster.start_agent(name)
     cluster.complete_run(8)
-    paths = [path for name in "abc" for path in (cluster.root / name / "data/blobs/uploads").rglob("*")]
-    uploads = [safetensors.numpy.load(path.read_bytes()) for path in paths if path.is_file()]
+    uploads = list(map(safetensors.numpy.load, list_stored_uploads(cluster)))
     assert uploads
     for tensors in uploads:
         means, scales = tensors["observation_moments"].reshape(2, 2)
@@ -156,12 +159,11 @@ def test_uploaded_network_does_not_reveal_the_setpoint_of_a_single_row(cluster):
         cluster.enrol_site(name).check_returncode()
         cluster.start_agent(name)
     cluster.start_run(3, "--wait")
-    paths = [path for name in "abc" for path in (cluster.root / name / "data/blobs/uploads").rglob("*")]
     errors = []
-    for path in filter(Path.is_file, paths):
-        with safetensors.safe_open(path, "numpy") as upload:
-            action = actions[upload.metadata()["site"]]
-        errors.append(abs(predict_logged_action(safetensors.numpy.load_file(path), np.array([713.0])) - action))
+    for upload in list_stored_uploads(cluster):
+        header = json.loads(upload[8 : 8 + int.from_bytes(upload[:8], "little")])
+        action = actions[header["__metadata__"]["site"]]
+        errors.append(abs(predict_logged_action(safetensors.numpy.load(upload), np.array([713.0])) - action))
     assert errors
     if not np.median(errors) > 10:
         pytest.fail(f"the uploads reveal the row's setpoint, with the errors {errors}")

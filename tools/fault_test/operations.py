@@ -1,11 +1,12 @@
 """Scenarios in which work must succeed while the fault is still in force."""
 
 import asyncio
-import contextlib
 import datetime
 import signal
 import time
 from typing import Any
+
+from tools.harness.blobs import read_stored_uploads
 
 from .api import compute_hash
 from .evaluators import FLEET_TOLERANCE
@@ -229,9 +230,8 @@ async def delay_operator_requests(injector: Injector) -> None:
 def count_intact_copies(replicas: list[Replica], receipt: Json) -> int:
     count = 0
     for replica in replicas:
-        with contextlib.suppress(FileNotFoundError):
-            data = (replica.data_directory / f"blobs/uploads/{receipt['round']}/{receipt['hash']}").read_bytes()
-            count += compute_hash(data) == receipt["hash"]
+        copies = read_stored_uploads(replica.data_directory, str(receipt["round"]), receipt["hash"])
+        count += any(compute_hash(data) == receipt["hash"] for data in copies)
     return count
 
 

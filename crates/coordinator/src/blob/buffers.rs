@@ -45,10 +45,19 @@ impl BufferPool {
         }
     }
 
+    async fn acquire_permit(&self, size_bytes: u64) -> OwnedSemaphorePermit {
+        let permit_count = size_bytes.max(MIN_LEASE_BYTES).min(self.budget_bytes.into()) as u32;
+        self.available_bytes.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed")
+    }
+
+    /// Like [`Self::acquire_buffer`], for a blob that is already in memory.
+    pub async fn admit_blob(&self, bytes: Bytes) -> LoadedBlob {
+        LoadedBlob { _permit: self.acquire_permit(bytes.len() as u64).await, bytes }
+    }
+
     /// Waits until `size_bytes` fit the budget. A size above the budget waits until no other buffer is in use.
     pub async fn acquire_buffer(&self, size_bytes: u64) -> BufferLease {
-        let permit_count = size_bytes.max(MIN_LEASE_BYTES).min(self.budget_bytes.into()) as u32;
-        let permit = self.available_bytes.clone().acquire_many_owned(permit_count).await;
+        let permit = self.acquire_permit(size_bytes).await;
         // Discarding a buffer of another size keeps idle and lent memory together near the budget.
         let is_suitable =
             |bytes: &Vec<u8>| (size_bytes..=size_bytes + size_bytes / 8).contains(&(bytes.capacity() as u64));
@@ -56,7 +65,7 @@ impl BufferPool {
         // The headroom lets uploads whose headers differ in length share buffers.
         let bytes = idle_buffer.unwrap_or_else(|| Vec::with_capacity((size_bytes + size_bytes / 16) as usize));
         let buffer = PooledBuffer { bytes, idle_buffers: self.idle_buffers.clone() };
-        BufferLease { buffer, permit: permit.expect("the semaphore is never closed") }
+        BufferLease { buffer, permit }
     }
 }
 

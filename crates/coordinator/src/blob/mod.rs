@@ -2,10 +2,14 @@
 //!
 //! A blob is written to `staging/`, checked against its hash, fsynced, and renamed to its final path, so a file
 //! outside `staging/` was complete when it was written. Disks can still corrupt it, so every read checks the hash.
+//! Small uploads share such files; see `segments`.
 
 mod buffers;
 mod disk;
 mod partial;
+#[cfg(test)]
+mod segment_tests;
+mod segments;
 mod store;
 mod sweep;
 #[cfg(test)]

@@ -97,7 +97,7 @@ impl PartialUploads {
         let result = writer.append_body(body, transfer.interruption.notified()).await;
         if let Err(error @ BlobError::Incomplete { .. }) = result {
             *transfer.last_used.lock() = Instant::now();
-            *slot = Some(writer);
+            *slot = writer.suspend_writing().await.ok();
             return Err(error);
         }
         self.remove_transfer(site, &transfer);

@@ -15,11 +15,13 @@ use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
 use super::disk::DiskHistory;
+use super::segments::{MAX_SEGMENT_UPLOAD_BYTES, Segments};
 use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob};
 
 /// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
 const MAX_WRITER_COUNT: usize = 8;
 const READ_BLOCK_BYTES: usize = 256 << 10;
+const CONFIRMATION_BUDGET_BYTES: u32 = 32 << 20;
 
 /// A handle to the blob directory. Clones share state.
 #[derive(Clone)]
@@ -33,7 +35,7 @@ pub(super) struct StoreState {
     pub disk_history: Mutex<DiskHistory>,
     /// Bytes that open writers have declared and not yet written.
     pub unwritten_bytes: AtomicU64,
-    /// Held from the test for free space until the new writer is counted in `unwritten_bytes`.
+    /// Held from the test for free space until the new bytes are counted in `unwritten_bytes`.
     reservation_lock: Mutex<()>,
     pub writer_count: AtomicUsize,
     pub write_slots: Semaphore,
@@ -44,7 +46,9 @@ pub(super) struct StoreState {
     unsynced_file_count: AtomicUsize,
     /// Version blobs that the sweep may delete. Counting a file as a copy removes it from the set.
     pub marked_hashes: Mutex<HashSet<Hash>>,
-    corrupt_count: AtomicU64,
+    pub corrupt_count: AtomicU64,
+    pub segments: Segments,
+    confirmation_buffers: BufferPool,
 }
 
 impl BlobStore {
@@ -66,6 +70,8 @@ impl BlobStore {
             unsynced_file_count: AtomicUsize::new(0),
             marked_hashes: Mutex::default(),
             corrupt_count: AtomicU64::new(0),
+            segments: Segments::default(),
+            confirmation_buffers: BufferPool::new(CONFIRMATION_BUDGET_BYTES),
         };
         for directory in [&state.staging_directory, &state.uploads_directory, &state.versions_directory] {
             fs::create_dir_all(directory)?;
@@ -79,17 +85,21 @@ impl BlobStore {
             sync_directory(directory)?;
         }
         let store = Self(Arc::new(state));
+        for round in store.list_upload_rounds()? {
+            store.0.segments.load_directory(round, &store.0.uploads_directory.join(round.to_string()));
+        }
         store.record_free_bytes();
         Ok(store)
     }
 
-    fn get_directory(&self, key: BlobKey) -> PathBuf {
+    pub(super) fn get_directory(&self, key: BlobKey) -> PathBuf {
         match key.round {
             Some(round) => self.0.uploads_directory.join(round.to_string()),
             None => self.0.versions_directory.clone(),
         }
     }
 
+    /// Returns the path of a blob that has its own file.
     pub fn get_path(&self, key: BlobKey) -> PathBuf {
         self.get_directory(key).join(key.hash.to_string())
     }
@@ -108,20 +118,26 @@ impl BlobStore {
         self.0.corrupt_count.load(Ordering::Acquire)
     }
 
+    /// Adds `size_bytes` to `unwritten_bytes`, unless the disk has no room for them.
+    pub(super) fn reserve_space(&self, key: BlobKey, size_bytes: u64) -> Result<(), BlobError> {
+        // Versions may use half of the reserve, because finishing a round is what makes uploads deletable.
+        let reserved_bytes = if key.round.is_some() { self.0.reserved_bytes } else { self.0.reserved_bytes / 2 };
+        let _guard = self.0.reservation_lock.lock();
+        if self.measure_free_bytes()? < size_bytes.saturating_add(reserved_bytes) {
+            return Err(BlobError::DiskFull);
+        }
+        self.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Starts a blob of `size_bytes`, or refuses at once if the disk has no room for it.
     pub async fn create_writer(&self, key: BlobKey, size_bytes: u64) -> Result<BlobWriter, BlobError> {
-        let store = self.clone();
-        self.run_file_operation(move || {
-            // Versions may use half of the reserve, because finishing a round is what makes uploads deletable.
-            let reserved_bytes = if key.round.is_some() { store.0.reserved_bytes } else { store.0.reserved_bytes / 2 };
-            let _guard = store.0.reservation_lock.lock();
-            if store.measure_free_bytes()? < size_bytes.saturating_add(reserved_bytes) {
-                return Err(BlobError::DiskFull);
-            }
-            let file = NamedTempFile::new_in(&store.0.staging_directory)?;
-            Ok(BlobWriter::new(store.clone(), key, size_bytes, file))
-        })
-        .await
+        let mut writer = BlobWriter::new(self.clone(), key, size_bytes);
+        // A small upload stays in memory until its segment is written. A disk with a fault is tested before the transfer.
+        if key.round.is_none() || size_bytes > MAX_SEGMENT_UPLOAD_BYTES || self.find_disk_fault().is_some() {
+            writer = self.run_file_operation(move || writer.attach_file()).await?;
+        }
+        Ok(writer)
     }
 
     /// Stores `bytes` durably, after checking them against `key`.
@@ -131,8 +147,8 @@ impl BlobStore {
         writer.finish_writing().await?.persist_blob().await
     }
 
-    /// Moves a complete, verified file to its final path and makes it durable.
-    pub(super) fn install_file(&self, key: BlobKey, file: NamedTempFile) -> Result<(), BlobError> {
+    /// Moves a complete, verified file to `path`, in the directory of `key`, and makes it durable.
+    pub(super) fn install_file(&self, key: BlobKey, file: NamedTempFile, path: &Path) -> Result<(), BlobError> {
         file.as_file().sync_data()?;
         let directory = self.get_directory(key);
         if key.round.is_some() {
@@ -146,7 +162,7 @@ impl BlobStore {
         {
             let mut marked_hashes = self.0.marked_hashes.lock();
             marked_hashes.remove(&key.hash);
-            file.persist(self.get_path(key)).map_err(io::Error::from)?;
+            file.persist(path).map_err(io::Error::from)?;
         }
         sync_directory(&directory)?;
         self.0.unsynced_file_count.fetch_sub(1, Ordering::SeqCst);
@@ -155,11 +171,29 @@ impl BlobStore {
 
     /// Tells whether a file for `key` exists, without reading it.
     pub fn contains_file(&self, key: BlobKey) -> bool {
-        self.get_path(key).exists()
+        self.0.segments.list_locations(key).iter().any(|location| location.path.exists()) || self.get_path(key).exists()
     }
 
     /// Reads a whole blob and checks its hash.
     pub async fn read_blob(&self, key: BlobKey, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
+        let mut segment_error = None;
+        for location in self.0.segments.list_locations(key) {
+            let (store, mut buffer) = (self.clone(), pool.acquire_buffer(location.size_bytes).await);
+            let read_location = move || {
+                store.read_location(key, &location, buffer.get_mut_slice(location.size_bytes as usize))?;
+                Ok(buffer.into_blob())
+            };
+            match self.run_file_operation(read_location).await {
+                Ok(blob) => return Ok(blob),
+                Err(BlobError::NotFound(_)) => {}
+                Err(error) => segment_error = Some(error),
+            }
+        }
+        // A segment that could not be read does not show that the blob is lost.
+        self.read_file(key, pool).await.map_err(|error| segment_error.unwrap_or(error))
+    }
+
+    async fn read_file(&self, key: BlobKey, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
         let store = self.clone();
         let size_bytes =
             self.run_file_operation(move || Ok::<_, BlobError>(store.open_file(key)?.metadata()?.len())).await?;
@@ -181,10 +215,16 @@ impl BlobStore {
 
     /// Succeeds if this node has a valid, durable copy, which the sweep then leaves alone.
     pub async fn confirm_copy(&self, key: BlobKey) -> Result<(), BlobError> {
+        let has_location = !self.0.segments.list_locations(key).is_empty();
+        if has_location {
+            self.read_blob(key, &self.0.confirmation_buffers).await?;
+        }
         let store = self.clone();
         self.run_file_operation(move || {
             store.0.marked_hashes.lock().remove(&key.hash);
-            store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
+            if !has_location {
+                store.scan_file(key, |file, hasher| hasher.update_reader(file).map(drop))?;
+            }
             // The file's writer may not have reached this step yet, or may have been killed before it. For versions
             // `open_directory` covers the latter, since a scrub would otherwise flush the disk once for each.
             if key.round.is_some() || store.0.unsynced_file_count.load(Ordering::SeqCst) > 0 {

@@ -38,15 +38,15 @@ impl BlobStore {
     }
 
     pub fn remove_round(&self, round: u64) -> io::Result<()> {
+        self.0.segments.remove_round(round);
         fs::remove_dir_all(self.0.uploads_directory.join(round.to_string()))
     }
 
-    /// Deletes an upload, if this node has it.
+    /// Deletes an upload, if this node has it. A segment is deleted with the last of its uploads.
     pub fn remove_upload(&self, round: u64, hash: Hash) -> io::Result<()> {
-        match fs::remove_file(self.get_path(BlobKey::for_upload(round, hash))) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+        let (key, segments) = (BlobKey::for_upload(round, hash), &self.0.segments);
+        segments.list_locations(key).iter().try_for_each(|location| segments.remove_location(key, location))?;
+        remove_if_present(&self.get_path(key))
     }
 
     pub fn list_version_blobs(&self) -> io::Result<Vec<Hash>> {
@@ -65,6 +65,13 @@ impl BlobStore {
             fs::remove_file(self.get_path(BlobKey::for_version(hash)))?;
         }
         Ok(())
+    }
+}
+
+pub(super) fn remove_if_present(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     }
 }
 

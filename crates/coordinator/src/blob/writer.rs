@@ -1,4 +1,4 @@
-//! Streams a body to a staging file while hashing it.
+//! Streams a body to a staging file while hashing it. A small upload that arrives in one request needs no such file.
 
 use std::fs::File;
 use std::io::Write;
@@ -31,6 +31,8 @@ pub struct BlobWriter {
     written_bytes: u64,
     block: Vec<u8>,
     block_bytes: usize,
+    /// Until then, `block` holds all accepted bytes, and no disk space is reserved.
+    has_file: bool,
     /// `None` while a block is being written, and after such a write failed or was cancelled.
     output: Option<Box<HashedFile>>,
 }
@@ -45,17 +47,40 @@ pub struct StagedBlob {
     store: BlobStore,
     key: BlobKey,
     size_bytes: u64,
-    file: NamedTempFile,
+    content: StagedContent,
+}
+
+enum StagedContent {
+    File(NamedTempFile),
+    Memory(Bytes),
 }
 
 impl BlobWriter {
-    pub(super) fn new(store: BlobStore, key: BlobKey, size_bytes: u64, file: NamedTempFile) -> Self {
-        store.0.unwritten_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        let output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
+    pub(super) fn new(store: BlobStore, key: BlobKey, size_bytes: u64) -> Self {
         let writer_count = store.0.writer_count.fetch_add(1, Ordering::Relaxed) + 1;
         let block_bytes =
             (BLOCK_BUDGET_BYTES / writer_count.next_power_of_two()).clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
-        Self { store, key, size_bytes, offset: 0, written_bytes: 0, block: Vec::new(), block_bytes, output }
+        let (block, has_file, output) = Default::default();
+        Self { store, key, size_bytes, offset: 0, written_bytes: 0, block, block_bytes, has_file, output }
+    }
+
+    /// Reserves the blob's disk space, and creates its staging file. It blocks.
+    pub(super) fn attach_file(mut self) -> Result<Self, BlobError> {
+        self.store.reserve_space(self.key, self.size_bytes)?;
+        self.has_file = true;
+        let file = NamedTempFile::new_in(&self.store.0.staging_directory)?;
+        self.output = Some(Box::new(HashedFile { file, hasher: blake3::Hasher::new() }));
+        Ok(self)
+    }
+
+    /// Moves the accepted bytes to the disk, since an interrupted transfer can wait for an hour.
+    pub(super) async fn suspend_writing(mut self) -> Result<Self, BlobError> {
+        if !self.has_file {
+            self = self.store.clone().run_file_operation(move || self.attach_file()).await?;
+        }
+        self.flush_block().await?;
+        self.block = Vec::new();
+        Ok(self)
     }
 
     /// Returns the offset at which the transfer can continue.
@@ -66,6 +91,12 @@ impl BlobWriter {
     pub(super) async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), BlobError> {
         if chunk.len() as u64 > self.size_bytes - self.offset {
             return Err(BlobError::TooLong { size_bytes: self.size_bytes });
+        }
+        if !self.has_file {
+            self.block.reserve_exact(self.size_bytes as usize - self.block.len());
+            self.block.extend_from_slice(&chunk);
+            self.offset += chunk.len() as u64;
+            return Ok(());
         }
         let mut remainder = &chunk[..];
         while !remainder.is_empty() {
@@ -120,13 +151,17 @@ impl BlobWriter {
 
     /// Checks the content against the declared hash.
     pub async fn finish_writing(mut self) -> Result<StagedBlob, BlobError> {
-        self.flush_block().await?;
-        let HashedFile { file, hasher } = *self.output.take().expect("flush_block restores the output");
-        let actual = Hash::from(hasher.finalize());
+        let (actual, content) = if self.has_file {
+            self.flush_block().await?;
+            let HashedFile { file, hasher } = *self.output.take().expect("flush_block restores the output");
+            (hasher.finalize().into(), StagedContent::File(file))
+        } else {
+            (Hash::digest_bytes(&self.block), StagedContent::Memory(std::mem::take(&mut self.block).into()))
+        };
         if actual != self.key.hash {
             return Err(BlobError::HashMismatch { expected: self.key.hash, actual });
         }
-        Ok(StagedBlob { store: self.store.clone(), key: self.key, size_bytes: self.size_bytes, file })
+        Ok(StagedBlob { store: self.store.clone(), key: self.key, size_bytes: self.size_bytes, content })
     }
 }
 
@@ -143,15 +178,21 @@ fn start_writeback(_file: &File) {
 impl Drop for BlobWriter {
     fn drop(&mut self) {
         self.store.0.writer_count.fetch_sub(1, Ordering::Relaxed);
-        self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.written_bytes, Ordering::Relaxed);
+        if self.has_file {
+            self.store.0.unwritten_bytes.fetch_sub(self.size_bytes - self.written_bytes, Ordering::Relaxed);
+        }
     }
 }
 
 impl StagedBlob {
     /// Reads the content back, normally from the page cache.
     pub async fn read_bytes(&self, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
+        let file = match &self.content {
+            StagedContent::File(file) => file,
+            StagedContent::Memory(bytes) => return Ok(pool.admit_blob(bytes.clone()).await),
+        };
         let mut buffer = pool.acquire_buffer(self.size_bytes).await;
-        let (file, length) = (self.file.as_file().try_clone()?, self.size_bytes as usize);
+        let (file, length) = (file.as_file().try_clone()?, self.size_bytes as usize);
         self.store
             .run_file_operation(move || {
                 file.read_exact_at(buffer.get_mut_slice(length), 0)?;
@@ -160,10 +201,14 @@ impl StagedBlob {
             .await
     }
 
-    /// Makes the blob durable under its final name.
+    /// Makes the blob durable, under its final name or in a segment.
     pub async fn persist_blob(self) -> Result<(), BlobError> {
-        let store = self.store.clone();
+        let (store, key) = (self.store.clone(), self.key);
+        let file = match self.content {
+            StagedContent::File(file) => file,
+            StagedContent::Memory(bytes) => return store.append_to_segment(key, bytes).await,
+        };
         let _slot = store.0.sync_slots.acquire().await;
-        store.run_file_operation(move || self.store.install_file(self.key, self.file)).await
+        store.run_file_operation(move || self.store.install_file(key, file, &self.store.get_path(key))).await
     }
 }

@@ -361,9 +361,19 @@ impl Cluster {
         self.wait_until_closed(number).await
     }
 
-    pub fn get_upload_path(&self, node_index: usize, upload: &Upload) -> PathBuf {
+    /// Returns the file or the segment that holds the upload's exact bytes.
+    pub fn find_upload_path(&self, node_index: usize, upload: &Upload) -> Option<PathBuf> {
         let receipt = &upload.receipt;
-        self.configs[node_index].data_directory.join(format!("blobs/uploads/{}/{}", receipt.round, receipt.hash))
+        let directory = self.configs[node_index].data_directory.join(format!("blobs/uploads/{}", receipt.round));
+        let mut paths = fs::read_dir(directory).ok()?.flatten().map(|entry| entry.path());
+        paths.find(|path| match path.extension() {
+            Some(_) => fs::read(path).is_ok_and(|segment| contains_upload(&segment, receipt.hash) == Some(true)),
+            None => has_content(path.clone(), receipt.hash),
+        })
+    }
+
+    pub fn get_upload_path(&self, node_index: usize, upload: &Upload) -> PathBuf {
+        self.find_upload_path(node_index, upload).expect("the node holds the upload")
     }
 
     pub fn get_model_path(&self, node_index: usize, hash: Hash) -> PathBuf {
@@ -372,9 +382,20 @@ impl Cluster {
 
     /// Returns the nodes whose disks hold the upload's exact bytes.
     pub fn list_holders(&self, upload: &Upload) -> Vec<usize> {
-        let is_holder = |index: &usize| has_content(self.get_upload_path(*index, upload), upload.receipt.hash);
-        (0..self.configs.len()).filter(is_holder).collect()
+        (0..self.configs.len()).filter(|index| self.find_upload_path(*index, upload).is_some()).collect()
     }
+}
+
+/// Returns `None` for a damaged segment.
+fn contains_upload(segment: &[u8], hash: Hash) -> Option<bool> {
+    let (count, rest) = segment.split_first_chunk()?;
+    let (entries, mut contents) = rest.split_at_checked((u64::from_le_bytes(*count) as usize).checked_mul(40)?)?;
+    let mut is_found = false;
+    for entry in entries.chunks(40) {
+        let bytes = contents.split_off(..u64::from_le_bytes(*entry.last_chunk()?) as usize)?;
+        is_found |= entry.starts_with(&hash.0) && Hash::digest_bytes(bytes) == hash;
+    }
+    Some(is_found)
 }
 
 pub fn has_content(path: PathBuf, hash: Hash) -> bool {
