@@ -6,8 +6,7 @@ use std::time::Instant;
 use axum::body::Body;
 use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
-    Blob, Command, CommandError, Queries, Rejection, RejectionReason, SiteId, UPGRADE_CANCELLATION_DETAIL, Upload,
-    UploadHeader,
+    Blob, Command, CommandError, Queries, Rejection, RejectionReason, RunStatus, SiteId, Upload, UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
@@ -64,11 +63,10 @@ impl Coordinator {
             task_hash: context.spec.task_hash,
         };
         let bytes = loaded.bytes.clone();
-        let (header, defect) = run_blocking(move || inspect_upload(&bytes, expected_header, &context)).await?;
-        // An upgrade cancels the run, and this build's layout is not the one that the run's sites were given.
         let run = self.read_ledger(|ledger| ledger.get_run(round_record.run))?;
-        let is_upgraded = run.and_then(|run| run.detail).as_deref() == Some(UPGRADE_CANCELLATION_DETAIL);
-        let defect = defect.filter(|defect| !is_upgraded || defect.reason != RejectionReason::Malformed);
+        let is_cancelled = run.is_some_and(|run| run.status == RunStatus::Cancelled);
+        let (header, defect) =
+            run_blocking(move || inspect_upload(&bytes, expected_header, &context, is_cancelled)).await?;
         let start = self.metrics.record_upload_stage("validate", start);
 
         // The ledger rejects every upload for a settled round, so those bytes need no copies.
@@ -95,6 +93,7 @@ fn inspect_upload(
     bytes: &[u8],
     expected: UploadHeader,
     context: &Arc<RunContext>,
+    is_run_cancelled: bool,
 ) -> Result<(UploadHeader, Option<Rejection>)> {
     let tensors = TensorMap::from_bytes(bytes).map_err(|error| error.to_string());
     let learner_version = tensors.as_ref().ok().and_then(|tensors| tensors.metadata.get(LEARNER_VERSION_KEY).cloned());
@@ -120,7 +119,10 @@ fn inspect_upload(
         );
         Some(Rejection { reason: RejectionReason::WrongLearnerVersion, detail: Some(detail) })
     } else if header.task_hash == expected.task_hash {
-        validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error))
+        // An upgrade cancels the run, whose sites may have been given another layout than this build's.
+        let is_layout_known = learner_version.is_some() || !is_run_cancelled;
+        let defect = validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error));
+        defect.filter(|defect| is_layout_known || defect.reason != RejectionReason::Malformed)
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);
         Some(Rejection { reason: RejectionReason::WrongTask, detail: Some(detail) })

@@ -1,6 +1,8 @@
 //! What applies to every request: expiry, revocation, admission, one error format, and delivery of early errors.
 
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pessimist_ledger::Queries;
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
@@ -28,8 +30,9 @@ const MAX_KEEP_ALIVE_ROSTER_SIZE: u32 = 2000;
 
 pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {
     let (mut parts, mut body) = request.into_parts();
+    let has_body_failed = Arc::new(AtomicBool::new(false));
     if !body.is_end_stream() {
-        body = Body::from_stream(DrainingBody(Some(body.into_data_stream())));
+        body = wrap_body(body, has_body_failed.clone());
     }
     if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
         return refusal;
@@ -40,7 +43,7 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
     if is_change {
         body = match buffer_body(&mut parts, body).await {
             Ok(body) => body,
-            Err(rejection) => return convert_plain_error(rejection.into_response(), &route).await,
+            Err(rejection) => return convert_plain_error(rejection.into_response(), &route, &has_body_failed).await,
         };
         // A body can take any time to arrive.
         if let Some(refusal) = find_certificate_refusal(&parts, &coordinator) {
@@ -69,7 +72,12 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
         let (operator, status) = (&identity.name, response.status().as_u16());
         tracing::info!(operator, method = %route.0, path = route.1.path(), status, "answered an operator's request");
     }
-    convert_plain_error(response, &route).await
+    convert_plain_error(response, &route, &has_body_failed).await
+}
+
+fn wrap_body(body: Body, has_failed: Arc<AtomicBool>) -> Body {
+    let chunks = DrainingBody(Some(body.into_data_stream()));
+    Body::from_stream(chunks.inspect_err(move |_| has_failed.store(true, Ordering::Relaxed)))
 }
 
 fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<Response> {
@@ -81,7 +89,7 @@ fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<
     check_revocation(parts, coordinator).err().map(Error::into_response)
 }
 
-async fn convert_plain_error(response: Response, route: &(Method, Uri)) -> Response {
+async fn convert_plain_error(response: Response, route: &(Method, Uri), has_body_failed: &AtomicBool) -> Response {
     let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "application/json");
     if is_json || !response.status().is_client_error() {
         return response;
@@ -93,11 +101,13 @@ async fn convert_plain_error(response: Response, route: &(Method, Uri)) -> Respo
     let text = String::from_utf8_lossy(&text);
     match status {
         StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
-            Error::from_missing_item(format!("the route {} {}", route.0, route.1.path()))
+            let (method, path) = (&route.0, route.1.path());
+            let remedy = "if pessimist sent the request, install the same version everywhere";
+            Error::new(ErrorCode::NotFound, format!("the route {method} {path} does not exist; {remedy}"))
         }
         StatusCode::PAYLOAD_TOO_LARGE => Error::new(ErrorCode::TooLarge, text),
         // axum gives a body that stalled or broke off the status of an invalid one.
-        _ if text.starts_with("Failed to buffer the request body") => Error::new(ErrorCode::TransferFailed, text),
+        _ if has_body_failed.load(Ordering::Relaxed) => Error::new(ErrorCode::TransferFailed, text),
         _ => Error::from_invalid_input(text),
     }
     .into_response()
@@ -144,9 +154,11 @@ mod tests {
         for (body, expected) in
             [(Body::from_stream(stalled_body), "transfer_failed"), (Body::from("{"), "invalid_request")]
         {
+            let has_failed = Arc::<AtomicBool>::default();
+            let body = wrap_body(body, has_failed.clone());
             let request = Request::builder().header(header::CONTENT_TYPE, "application/json").body(body).unwrap();
             let rejection = axum::Json::<u8>::from_request(request, &()).await.unwrap_err();
-            let response = convert_plain_error(rejection.into_response(), &Default::default()).await;
+            let response = convert_plain_error(rejection.into_response(), &Default::default(), &has_failed).await;
             let body = axum::body::to_bytes(response.into_body(), 4096).await.unwrap();
             assert_eq!(serde_json::from_slice::<serde_json::Value>(&body).unwrap()["code"], expected);
         }

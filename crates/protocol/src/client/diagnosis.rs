@@ -3,19 +3,21 @@
 use std::error::Error;
 use std::io;
 
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
 use rustls::{AlertDescription, CertificateError};
 
 use super::{Client, Failure};
 use crate::pki::{CertificateInfo, Role};
 
+/// hyper-util does not export this type under a name.
+type TunnelError = <Tunnel<HttpConnector> as tower_service::Service<axum::http::Uri>>::Error;
+
 pub(super) async fn diagnose_error(error: reqwest::Error, client: &Client, address: &str) -> Failure {
-    match &client.proxy_url {
-        Some(url) if has_message(&error, "proxy authorization required") => {
-            client.record_login_refusal(url, address).await
-        }
-        Some(url) if has_message(&error, "tunnel error: unsuccessful") => {
-            client.diagnose_tunnel_refusal(url, address).await
-        }
+    let tunnel_error = list_causes(&error).into_iter().find_map(|cause| cause.downcast_ref::<TunnelError>());
+    match client.proxy_url.as_ref().zip(tunnel_error) {
+        Some((url, TunnelError::ProxyAuthRequired)) => client.record_login_refusal(url, address).await,
+        Some((url, TunnelError::TunnelUnsuccessful)) => client.diagnose_tunnel_refusal(url, address).await,
         _ => diagnose_connection_error(&error, client),
     }
 }
@@ -27,11 +29,6 @@ fn list_causes(error: &reqwest::Error) -> Vec<&(dyn Error + 'static)> {
         wrapped.map_or_else(|| (*cause).source(), |inner| Some(inner))
     })
     .collect()
-}
-
-/// hyper-util does not export its tunnel and resolver errors, so only their messages identify them.
-fn has_message(error: &reqwest::Error, text: &str) -> bool {
-    list_causes(error).iter().any(|cause| cause.to_string().contains(text))
 }
 
 fn diagnose_connection_error(error: &reqwest::Error, client: &Client) -> Failure {
@@ -51,7 +48,7 @@ fn diagnose_connection_error(error: &reqwest::Error, client: &Client) -> Failure
         format!(
             "cannot connect through the proxy ({detail}); check its address, and that it allows CONNECT to this port"
         )
-    } else if has_message(error, "dns error") {
+    } else if error.is_dns() {
         format!("cannot resolve the host name ({detail}); check replicas.toml and DNS, or configure a proxy")
     } else if has_kind(io::ErrorKind::ConnectionRefused) {
         "connection refused; check that `pessimist coordinator` runs there and listens on this port".into()

@@ -237,10 +237,6 @@ async fn read_error(response: Response) -> Failure {
     match error.code {
         ErrorCode::Busy => Failure::Busy(error.message),
         code if code.is_retryable() => Failure::Transient(error.message),
-        ErrorCode::NotFound if error.message.starts_with("the route ") => {
-            let remedy = "the node runs another build; install the same version of pessimist everywhere";
-            Failure::Refused(ApiError::new(error.code, format!("{}: {remedy}", error.message)))
-        }
         _ => Failure::Refused(error),
     }
 }
