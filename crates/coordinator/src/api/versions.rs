@@ -101,6 +101,10 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
 
 /// Models of learner version 2 describe single plants. A site that joined later gets one only while it is in use.
 fn check_site_access(coordinator: &Coordinator, site: &SiteId, version: u64, model: &[u8]) -> Result<()> {
+    // The record of the site's first round lists its missing sites, so a fleet's downloads must not decode it.
+    if !is_stale(version, coordinator.read_ledger(|ledger| ledger.get_state())?.latest_version.unwrap_or(0)) {
+        return Ok(());
+    }
     let (first_base_version, release) = coordinator.read_ledger(|ledger| {
         let first_round = ledger.get_site(site)?.map_or(u64::MAX, |site| site.first_round);
         let base_version = ledger.list_rounds(first_round, 1)?.pop().map(|round| round.base_version);
