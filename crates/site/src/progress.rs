@@ -20,6 +20,8 @@ const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 /// Below this, the connection's setup would dominate an extrapolated upload time.
 const MIN_SENT_FRACTION: f64 = 0.02;
 const MIN_POLL_WAIT: Duration = Duration::from_millis(400);
+/// Limits a whole fleet to 5,000 repeated polls a second, as far as the liveness timeout allows.
+const POLL_WAIT_PER_SITE: Duration = Duration::from_micros(200);
 
 /// Returns how long a site may train for `round`. There is no limit until the site is late for it.
 ///
@@ -96,6 +98,7 @@ struct Cycle {
 #[derive(Default)]
 pub struct ProgressTracker {
     run: u64,
+    roster_size: u32,
     cycle: Option<Cycle>,
     /// How long each phase took the last time in this run.
     durations: [Option<Duration>; 3],
@@ -112,6 +115,7 @@ impl ProgressTracker {
         if self.run != round.run {
             *self = Self { run: round.run, ..Self::default() };
         }
+        self.roster_size = round.roster_size;
         if self.cycle.as_ref().is_none_or(|cycle| cycle.round != round.round) {
             let (round, base_version) = (round.round, round.base_version);
             self.last_cycle_start = Some(now);
@@ -174,6 +178,7 @@ impl ProgressTracker {
     pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
         let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
         let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);
+        let min_wait = min_wait.max(POLL_WAIT_PER_SITE * self.roster_size);
         self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait)).as_millis() as u64
     }
 
