@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{Error, Result};
@@ -20,6 +21,9 @@ const REPLY_BUDGET_BYTES: u32 = 32 << 20;
 
 pub struct Admission {
     upload_slots: Arc<Semaphore>,
+    /// Each open connection holds a clone.
+    connection_token: Arc<()>,
+    descriptor_limit: u64,
     pub site_reads: ReadQueue,
     /// Operators do not wait behind the fleet.
     pub operator_reads: ReadQueue,
@@ -30,11 +34,23 @@ impl Default for Admission {
         // The other cores remain for the rounds.
         let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
         let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
-        Self { upload_slots: Semaphore::new(MAX_UPLOAD_COUNT).into(), site_reads, operator_reads }
+        let (upload_slots, connection_token) = (Semaphore::new(MAX_UPLOAD_COUNT).into(), Arc::default());
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self { upload_slots, connection_token, descriptor_limit, site_reads, operator_reads }
     }
 }
 
 impl Admission {
+    /// Counts a connection until the result is dropped.
+    pub fn count_connection(&self) -> impl Send + use<> {
+        self.connection_token.clone()
+    }
+
+    /// Tells whether idle connections must close, so that the sites' polls and the node's files still get descriptors.
+    pub fn are_descriptors_scarce(&self) -> bool {
+        Arc::strong_count(&self.connection_token) as u64 > self.descriptor_limit / 3 * 2
+    }
+
     pub async fn admit_upload(&self) -> Result<OwnedSemaphorePermit> {
         wait_in_queue(acquire_permits(&self.upload_slots, 1)).await
     }
@@ -95,6 +111,15 @@ mod tests {
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap_err().get_code(), ErrorCode::Busy);
         drop(unsent_reply);
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap(), vec![1]);
+    }
+
+    #[test]
+    fn descriptors_are_scarce_while_connections_use_two_thirds_of_the_limit() {
+        let admission = Admission { descriptor_limit: 30, ..Admission::default() };
+        let mut connections = Vec::from_iter((0..20).map(|_| admission.count_connection()));
+        assert!(admission.are_descriptors_scarce());
+        connections.pop();
+        assert!(!admission.are_descriptors_scarce());
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::ConnectInfo;
 use axum::serve::Listener;
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -35,7 +36,9 @@ pub async fn serve_connections(mut listener: TlsListener, ApiRouter { router, co
         let sharing_count = if peer.certificate.identity.role == Role::Site { limits.count_keys() } else { 1 };
         let buffer_bytes =
             (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        let task = tokio::spawn(serve_connection(stream, router.clone(), peer.clone(), buffer_bytes));
+        let token = coordinator.admission.count_connection();
+        let connection = serve_connection(stream, router.clone(), peer.clone(), buffer_bytes);
+        let task = tokio::spawn(connection.inspect(move |_| drop(token)));
         limits.add_connection(&coordinator, &peer, task.abort_handle());
     }
 }

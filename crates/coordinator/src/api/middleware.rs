@@ -13,7 +13,6 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
-use pessimist_ledger::Queries;
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
 
@@ -25,8 +24,6 @@ use crate::state::Coordinator;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DRAIN_BYTES: usize = 64 << 20;
-/// In a larger fleet, the memory of idle connections for uploads and pings costs more than new handshakes.
-const MAX_KEEP_ALIVE_ROSTER_SIZE: u32 = 2000;
 
 pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {
     let (mut parts, mut body) = request.into_parts();
@@ -56,12 +53,8 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
         return error.into_response();
     }
     let mut response = next.run(Request::from_parts(parts, body)).await;
-    if (is_upload || route.1.path() == "/v1/ping")
-        && response.status().is_success()
-        && coordinator
-            .read_ledger(|ledger| ledger.get_state())
-            .is_ok_and(|state| state.roster_size > MAX_KEEP_ALIVE_ROSTER_SIZE)
-    {
+    // A ping's connection stays open, since a site that leaves a paused node sends a series of pings and then uses it.
+    if is_upload && response.status().is_success() && coordinator.admission.are_descriptors_scarce() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     // A refusal would starve a site that reaches only this node.
