@@ -28,7 +28,7 @@ mod server;
 mod state;
 mod tasks;
 
-pub use allocator::configure_allocator;
+pub use allocator::{SplitAllocator, configure_allocator};
 pub use api::generate_openapi_json;
 pub use backup::{BackupSummary, RecoverySource, create_backup};
 pub use blob::{BlobKey, BlobStore};

@@ -21,6 +21,9 @@ use clap::{CommandFactory, Parser, Subcommand, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: pessimist_coordinator::SplitAllocator = pessimist_coordinator::SplitAllocator;
+
 /// The rounds of a night, in `local` and in a cluster.
 const DEFAULT_ROUND_COUNT: u32 = 30;
 

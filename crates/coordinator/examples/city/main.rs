@@ -20,6 +20,9 @@ use rayon::prelude::*;
 use crate::site::{Profile, Site};
 use crate::trace::Trace;
 
+#[global_allocator]
+static ALLOCATOR: pessimist_coordinator::SplitAllocator = pessimist_coordinator::SplitAllocator;
+
 #[derive(Parser)]
 struct Arguments {
     /// Written by `pessimist cluster create`; the cluster must be running, and have had no run
@@ -40,6 +43,7 @@ struct Arguments {
 
 #[tokio::main]
 async fn main() -> Result<()> {
+    pessimist_coordinator::configure_allocator();
     let arguments = Arguments::parse();
     let traces: &[Trace] = Trace::read_directories(&arguments.uploads_directory)?.leak();
     let credentials = Credentials::load_directory(&arguments.cluster_directory.join("operator"))?;
