@@ -1,8 +1,11 @@
 """The ledger names the operator behind each change."""
 
 import json
+import re
+from concurrent.futures import ThreadPoolExecutor
 
 from tools.harness.cluster import wait_until
+from tools.harness.https import send_request
 
 
 def test_every_change_names_its_operator(cluster):
@@ -55,3 +58,15 @@ def test_round_without_a_quorum_names_its_missing_sites_after_their_suspension(f
     fleet.run_command("sites", "suspend", "west")
     assert find_refused_round()["missing_sites"] == ["south", "west"]
     assert "; missing: south, west" in fleet.run_process("runs", "show").stdout
+
+
+def test_concurrent_changes_are_logged_once_each(cluster):
+    def invite_site(index):
+        path, body = f"/v1/sites/site-{index}/token", {"lifetime_seconds": 3600}
+        return send_request(cluster.addresses["a"], cluster.root / "cluster/operator", "POST", path, body).status
+
+    with ThreadPoolExecutor(32) as pool:
+        invited_count = list(pool.map(invite_site, range(96))).count(200)
+    wait_until(lambda: cluster.read_output("a").count("answered an operator's request") >= 96, "the node's log")
+    sites = re.findall(r"an operator invited site (site-\d+)", cluster.read_output("a"))
+    assert len(sites) == len(set(sites)) >= invited_count > 0

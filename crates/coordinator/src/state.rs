@@ -1,6 +1,6 @@
 //! What the tasks of one node share, and their access to the ledger.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
@@ -63,6 +63,8 @@ pub struct Coordinator {
     pub slow_disk_cause: Mutex<Option<String>>,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
+    /// Each operator's last change in this node's log.
+    pub logged_changes: Mutex<HashMap<String, u64>>,
     pub metrics: Metrics,
 }
 
@@ -113,6 +115,7 @@ impl Coordinator {
             failed_store_count: AtomicU32::new(0),
             slow_disk_cause: Mutex::default(),
             record_offers: Default::default(),
+            logged_changes: Mutex::default(),
             metrics: Metrics::default(),
         })
     }
