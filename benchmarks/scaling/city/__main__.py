@@ -4,7 +4,7 @@
     python3 -m benchmarks.scaling.city record trace
     target/release/pessimist cluster create --task trace/task a=127.0.0.1:7400 b=127.0.0.1:7402 c=127.0.0.1:7404
     python3 -m benchmarks.scaling.city run trace cluster results --operator \\
-        --nodes a=0-7 b=8-15 c=16-23 --generators 0=24-25 1=26-27 2=28-29 3=30-31
+        --nodes a=0-7 b=8-15 c=16-23 --generators 0=24 1=25 2=26 3=27 4=28 5=29 6=30 7=31
     python3 -m benchmarks.scaling.city report results
 
 For separate machines, give `cluster create` their addresses, and copy its directory and the trace to each. Start `run`
@@ -24,8 +24,8 @@ from .run import run_roles
 
 def parse_role(text: str) -> tuple[str, range]:
     name, cores = text.split("=")
-    first, last = map(int, cores.split("-"))
-    return name, range(first, last + 1)
+    bounds = list(map(int, cores.split("-")))
+    return name, range(bounds[0], bounds[-1] + 1)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--nodes", nargs="*", type=parse_role, default=[], metavar="NAME=CORE-CORE")
     run.add_argument("--generators", nargs="*", type=parse_role, default=[], metavar="INDEX=CORE-CORE")
     run.add_argument("--operator", action="store_true", help="start the run, and read and audit the ledger")
-    run.add_argument("--generator-count", type=int, default=4, help="on all machines; a site needs 3 descriptors")
+    run.add_argument("--generator-count", type=int, default=8, help="on all machines; a site needs 6 descriptors")
     run.add_argument("--site-count", type=int, default=15_000)
     run.add_argument("--timeout-seconds", type=float, default=1800, help="the run is cancelled after this time")
     run.add_argument("--pause-round", type=int, help="stop the leader for 30 s when this round has half its quorum")

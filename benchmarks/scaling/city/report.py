@@ -92,6 +92,9 @@ class Night:
             ],
             "Later rounds: p50, slowest, s": [compute_percentile(seconds[1:], percent) for percent in (50, 100)],
             "Each round, s": [" ".join(f"{value:.1f}" for value in seconds)],
+            "Of that, from the quorum to the seal, s": [
+                " ".join(f"{(item['sealed_at_ms'] - item['quorum_at_ms']) / 1000:.1f}" for item in self.rounds)
+            ],
             "Sites merged in a version, %": [100 * statistics.mean(merged_counts or [0]) / len(self.sites)],
             "Uploads; rejected": [upload_count, dict(collections.Counter(o for o in outcomes if isinstance(o, str)))],
             "Upload and model, bytes": [self.ledger["upload_bytes"], max(site["model_bytes"] for site in self.sites)],
@@ -101,6 +104,7 @@ class Night:
             "Raft term": [max(self.ledger["terms"])],
             "Peak memory, MB": [round(max(s["resident_mb"] for s in node["samples"])) for node in self.nodes],
             "Peak descriptors": [max(s["descriptor_count"] for s in node["samples"]) for node in self.nodes],
+            "Generators' peak descriptors": [max(s["descriptor_count"] for g in self.generators for s in g["samples"])],
             "Written, MB": [round(measure_increase(node, "written_mb", window)) for node in self.nodes],
         }
         cells = {name: [f"{v:,.2f}" if isinstance(v, float) else str(v) for v in row] for name, row in rows.items()}
