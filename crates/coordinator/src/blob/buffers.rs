@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A small blob counts as this much, because it also occupies a thread or a connection to another node.
-const MIN_LEASE_BYTES: u64 = 2 << 20;
+/// The uploads that fit then fill the connections to two other nodes.
+const MIN_LEASE_BYTES: u64 = 1 << 20;
 
 /// Lends buffers up to a total size. Returned buffers are reused, since the page faults of a new 20 MB allocation cost
 /// more than filling it.
