@@ -49,6 +49,9 @@ class Machine:
         raft_address = self.read_node_config(name)["raft_address"]
         self.runtime_records.append(Path(f"/dev/shm/pessimist-{os.geteuid()}", raft_address))
         shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
+        path = self.root / name / "coordinator.toml"
+        # Each generator has its own loopback address for a node.
+        path.write_text(path.read_text().replace('api_listen_address = "127.0.0.1:', 'api_listen_address = "0.0.0.0:'))
         command = [self.binary, "coordinator", "--config", "coordinator.toml", "--bootstrap"]
         return self.start_process(command, name, cores, log_path)
 

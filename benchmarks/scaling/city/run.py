@@ -72,6 +72,11 @@ def run_generator(machine: Machine, arguments: argparse.Namespace, index: str, c
     command += [f"--site-count={arguments.site_count}", f"--seed={arguments.seed}"]
     command += [f"--generator-count={arguments.generator_count}", f"--generator-index={index}"]
     machine.fetch_json("/v1/status")
+    # Beyond 14,000 connections to one address, Linux spends most of a generator's time on finding a free port.
+    command += [
+        "--addresses",
+        *(address.replace("127.0.0.1", f"127.0.0.{int(index) + 1}") for address in machine.addresses),
+    ]
     output_path, samples = arguments.results_directory / f"sites-{index}.jsonl", []
     process = machine.start_process(command, ".", cores, output_path)
     while process.poll() is None:

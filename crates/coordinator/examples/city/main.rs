@@ -36,6 +36,9 @@ struct Arguments {
     generator_count: usize,
     #[arg(long, default_value_t = 0)]
     generator_index: usize,
+    /// The replicas' API addresses, instead of those in the cluster directory
+    #[arg(long, num_args = 1..)]
+    addresses: Option<Vec<String>>,
     /// Determines which sites are slow or busy
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -47,7 +50,7 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let traces: &[Trace] = Trace::read_directories(&arguments.uploads_directory)?.leak();
     let credentials = Credentials::load_directory(&arguments.cluster_directory.join("operator"))?;
-    let addresses = credentials.get_replica_addresses();
+    let addresses = arguments.addresses.clone().unwrap_or_else(|| credentials.get_replica_addresses());
     let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
     let directory = tempfile::tempdir()?;
     let create_site = |index: usize| {
