@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -205,6 +206,7 @@ pub struct TlsListener {
     credentials: Credentials,
     /// Handshakes run concurrently, so that a slow client delays no other.
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, Peer)>>,
+    descriptor_limit: u64,
 }
 
 impl TlsListener {
@@ -217,7 +219,13 @@ impl TlsListener {
             acceptor: TlsAcceptor::from(Arc::new(create_server_config(credentials))),
             own_certificate: Arc::new(credentials.get_certificate_info()),
             handshakes: JoinSet::new(),
+            descriptor_limit: u64::MAX,
         }
+    }
+
+    /// Closes new connections at once while the process has `descriptor_limit` open descriptors.
+    pub fn with_descriptor_limit(self, descriptor_limit: u64) -> Self {
+        Self { descriptor_limit, ..self }
     }
 }
 
@@ -229,6 +237,13 @@ impl Listener for TlsListener {
         loop {
             tokio::select! {
                 (stream, address) = Listener::accept(&mut self.listener) => {
+                    // POSIX assigns the lowest unused number.
+                    if stream.as_raw_fd() as u64 >= self.descriptor_limit {
+                        if is_refusal_warning_due() {
+                            tracing::warn!(%address, "refused a connection; raise the limit on open files");
+                        }
+                        continue;
+                    }
                     let (acceptor, current_verifier) = (self.acceptor.clone(), self.current_verifier.clone());
                     self.handshakes.spawn(authenticate_peer(acceptor, current_verifier, self.credentials.clone(), stream, address));
                 }

@@ -46,7 +46,12 @@ impl Admission {
         self.connection_token.clone()
     }
 
-    /// Tells whether idle connections must close, so that the sites' polls and the node's files still get descriptors.
+    /// The remaining descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
+    pub fn get_connection_descriptor_limit(&self) -> u64 {
+        self.descriptor_limit - self.descriptor_limit / 20
+    }
+
+    /// Tells whether idle connections must close, so that the sites' polls still get descriptors.
     pub fn are_descriptors_scarce(&self) -> bool {
         Arc::strong_count(&self.connection_token) as u64 > self.descriptor_limit / 3 * 2
     }

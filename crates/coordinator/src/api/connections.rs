@@ -29,7 +29,8 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 const BUFFER_BUDGET_BYTES: usize = 16 << 20;
 const MIN_BUFFER_BYTES: usize = 8 << 10;
 
-pub async fn serve_connections(mut listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
+pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
+    let mut listener = listener.with_descriptor_limit(coordinator.admission.get_connection_descriptor_limit());
     let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;
