@@ -25,6 +25,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-model](decisions/cluster/recovery-model.md): Model-checking restart recovery
 - [release-rule](decisions/cluster/release-rule.md): What a run may release
 - [replica-memory](decisions/cluster/replica-memory.md): A leader's memory with 1,000 sites
+- [request-cost](decisions/cluster/request-cost.md): What a request costs a replica with 15,000 sites
 - [restart-recovery](decisions/cluster/restart-recovery.md): Restart recovery
 - [restores](decisions/cluster/restores.md): What a restore may state, and what a backup must hold
 - [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
@@ -38,6 +39,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [task-bundle](decisions/cluster/task-bundle.md): The task is an immutable object in the ledger
 - [upgrades](decisions/cluster/upgrades.md): Changing formats and rules in a running cluster
 - [upload-path](decisions/cluster/upload-path.md): The upload path
+- [upload-segments](decisions/cluster/upload-segments.md): Small uploads share a segment file
 
 ## Decisions: site
 
