@@ -15,6 +15,7 @@ from tools.fault_test.checker import check_history
 from tools.fault_test.clocks import set_wrong_clocks
 from tools.fault_test.health import lose_unsynced_writes
 from tools.fault_test.history import read_history
+from tools.fault_test.plant_checker import find_installation_errors
 from tools.fault_test.plants import expect_release_installed, release_new_version
 from tools.fault_test.relay import find_socket_inode
 from tools.fault_test.scenarios import kill_processes
@@ -330,3 +331,16 @@ def test_checker_reports_false_health(health_history, source, event_index, false
             report.update(false_report)
 
     assert_reported(health_history, falsify_reports, "health", f"{source} reports")
+
+
+@pytest.mark.parametrize(("last_hash", "error_count"), [("first", 0), (None, 0), ("second", 1)])
+def test_checker_reports_an_undone_policy_that_returns_after_its_removal(last_hash, error_count):
+    releases = [
+        {"release": number, "hash": version_hash, "is_withdrawal": False, "restored_release": restored_release}
+        for number, version_hash, restored_release in [(1, "first", None), (2, "second", None), (3, "first", 1)]
+    ]
+    events = [
+        {"site": "north", "time": time, "installed_hash": installed_hash, "is_unleased": False}
+        for time, installed_hash in enumerate(["second", None, last_hash])
+    ]
+    assert len(list(find_installation_errors(events, releases, {3: 0.5}))) == error_count

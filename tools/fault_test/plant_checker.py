@@ -49,6 +49,8 @@ def find_installation_errors(
     """
     hashes = [None if release["is_withdrawal"] else release["hash"] for release in releases]
     indices: dict[str, int] = {}
+    # For each site, the latest release whose policy it has removed after a rollback.
+    removed_indices: dict[str, int] = {}
     for event in events:
         site, installed_hash, start = event["site"], event["installed_hash"], indices.get(event["site"], 0)
         requested = [release for release in releases if request_times.get(release["release"], math.inf) < event["time"]]
@@ -60,7 +62,9 @@ def find_installation_errors(
             reversals = [release for release in releases[start + 1 :] if release in requested]
             if not any(is_undone_by(release, item, releases) for release in reversals for item in candidate_hashes):
                 yield f"{site} has no policy, although nothing has undone its last release"
-        elif installed_hash in hashes[start:]:
+            elif site in indices:
+                removed_indices[site] = start
+        elif installed_hash in hashes[(start := max(start, removed_indices.get(site, -1) + 1)) :]:
             indices[site] = hashes.index(installed_hash, start)
             later_reversals = [release for release in releases[indices[site] + 1 :] if release in requested]
             if event["is_unleased"] and not any(
