@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// With one site, a wrong one would decide.
 const MIN_SITE_COUNT: usize = 2;
-/// The bounds on a drop, in standard deviations of a large fleet, with and without the envelope.
-const CONDITIONAL_DEVIATION_COUNT: f32 = 1.25;
-const MARGINAL_DEVIATION_COUNT: f32 = 1.0;
-/// A fleet of `n` sites widens both by `1 + SMALL_FLEET_TERM / n`, as Student's prediction interval does.
+/// The bound on a drop, in standard deviations of a large fleet.
+const DEVIATION_COUNT: f32 = 1.25;
+/// A fleet of `n` sites widens it by `1 + SMALL_FLEET_TERM / n`, as Student's prediction interval does.
 const SMALL_FLEET_TERM: f32 = 2.0;
 /// The least standard deviation of a drop's logarithm, since a few sites can agree by chance.
 const MIN_DEVIATION: f32 = 0.15;
@@ -39,8 +38,6 @@ pub struct DropBound {
     /// The bound is `factor * envelope ^ exponent`.
     factor: f32,
     exponent: f32,
-    /// The bound for any envelope.
-    marginal: f32,
 }
 
 impl DropBound {
@@ -55,22 +52,14 @@ impl DropBound {
         let exponent =
             round_up((sum_products(&drops) / sum_products(&envelopes)).clamp(EXPONENT_RANGE[0], EXPONENT_RANGE[1]));
         // The spread is measured above the median, so sites that report too little cannot narrow it.
-        let find_bound = |exponent: f32, deviation_count: f32| {
-            let residuals = drops.iter().zip(&envelopes).map(|(drop, envelope)| drop - exponent * envelope);
-            let [median, high] = [0.5, 0.84].map(|level| compute_quantile(residuals.clone(), level));
-            let widening = 1.0 + SMALL_FLEET_TERM / sites.len() as f32;
-            round_up((median + deviation_count * widening * (high - median).max(MIN_DEVIATION)).exp())
-        };
-        Some(Self {
-            factor: find_bound(exponent, CONDITIONAL_DEVIATION_COUNT),
-            exponent,
-            marginal: find_bound(0.0, MARGINAL_DEVIATION_COUNT),
-        })
+        let residuals = drops.iter().zip(&envelopes).map(|(drop, envelope)| drop - exponent * envelope);
+        let [median, high] = [0.5, 0.84].map(|level| compute_quantile(residuals.clone(), level));
+        let deviation = (1.0 + SMALL_FLEET_TERM / sites.len() as f32) * (high - median).max(MIN_DEVIATION);
+        Some(Self { factor: round_up((median + DEVIATION_COUNT * deviation).exp()), exponent })
     }
 
-    /// A policy's rows lower the envelope to the drop that it assumes. So the result is below the envelope only as far
-    /// as the marginal bound, which ends that descent.
+    /// The result is at least `envelope`, since without the sensor a wasteful operator and a large loss give the same log.
     pub fn predict_drop(self, envelope: f32) -> f32 {
-        (self.factor * envelope.powf(self.exponent)).max(envelope.min(self.marginal))
+        (self.factor * envelope.powf(self.exponent)).max(envelope)
     }
 }

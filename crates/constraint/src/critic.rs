@@ -17,6 +17,8 @@ use crate::sample::Sample;
 
 /// An action is relevant to an outcome if its usual variation has this fraction of the strongest action's effect.
 const MIN_EFFECT_FRACTION: f32 = 0.05;
+/// Unless its typical gain is larger, a constraint's is at most this multiple of its soft sensor's source's.
+const MAX_SOURCE_FACTOR: f32 = 1.5;
 /// Feedback with this loop gain corrects two thirds of an error.
 const STRONG_LOOP_GAIN: f32 = 2.0;
 /// A sensor that follows the action would predict the demand well in the log, and run away in closed loop.
@@ -95,7 +97,10 @@ impl Effects<'_> {
             effect = source.filter(|source| source.max_gain / effect.max_gain > 0.0)?;
         } else {
             // A constraint follows the source less a loss, so the source's gain is the larger and the clearer one.
-            let factor = source.map_or(1.0, |source| source.gain / effect.max_gain).max(1.0);
+            // It also bounds the few noisy measurements of a small fleet.
+            let ratio = source.map(|source| source.gain / effect.max_gain).filter(|&ratio| ratio > 0.0);
+            let max_factor = |ratio: f32| (MAX_SOURCE_FACTOR * ratio).max(effect.gain / effect.max_gain);
+            let factor = ratio.map_or(1.0, |ratio| ratio.max(1.0).min(max_factor(ratio)));
             (effect.max_gain, effect.lag) = (factor * effect.max_gain, effect.lag.stretch_response(factor));
         }
         let is_disturbance = |&index: &usize| match self.sample.task.observations[index].role {
@@ -128,10 +133,13 @@ impl Effects<'_> {
     /// Returns the sides of the actions that may reduce a margin with `sign`. An unknown effect may reduce any.
     fn list_harmful_sides(&self, outcome: Outcome, sign: f32) -> Vec<(usize, Side)> {
         let effects = self.list_effects(outcome);
-        let is_unknown = |&index: &usize| self.find_effect(index, outcome).is_none();
-        let unknown = (0..self.sample.log.action_count)
-            .filter(is_unknown)
-            .flat_map(|index| [(index, Side::Lower), (index, Side::Upper)]);
+        // Where the site lacks the action that keeps the margin, a local controller hides other effects until it saturates.
+        let log = &self.sample.log;
+        let has_effect = |index: usize| self.find_effect(index, outcome).is_some_and(|effect| effect.gain != 0.0);
+        let is_hidden = (0..log.action_count).any(|index| log.is_action_absent[index] && has_effect(index));
+        let is_unknown = |&index: &usize| self.find_effect(index, outcome).is_none() || is_hidden && !has_effect(index);
+        let unknown =
+            (0..log.action_count).filter(is_unknown).flat_map(|index| [(index, Side::Lower), (index, Side::Upper)]);
         effects.iter().map(|effect| (effect.action_index, Side::from_gain(sign * effect.gain))).chain(unknown).collect()
     }
 }

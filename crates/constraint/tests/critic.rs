@@ -195,20 +195,15 @@ fn soft_sensor_gives_a_limit_only_once_two_sites_have_measured_its_error() {
     }
 }
 
+/// A room that needs 40 K more than the others would have the same log, and 12 K less margin.
 #[test]
-fn overheated_site_without_the_sensor_uses_the_margin_that_the_fleet_shows() {
+fn site_without_the_sensor_keeps_a_margin_that_a_larger_loss_would_explain() {
     let room = Room { has_sensor: false, step: 0.0, surplus: 40.0, ..ROOM_DEFAULTS };
     let surpluses = [0.0, 0.0, 0.0, 10.0, 20.0, 30.0, 40.0, 40.0];
-    let mut sites: Vec<_> =
+    let sites: Vec<_> =
         (1..).zip(surpluses).map(|(seed, surplus)| Room { seed, surplus, ..ROOM_DEFAULTS }.measure_effects()).collect();
-    // Its own controller has a margin of 15.
-    assert_margin_is_used(room.follow_limit(&room.fit_critic(&merge_sites(&sites))), 12.0);
-    for site in &mut sites[1..3] {
-        let mut values = site.to_values(&create_task());
-        values.chunks_exact_mut(9).filter(|row| row[0] == 4.0).for_each(|row| row[3] *= 1e-3);
-        *site = SiteEffects::from_values(&values);
-    }
-    assert_margin_is_used(room.follow_limit(&room.fit_critic(&merge_sites(&sites))), f32::MAX);
+    let (margin, _) = room.follow_limit(&room.fit_critic(&merge_sites(&sites)));
+    assert!(margin > 12.0, "the margin is {margin} K");
 }
 
 /// The second half of the log is a year later, and there a policy runs 6 K nearer to the bound.
