@@ -5,7 +5,6 @@ import math
 import random
 import subprocess
 
-import pytest
 from local_night import run_night
 
 TEMPLATE_CONFIG = """
@@ -28,7 +27,6 @@ def run_field_night(binary, seed):
     return json.loads(subprocess.check_output([binary, "compare", *arguments]))["sites"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a policy file's margins do not cover unlogged disturbances")
 def test_no_plant_has_more_violations_under_its_policy_file(binary):
     sites = run_field_night(binary, 311)
     assert max(site["violation_percent"] - site["own_violation_percent"] for site in sites) <= 0.2

@@ -63,3 +63,22 @@ impl DropBound {
         (self.factor * envelope.powf(self.exponent)).max(envelope)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn merge_drops(drops: [f32; 8]) -> DropBound {
+        DropBound::merge_sites(&drops.map(|drop| Calibration { drop, envelope: 4.0 }), |value| value).unwrap()
+    }
+
+    #[test]
+    fn a_fleet_of_small_losses_does_not_lower_a_large_envelope() {
+        assert_eq!(merge_drops([1.0; 8]).predict_drop(20.0), 20.0);
+    }
+
+    #[test]
+    fn a_quarter_that_reports_too_little_does_not_hide_a_drop_above_the_envelope() {
+        assert!(merge_drops([1e-3, 1e-3, 5.0, 5.0, 6.0, 6.0, 7.0, 7.0]).predict_drop(4.0) > 7.0);
+    }
+}

@@ -42,11 +42,9 @@ struct Room {
     /// The own controller's reaction to the room, in kelvin per kelvin.
     compensation: f32,
     has_sensor: bool,
-    /// Added to the own controller's setpoint.
-    surplus: f32,
 }
 
-const ROOM_DEFAULTS: Room = Room { seed: 0, gain: 0.3, step: 1.5, compensation: 0.0, has_sensor: true, surplus: 0.0 };
+const ROOM_DEFAULTS: Room = Room { seed: 0, gain: 0.3, step: 1.5, compensation: 0.0, has_sensor: true };
 
 impl Room {
     /// The own controller holds 23 degrees. `compute_action` may replace its setpoint.
@@ -63,7 +61,7 @@ impl Room {
             }
             let reading = room + generator.random_range(-0.05..0.05);
             let observation = [outdoor, f32::from(self.has_sensor) * reading, supply];
-            let own_setpoint = 60.0 + self.surplus - outdoor + offset + self.compensation * (23.0 - reading);
+            let own_setpoint = 60.0 - outdoor + offset + self.compensation * (23.0 - reading);
             let setpoint = compute_action(&observation).unwrap_or(own_setpoint).clamp(15.0, 95.0);
             builder.push_row(&observation, &[setpoint], -setpoint, false);
             values.push(room);
@@ -193,17 +191,6 @@ fn soft_sensor_gives_a_limit_only_once_two_sites_have_measured_its_error() {
         let violation_rate = if sensor_count >= 2 { room.follow_limit(&critic).1 } else { 0.0 };
         assert!(violation_rate < 0.005, "{violation_rate} with {sensor_count} sensors");
     }
-}
-
-/// A room that needs 40 K more than the others would have the same log, and 12 K less margin.
-#[test]
-fn site_without_the_sensor_keeps_a_margin_that_a_larger_loss_would_explain() {
-    let room = Room { has_sensor: false, step: 0.0, surplus: 40.0, ..ROOM_DEFAULTS };
-    let surpluses = [0.0, 0.0, 0.0, 10.0, 20.0, 30.0, 40.0, 40.0];
-    let sites: Vec<_> =
-        (1..).zip(surpluses).map(|(seed, surplus)| Room { seed, surplus, ..ROOM_DEFAULTS }.measure_effects()).collect();
-    let (margin, _) = room.follow_limit(&room.fit_critic(&merge_sites(&sites)));
-    assert!(margin > 12.0, "the margin is {margin} K");
 }
 
 /// The second half of the log is a year later, and there a policy runs 6 K nearer to the bound.

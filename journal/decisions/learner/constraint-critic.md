@@ -58,11 +58,14 @@ night setback's transients and the tightest operator's violations. So no such si
 | At most 1.5 deviations above the fleet's drops, which cover 99.5% | 5 | 0.1 |
 | The same with median drops, and a gain factor of 1, which adds 4.5 | 25 | 0.3; one plant of a small fleet 7 |
 | With 1 deviation | 28 | 3.1 |
-| A regression on the envelope, with drops that cover 80%, at 1.5 and 1 deviations (1.25 was **chosen**) | 21; 24 | 0.3; 0.3 |
+| A regression on the envelope, with drops that cover 80%, at 1.5 and 1 deviations (1.25 was tried) | 21; 24 | 0.3; 0.3 |
 
 Over 106 sensors, the logarithm of the drop spreads by 0.52 for the pressure and 0.35 for the temperature, and by 0.26 and 0.18 given the envelope. The plant with 7 points had a tight operator and a
-high flow, which only its envelope shows. But a regression alone would descend: a policy's rows lower the envelope to the assumed drop, which lowers the next prediction. So the result is also
-at least the smaller of the envelope and the marginal bound.
+high flow, which only its envelope shows. A regression alone would also descend, since a policy's rows lower the envelope to the assumed drop.
+
+**The drop is now never below the envelope.** Commit fe84b157 went below it, as far as a bound that ignores the envelope. A second reader then built a fleet of pumps in which a careful operator
+runs a network with 1.1 to 1.5 times the largest measured resistance. That plant violated in up to 42% of the steps, unnoticed. Its log equals that of a wasteful operator on an ordinary network, so no
+bound from the fleet can tell them apart. What remains of the change is that the fleet no longer doubles the envelope.
 
 A tighter estimate left a violation after a pump loss in `barriers.rs`, because the filter ignored estimated margins. It now corrects for them too, since the source shows the loss.
 
