@@ -21,8 +21,7 @@ async def measure_round_seconds(workload: Workload, round_count: int) -> float:
     """Returns the median time between two publications."""
     await workload.start_run(round_count=round_count)
     await workload.wait_for_status(lambda status: not status["state"]["active_run"])
-    versions = (await workload.operator.call_cluster("GET", f"/v1/versions?limit={round_count}")).body
-    times = sorted(version["manifest"]["published_at_ms"] for version in versions)
+    times = sorted(manifest["published_at_ms"] for manifest in await workload.list_manifests())[-round_count:]
     return float(statistics.median(later - earlier for earlier, later in itertools.pairwise(times)) / 1000)
 
 

@@ -74,6 +74,7 @@ def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decis
     versions, receipts = list_version_hashes(fleet), list_receipts(fleet)
     releases, sites = fleet.run_command("releases", "list"), {"east": "active", "centre": "revoked"}
     assert "working" in get_error(fleet, "recover", url)
+    assert not any("lost objects" in fleet.read_output(name) for name in REPLICAS)
     destroy_machines(fleet)
 
     assert fleet.run_command("recover", url, "--verify")["violations"] == []
@@ -156,7 +157,7 @@ def test_run_continues_when_an_old_disk_boots_beside_a_dead_replica(fleet):
         fleet.stop_process(name)
     shutil.copytree(fleet.root / "a/data", fleet.root / "old-data")
     fleet.start_node("a")
-    fleet.start_run(1000, "--quorum-timeout", "40s")
+    fleet.start_run(1000)
     fleet.wait_for_rounds(2)
     versions = list_version_hashes(fleet)
 

@@ -100,7 +100,15 @@ impl Store {
 
     /// Returns the sorted names of the objects, those in subdirectories included.
     pub async fn list_objects(&self) -> Result<Vec<String>> {
-        let (mut objects, mut names) = (self.backend.list(Some(&Path::from(&*self.prefix))), Vec::new());
+        self.list_objects_after(None).await
+    }
+
+    pub async fn list_objects_after(&self, name: Option<&str>) -> Result<Vec<String>> {
+        let (prefix, mut names) = (Path::from(&*self.prefix), Vec::new());
+        let mut objects = match name {
+            Some(name) => self.backend.list_with_offset(Some(&prefix), &Path::from(self.get_path(name))),
+            None => self.backend.list(Some(&prefix)),
+        };
         while let Some(object) = run_request(&self.prefix, 0, async { objects.next().await.transpose() }).await? {
             names.extend(object.location.as_ref().strip_prefix(&self.prefix).map(str::to_owned));
         }

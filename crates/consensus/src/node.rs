@@ -43,7 +43,7 @@ pub struct Node {
     pub contact: ContactTable,
     /// The last ID of this node whose committed entries a leader contradicted.
     pub diverged_id: watch::Sender<Option<NodeId>>,
-    /// Notified when this leader finds that the archive has another history.
+    /// Notified when the archive, or this node's ledger, contradicts the leader.
     pub divergence: Notify,
     pub archive_error: Mutex<Option<String>>,
     /// The state, and an incarnation that changes whenever the storage is closed.

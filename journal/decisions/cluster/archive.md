@@ -45,6 +45,24 @@ Exclusions and waivers ended that wait by guessing, and five open bugs lost data
 - Dropping the first entry of a rebuilt cluster, which ends a joint configuration, looked safe since that lasts milliseconds. But each rebuild makes the late replicas
   rejoin, and a test hit the window at once.
 - The model showed that a segment can arrive after all nodes of its cluster have left. It must not void another cluster's suspension.
+- Rejecting the lost uploads left an open round without a quorum for 15 minutes, since a site uploads once in a round. Such a round now ends at once.
+- Objects that an administrator put back into a refilled archive had higher numbers than the leader's, and hid its segments. The leader now lists the end every 5 s.
+
+## Evidence
+
+`pessimist-simulation archive` explores three replicas with one rollback. It drops the log after the head at a rebuild, and never loses the archive's objects.
+
+| Entries / branches | States without a violation |
+|---|---:|
+| 2 / 3 | 1,136,615 |
+| 3 / 2 | 5,284,941 |
+| 2 / 3 with `--snapshots` | 10,119,969 |
+
+Each of the six `--flaw` values fails; `late-segment` needs 2 / 3, and `early-suspension` 3 / 3. Without a flaw, 3 / 3 was not finished. With `--snapshots`, a stale
+leader that cannot reach the archive can suspend it, so the model and the guarantees exclude that combination.
+
+A round of 12 sites takes about 0.1 s longer with SeaweedFS on loopback, and 0.7 s longer at 50 ms: about 14 round trips in a row, of commits and of read
+barriers. I had estimated 0.4 s by counting only the commits. Running the read checks beside the writes was not tried.
 
 ## Limits
 

@@ -27,10 +27,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Commits wait this long for a failing archive.
 const SUSPENSION_DELAY: Duration = Duration::from_secs(5);
-/// An archive whose segments take longer would slow every round, and counts as failing.
-pub const SLOW_WRITE: Duration = Duration::from_secs(2);
-/// A slow write is forgotten after a fast one, or after this time.
-const SLOW_WRITE_LIFETIME: Duration = Duration::from_secs(30);
+/// An archive counts as failing after `MAX_SLOW_REQUESTS` that take longer, since a round makes over ten in a row.
+pub const SLOW_REQUEST: Duration = Duration::from_secs(1);
+const MAX_SLOW_REQUESTS: usize = 4;
+/// A slow request is forgotten after a fast write, or after this time.
+const SLOW_REQUEST_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Supplies the models, tasks and merge states that log entries name.
 pub trait BlobSource: Sync {
@@ -54,7 +55,7 @@ struct Progress {
     attempted_at: Option<Instant>,
     error: Option<ArchiveError>,
     archived_index: u64,
-    slow_write_at: Option<Instant>,
+    slow_request_times: Vec<Instant>,
 }
 
 /// The archive's tasks during one term of this node.
@@ -89,13 +90,27 @@ impl Leadership<'_> {
         self.update_progress(|progress| progress.error.replace(error)).is_some()
     }
 
-    pub fn record_write_duration(&self, duration: Duration) {
-        self.update_progress(|progress| progress.slow_write_at = (duration > SLOW_WRITE).then(Instant::now));
+    pub async fn time_request(
+        &self,
+        is_write: bool,
+        request: impl Future<Output = ArchiveResult<()>>,
+    ) -> ArchiveResult<()> {
+        let start = Instant::now();
+        request.await?;
+        self.update_progress(|progress| {
+            if start.elapsed() > SLOW_REQUEST {
+                progress.slow_request_times.push(start);
+            } else if is_write {
+                progress.slow_request_times.clear();
+            }
+        });
+        Ok(())
     }
 
     pub fn record_progress(&self, head: &Head) {
         let error = self.update_progress(|progress| {
-            let is_slow = progress.slow_write_at.is_some_and(|time| time.elapsed() < SLOW_WRITE_LIFETIME);
+            progress.slow_request_times.retain(|time| time.elapsed() < SLOW_REQUEST_LIFETIME);
+            let is_slow = progress.slow_request_times.len() >= MAX_SLOW_REQUESTS;
             (progress.error, progress.archived_index) = (is_slow.then_some(ArchiveError::Slow), head.state.get_index());
             progress.attempted_at = progress.attempted_at.filter(|_| is_slow);
             progress.error.clone()
@@ -159,11 +174,7 @@ impl Leadership<'_> {
         let (has_failed, is_working, archived_index) = self.update_progress(|progress| {
             let is_overdue = progress.attempted_at.is_some_and(|start| start.elapsed() >= SUSPENSION_DELAY);
             // A cluster that the archive contradicts must not continue without it.
-            let has_failed = match progress.error {
-                None | Some(ArchiveError::Sealed | ArchiveError::Diverged) => false,
-                Some(ArchiveError::Slow) => progress.archived_index < committed.get_index(),
-                Some(_) => true,
-            };
+            let has_failed = !matches!(progress.error, None | Some(ArchiveError::Sealed | ArchiveError::Diverged));
             (is_overdue && has_failed, progress.error.is_none() && progress.archived_index > 0, progress.archived_index)
         });
         let may_continue_alone = |index| has_failed && self.have_all_voters_stored(applied, index);

@@ -169,7 +169,15 @@ impl History {
         self.snapshots.has_object(&snapshot.get_part_name(0)).await?.then_some(()).ok_or(ArchiveError::Incomplete)
     }
 
-    pub async fn require_segment(&self, number: u64) -> ArchiveResult<()> {
+    /// Fails if an administrator has removed that segment, or has put back objects with later numbers.
+    pub async fn require_last_segment(&self, number: u64) -> ArchiveResult<()> {
+        let previous_name = number.checked_sub(1).map(get_segment_name);
+        let names = self.segments.list_objects_after(previous_name.as_deref()).await?;
+        let last_number = names.iter().flat_map(|name| name.parse()).max();
+        (last_number == Some(number)).then_some(()).ok_or(ArchiveError::Incomplete)
+    }
+
+    async fn require_segment(&self, number: u64) -> ArchiveResult<()> {
         self.segments.has_object(&get_segment_name(number)).await?.then_some(()).ok_or(ArchiveError::Incomplete)
     }
 

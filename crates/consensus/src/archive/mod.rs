@@ -40,7 +40,7 @@ pub enum ArchiveError {
     Diverged,
     #[error("it has lost objects")]
     Incomplete,
-    #[error("a write takes over {} s", control::SLOW_WRITE.as_secs())]
+    #[error("its replies take over {} s", control::SLOW_REQUEST.as_secs())]
     Slow,
     #[error("{0}")]
     Other(String),

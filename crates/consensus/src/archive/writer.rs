@@ -80,14 +80,14 @@ impl Leadership<'_> {
                     () = sleep(PROBE_INTERVAL.saturating_sub(probed_at.elapsed())) => {}
                 }
                 self.record_attempt();
+                if probed_at.elapsed() >= PROBE_INTERVAL {
+                    history.require_last_segment(head.number).await?;
+                    probed_at = Instant::now();
+                }
                 if self.get_committed_index() > head.state.get_index() {
                     return gate.confirm_reads_with(self.append_segment(history, &head, head.number + 1)).await;
                 }
-                gate.confirm_reads_with(history.confirm_head(&head)).await?;
-                if probed_at.elapsed() >= PROBE_INTERVAL {
-                    history.require_segment(head.number).await?;
-                    probed_at = Instant::now();
-                }
+                gate.confirm_reads_with(self.time_request(false, history.confirm_head(&head))).await?;
                 Ok(head.clone())
             };
             let (mut new_head, step) = run_beside(append_or_confirm, &mut compaction).await?;
@@ -183,9 +183,7 @@ impl Leadership<'_> {
         // No reader needs a replaced merge state, but only a compaction deletes it.
         head.replay_bytes += SEGMENT_COST_BYTES.max(entry_bytes + blob_bytes / 8);
         let segment = Segment { head, previous: previous.state.position, entries };
-        let start = Instant::now();
-        history.create_segment(&segment).await?;
-        self.record_write_duration(start.elapsed());
+        self.time_request(true, history.create_segment(&segment)).await?;
         Ok(segment.head)
     }
 

@@ -196,8 +196,10 @@ fn check_committed_entries(
     if log.has_committed_conflict(log_ids, applied_index)
         && log.get_vote().is_none_or(|vote| vote.leader_id() <= request.vote.leader_id())
     {
-        // With an archive, such a leader can apply nothing, and soon stops.
-        if !session.storage.get_gate().is_gated() {
+        // With an archive, such a leader can apply nothing, and this node continues from the archive instead.
+        if session.storage.get_gate().is_gated() {
+            node.divergence.notify_one();
+        } else {
             tracing::error!("the leader lacks committed entries of this node, whose state is therefore kept aside");
             node.diverged_id.send_replace(Some(session.storage.identity.node_id));
         }

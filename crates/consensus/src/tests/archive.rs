@@ -494,3 +494,21 @@ async fn memory_snapshot_and_removed_replica_give_way_to_the_current_disks() {
     cluster.start_stopped_nodes();
     assert_eq!(Vec::from_iter(cluster.read_sites(0).await), ["first", "second"]);
 }
+
+#[tokio::test]
+async fn lost_objects_that_return_with_later_numbers_hide_nothing() {
+    let cluster = TestCluster::start_with_archive(3).await;
+    for _ in 0..30 {
+        cluster.commit_site(0, "first").await;
+    }
+    let epoch_path = cluster.get_epoch_path();
+    let lost_path = cluster.directory.path().join("lost");
+    fs::rename(epoch_path.join("segments"), &lost_path).unwrap();
+    cluster.commit_site(0, "second").await;
+    let last_name = fs::read_dir(&lost_path).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
+    let later_number = last_name.to_str().unwrap().parse::<u64>().unwrap() + 100;
+    fs::rename(lost_path.join(last_name), epoch_path.join(format!("segments/{later_number:020}"))).unwrap();
+    let next_path = epoch_path.join(format!("segments/{:020}", later_number + 1));
+    cluster.wait_until("the leader continues after it", async || next_path.exists().then_some(())).await;
+    assert_eq!(cluster.read_archived_sites().await, ["first", "second"]);
+}

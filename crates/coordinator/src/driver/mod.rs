@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use pessimist_ledger::{
-    Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, Response, Round, RoundStatus,
+    Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, RefusalReason, RejectionReason,
+    Response, Round, RoundStatus,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
@@ -207,13 +208,29 @@ impl Driver {
     async fn prepare_seal(&self, round: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Scoring);
         let (record, receipts) = (self.get_round(round)?, self.list_round_receipts(round)?);
-        Ok(
-            match self.get_collector(&record).await?.find_unusable_upload(receipts, record.quorum_size as usize).await?
-            {
-                Some((Receipt { site, round, .. }, rejection)) => Command::RejectUpload { site, round, rejection },
-                None => Command::SealRound { round, now_ms: get_now_ms() },
-            },
-        )
+        let collector = self.get_collector(&record).await?;
+        let Some((upload, rejection)) = collector.find_unusable_upload(receipts, record.quorum_size as usize).await?
+        else {
+            return Ok(Command::SealRound { round, now_ms: get_now_ms() });
+        };
+        // With an archive, one old disk can lose uploads. A site uploads once in a round, so the quorum may never return.
+        let ends_round = rejection.reason == RejectionReason::BytesLost
+            && (upload.round, record.reported_count) == (round, record.quorum_size)
+            && self.coordinator.consensus.get_archive_status().is_some();
+        let command = Command::RejectUpload { site: upload.site, round: upload.round, rejection };
+        if !ends_round {
+            return Ok(command);
+        }
+        self.commit_command(command).await?;
+        Ok(Command::RefuseRound {
+            round,
+            expected_status: RoundStatus::Open,
+            reason: RefusalReason::NoQuorum,
+            detail: Some("an upload of its quorum was lost".into()),
+            candidate_score: None,
+            rejected: Vec::new(),
+            now_ms: get_now_ms(),
+        })
     }
 
     /// Requests each upload's scores as soon as it is committed. The merge requests whatever this has missed.

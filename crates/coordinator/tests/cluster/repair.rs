@@ -130,6 +130,23 @@ async fn upload_without_any_copy_is_rejected_as_lost() {
 }
 
 #[tokio::test]
+async fn round_of_a_cluster_with_an_archive_ends_when_an_upload_of_its_quorum_is_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", directory.path().display());
+    let mut cluster = Cluster::start_with(1, 0, 3, |config| config.initial_archive = url.parse().ok()).await;
+    let address = cluster.configs[0].get_own_node().unwrap().api_address.clone();
+    wait_until("it is attached", async || cluster.operator.get_node_health(&address).await.ok()?.archive).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let upload = cluster.send_upload(0, &round).await;
+    cluster.stop_node(0);
+    fs::write(cluster.get_upload_path(0, &upload), "corrupt").unwrap();
+    cluster.start_node(0);
+    cluster.send_upload(1, &round).await;
+    assert_eq!(cluster.wait_until_closed(1).await.detail.unwrap(), "an upload of its quorum was lost");
+}
+
+#[tokio::test]
 async fn sweep_deletes_settled_rounds_and_keeps_pending_uploads() {
     let cluster = Cluster::start_with(3, 0, 3, |config| config.storage.upload_retention_bytes = 0).await;
     let run = cluster.start_run(1).await;

@@ -2,6 +2,7 @@
 //!
 //! A *branch* is one Raft history, whose safety with old disks the parent module checks. A rebuild starts a branch in a new
 //! cluster. A memory snapshot starts one in the same cluster, unless a suspension has made Raft the only protection.
+//! The archive then stays reachable, since a suspension relies on Raft.
 
 use std::collections::BTreeSet;
 
@@ -154,6 +155,11 @@ impl State {
         &self.branches[disk.branch].log[..disk.length]
     }
 
+    /// A node refuses a leader that contradicts what it has applied.
+    fn accepts_log(&self, disk: Disk, log: &[Entry]) -> bool {
+        log.starts_with(&self.get_log(disk)[..disk.length.min(self.branches[disk.branch].released_length)])
+    }
+
     fn list_disks(&self, set: u8) -> Vec<Disk> {
         (0..self.nodes.len()).filter(|node| set & 1 << node != 0).map(|node| self.nodes[node].disk).collect()
     }
@@ -206,6 +212,7 @@ impl ArchiveModel {
 
     fn may_append(&self, state: &State, index: usize, mode: Mode) -> bool {
         let Branch { cluster, log, committed_length, released_length, .. } = &state.branches[index];
+        let has_fork = state.branches.iter().filter(|branch| branch.cluster == *cluster).count() > 1;
         let change = find_last_change(log);
         let stored_count = state.count_acknowledgements(index, change);
         let is_established = *released_length >= *cluster || self.has_flaw(ArchiveFlaw::EarlySuspension);
@@ -215,7 +222,7 @@ impl ArchiveModel {
             && match (get_mode(log), mode) {
                 (current, _) if current == mode => mode == Mode::Active,
                 _ if *committed_length < change => false,
-                (Mode::Active, Mode::Suspending) => is_established,
+                (Mode::Active, Mode::Suspending) => is_established && !has_fork,
                 (Mode::Suspending, Mode::Suspended) => is_stored,
                 (_, Mode::Active) => state.archive.starts_with(&log[..change]),
                 _ => false,
@@ -295,8 +302,7 @@ impl Model for ArchiveModel {
             steps.push(Step::SendSegment { branch });
         }
         let is_suspension_unarchived = state.branches.iter().any(|branch| {
-            get_mode(&branch.log) == Mode::Suspended
-                || !state.archive.starts_with(&branch.log[..branch.released_length])
+            get_mode(&branch.log) != Mode::Active || !state.archive.starts_with(&branch.log[..branch.released_length])
         });
         for (node, own) in state.nodes.iter().enumerate() {
             if own.reports.is_some() {
@@ -338,11 +344,8 @@ impl Model for ArchiveModel {
                 let is_same_cluster = *cluster == previous.branches[own.disk.branch].cluster;
                 let is_current = *released_length >= *cluster
                     && previous.branches.iter().all(|other| other.released_length <= *released_length);
-                // A node refuses a leader that contradicts what it has applied.
-                let applied_length = own.disk.length.min(previous.branches[own.disk.branch].released_length);
-                let is_later_leader = is_same_cluster
-                    && branch >= own.disk.branch
-                    && log.starts_with(&previous.get_log(own.disk)[..applied_length]);
+                let is_later_leader =
+                    is_same_cluster && branch >= own.disk.branch && previous.accepts_log(own.disk, log);
                 let member_count = previous.nodes.iter().filter(|node| node.disk.branch == branch).count();
                 if !(is_later_leader || is_current && self.is_majority(member_count)) {
                     return None;
@@ -410,7 +413,8 @@ impl Model for ArchiveModel {
                     leader.length.min(previous.branches[leader.branch].released_length),
                 );
                 for voter in (0..self.node_count).filter(|voter| voting_set & 1 << voter != 0) {
-                    state.nodes[voter].reports.is_none().then_some(())?;
+                    let own = &previous.nodes[voter];
+                    (own.reports.is_none() && previous.accepts_log(own.disk, log)).then_some(())?;
                     state.nodes[voter].disk = Disk { branch, ..leader };
                 }
             }
