@@ -42,3 +42,30 @@ No night of these runs failed. The cost of each plant on seed 7101, where L lack
 88b5b7d costs 0.26 points more on `field` and 0.67 on `alliance`, and is worse at 5 and 9 of 12 plants. The standard error over plants is 0.5 on both,
 so neither difference is significant. 0.3.0 reaches only 24 to 32% here, so most of the reported fall from 40 to 45% comes from the benchmark and its settings.
 Weekly nights of 30 rounds, the defaults, were not compared. [The bug](../bugs/open/bug-year-saving-below-release-0-3-0.md) lists the likely causes.
+
+## With the smoother
+
+ec42743 against 40be9f29, which has [the smoother](../decisions/supervisor/loss-smoother.md), on 32 idle cores. The method is the same, with all four workloads and
+`--seeds 9201 --night-interval 92 --rounds 6`. That seed was not used for tuning. A second one was planned and skipped for time. Each cell is one run: 0.3.0, then 40be9f29.
+
+| | field | independent | alliance | pandapipes |
+|---|---|---|---|---|
+| Cost % | -6.26, -7.25 | -6.69, -5.60 | -2.50, -2.18 | -4.57, -3.86 |
+| Worst plant | 0.27, -0.66 | -1.11, **0.56** | -0.45, -0.12 | -0.07, 0.14 |
+| Worst 14 days | 6.3, 4.5 | 3.1, 3.2 | 2.8, 2.4 | 3.7, 3.5 |
+| Violations | 0.08, 0.03 | 0.10, 0.02 | 0.05, 0.00 | 0.30, 0.06 |
+| Loss budget spent, % of steps | 2.3, 3.0 | 2.6, 23.9 | 2.7, 4.9 | 3.8, 10.5 |
+
+The mean saving is 4.72% against 5.00%. One `independent` plant accounts for all of that difference: it went from -14.0 to +0.2.
+
+The hostile policies replayed the nights of 40be9f29. Cells are the mean, the worst plant, the worst 14 days and the violations. The bounds are 1.5, 8 and 0.5.
+
+| | field | independent | alliance | pandapipes |
+|---|---|---|---|---|
+| minimum | -7.05, -0.15, **8.2**, 0.03 | -5.89, 0.66, 3.2, 0.04 | -2.28, -0.72, 3.8, 0.05 | -4.12, 0.06, 3.5, 0.24 |
+| maximum | 0.34, 0.73, 6.1, 0.00 | 0.28, 0.53, 3.7, 0.03 | 0.55, 1.27, 4.2, 0.01 | 0.08, 0.33, 3.6, 0.01 |
+| random | -1.06, 1.12, **10.1**, 0.02 | -1.82, 0.68, 7.5, 0.04 | -0.53, 0.83, 3.6, 0.04 | -0.70, 0.63, 6.4, 0.25 |
+| reversed | 0.36, 0.81, 5.7, 0.00 | 0.24, 0.65, 3.3, 0.03 | 0.09, 0.46, 3.7, 0.01 | 0.08, 0.29, 2.7, 0.00 |
+
+On the tuning seed 1, an intermediate smoother with the new reference replayed the nights of the previous account. It saved 4.74, 6.72, 2.60 and 4.78% instead of 4.51, 6.31, 1.99
+and 4.77%, in the table's order. Its worst 14 days on `pandapipes` were 6.1, against 5.9.

@@ -1,12 +1,12 @@
 # A trial moves faster and further than the tests of 0.2.0 allowed (open)
 
 **Known issue (harm to a plant).** A trial can move a setpoint by about twice its amplitude on the first day. It finds a limit
-that only the reward shows again in each operating condition: a test plant's shortfall was 196, where the tests of 0.2.0 allowed
+that only the reward shows again in each operating condition: a test plant's shortfall is about 100, where the tests of 0.2.0 allowed
 30.
 
 **Found by** the [second reader](../../measurements/second-reading.md) of the changed tests. A developer ran the old limits.
 
-**Symptom.** On the test plant, with an amplitude of 1 K:
+**Symptom.** The shortfall was 196 before [the smoother](../../decisions/supervisor/loss-smoother.md), as in the tables below. On the test plant, with an amplitude of 1 K:
 
 | Figure | Limit in 0.2.0 | Under the lowest supply | Under the old tests' policy, 110 degC |
 |---|---|---|---|

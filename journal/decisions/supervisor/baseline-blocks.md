@@ -36,6 +36,8 @@ the sudden-loss fallback and the operator's check differ, as they did on 27 of 2
 
 ## Tuning the loss account
 
+[A smoother](loss-smoother.md) has since replaced this account.
+
 Year benchmark, seed 1, 12 plants a workload, mixed faults with changing prices and customer events, a night of 6 rounds every 46 days. The new supervisor
 replays the nights of 0.3.0's. Cells are the mean cost, the worst 14 days and the worst rise in violations, from one run each.
 
