@@ -45,7 +45,7 @@ other files. Scenarios without a successor are now in the ledger's `recovery/sce
 | `returned_list_keeps_a_token_from_after_the_restore` | Lost for a late site | Fixed |
 | `revocation_ends_the_wait_for_a_site_that_the_backup_lacks` | Lost. `sites revoke` did not know the site | Fixed |
 | `release_after_the_backup_returns_only_with_its_model` | Such a release now returns, and a rollback to it failed for good | A rollback skips it |
-| `override_continues_from_the_most_recent_log`, and two variants | Lost | [Partly open](../bugs/open/bug-recovery-from-lagging-disk.md) |
+| `override_continues_from_the_most_recent_log`, and two variants | Lost | [Fixed](../bugs/fixed/cluster/bug-recovery-from-lagging-disk.md) |
 | Waiting for suspended and re-enrolled sites, impossible and unreported outcomes, repeated rollbacks, withdrawals without versions or under a reused number, late sites after two recoveries, the first release's tokens, the active task | Kept, but unchecked | Checked |
 | Signatures of manifests and lists | [Lost with their code](../bugs/fixed/cluster/bug-recovery-ignores-released-lists.md) | Fixed |
 

@@ -1,19 +1,113 @@
 """A recovery beside several surviving disks."""
 
+import shutil
+
 import pytest
-from test_recovery import destroy_replicas, restore_cluster
+from test_keys import rotate_authority
+from test_recovery import REPLICAS, create_backup, destroy_replicas, list_version_hashes, restore_cluster
 
-ONE_DISK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no replica offers its replaced state")
 
-
-@pytest.mark.parametrize("options", [["--other-disk", "b/data"], pytest.param([], marks=ONE_DISK)])
-def test_recovery_from_a_lagging_disk_keeps_the_revocation_on_another(cluster, options):
+def revoke_without_replica_a(cluster):
     cluster.stop_process("a")
     cluster.wait_for_nodes(2)
     cluster.run_command("keys", "revoke", "monitor", "monitor")
     cluster.stop_process("b")
     destroy_replicas(cluster, "c")
+
+
+@pytest.mark.parametrize("options", [["--other-disk", "b/data"], []])
+def test_recovery_from_a_lagging_disk_keeps_the_revocation_on_another(cluster, options):
+    revoke_without_replica_a(cluster)
     restore_cluster(cluster, "a/data", *options)
     cluster.run_command("recover", "--force")
-    if cluster.run_command("keys", "list") != ["monitor monitor"]:
-        pytest.fail("the confirmed revocation is lost")
+    assert cluster.run_command("keys", "list") == ["monitor monitor"]
+
+
+def test_recovery_waits_for_a_silent_replica_with_the_only_copy_of_a_revocation(cluster):
+    revoke_without_replica_a(cluster)
+    restore_cluster(cluster, "a/data")
+    cluster.stop_process("b")
+    cluster.wait_for_nodes(2)
+    assert "start or remove the silent one" in cluster.run_process("recover", "--force").stderr
+    cluster.start_node("b")
+    cluster.wait_for_nodes(3)
+    cluster.run_command("recover", "--force")
+    assert cluster.run_command("keys", "list") == ["monitor monitor"]
+
+
+def test_repeated_recovery_keeps_the_revocations_of_both_earlier_epochs(cluster):
+    create_backup(cluster)
+    revoke_without_replica_a(cluster)
+    restore_cluster(cluster)
+    cluster.run_command("keys", "revoke", "monitor", "second")
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    restore_cluster(cluster)
+    cluster.run_command("recover", "--force")
+    assert sorted(cluster.run_command("keys", "list")) == ["monitor monitor", "monitor second"]
+
+
+def test_recovery_keeps_the_versions_models_and_site_revocation_of_a_replaced_state(cluster):
+    for name in ("north", "south"):
+        cluster.add_site(name)
+    cluster.stop_process("a")
+    cluster.wait_for_nodes(2)
+    cluster.complete_run()
+    for name in ("north", "south"):
+        cluster.stop_process(name)
+    cluster.run_command("sites", "revoke", "south")
+    hashes, releases = list_version_hashes(cluster), cluster.run_command("releases", "list")
+    cluster.stop_process("b")
+    destroy_replicas(cluster, "c")
+    restore_cluster(cluster, "a/data")
+    cluster.run_command("recover", "--force")
+    assert hashes.items() <= list_version_hashes(cluster).items()
+    assert cluster.run_command("releases", "list") == releases
+    assert cluster.get_site("south")["status"] == "revoked"
+    assert create_backup(cluster)["missing_models"] == []
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_longer_fork_on_a_disk_adds_only_its_revocations_and_none_after_a_rotation(cluster, is_rotated):
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    for name in REPLICAS:
+        shutil.copytree(cluster.root / name, cluster.root / f"fork-{name}")
+        cluster.start_node(f"fork-{name}")
+    cluster.wait_for_nodes(3)
+    for number in range(5):
+        cluster.run_command("keys", "revoke", "monitor", f"fork-{number}")
+    cluster.start_run(1)
+    for name in REPLICAS:
+        cluster.stop_process(f"fork-{name}")
+        cluster.lose_power(name)
+    for name in REPLICAS:
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    cluster.run_command("keys", "revoke", "monitor", "source")
+    if is_rotated:
+        rotate_authority(cluster)
+    create_backup(cluster)
+    destroy_replicas(cluster, REPLICAS)
+    shutil.copytree(cluster.root / "fork-b/data", cluster.root / "b/data")
+    restore_cluster(cluster)
+    cluster.run_command("recover", "--force")
+    expected = [] if is_rotated else [f"monitor fork-{number}" for number in range(5)]
+    assert sorted(cluster.run_command("keys", "list")) == [*expected, "monitor source"]
+    assert cluster.run_command("runs", "list") == []
+
+
+def test_replaced_state_of_another_cluster_adds_nothing(cluster):
+    cluster.run_command("keys", "revoke", "monitor", "foreign")
+    for name in REPLICAS:
+        cluster.stop_process(name)
+        cluster.lose_power(name)
+    for name in [*REPLICAS, "cluster"]:
+        (cluster.root / name).rename(cluster.root / f"foreign-{name}")
+    cluster.start_cluster()
+    create_backup(cluster)
+    destroy_replicas(cluster, REPLICAS)
+    shutil.copytree(cluster.root / "foreign-b/data", cluster.root / "b/data")
+    restore_cluster(cluster)
+    cluster.run_command("recover", "--force")
+    assert cluster.run_command("keys", "list") == []

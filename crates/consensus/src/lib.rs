@@ -47,4 +47,7 @@ pub use epoch::{create_epoch, download_ledger, open_ledger_file};
 pub use error::Error;
 pub use handle::Consensus;
 pub use status::{Member, Phase, Status};
-pub use storage::{LedgerView, SimulatedStorage, apply_stored_log, get_runtime_directory, get_runtime_record_path};
+pub use storage::{
+    LedgerView, SimulatedStorage, apply_stored_log, get_runtime_directory, get_runtime_record_path,
+    list_replaced_states,
+};

@@ -25,7 +25,7 @@ use pessimist_ledger::NodeId;
 
 pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::LogStore;
-pub use self::replaced::apply_stored_log;
+pub use self::replaced::{apply_stored_log, list_replaced_states};
 pub use self::runtime_record::{RuntimeRecord, get_runtime_directory, get_runtime_record_path};
 pub use self::simulated::SimulatedStorage;
 pub use self::state_machine::{Snapshot, SnapshotData, StagedLedger, StateMachine};

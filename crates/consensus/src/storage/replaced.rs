@@ -15,11 +15,18 @@ const REPLACED_PREFIX: &str = "consensus.replaced-";
 /// The blob store deletes the models that the new history does not name.
 const MODEL_DIRECTORY: &str = "blobs/versions";
 
+/// Lists the oldest first.
+pub fn list_replaced_states(data_directory: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(data_directory)?.flatten();
+    let entries = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(REPLACED_PREFIX));
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.path()));
+    paths.sort();
+    Ok(paths)
+}
+
 impl DataDirectory {
     pub(super) fn has_replaced_state(&self) -> StorageResult<bool> {
-        Ok(fs::read_dir(&self.path)?
-            .flatten()
-            .any(|entry| entry.file_name().to_string_lossy().starts_with(REPLACED_PREFIX)))
+        Ok(!list_replaced_states(&self.path)?.is_empty())
     }
 
     /// Moves the Raft state to a new directory, with hard links to the models.

@@ -27,6 +27,8 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/ping", get(answer_ping))
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_versions))
+        .route("/v1/internal/replaced-chains", post(offer_replaced_chains))
+        .route("/v1/internal/replaced-models", post(offer_replaced_models))
         .route("/v1/internal/scores", post(compute_scores))
         .route("/v1/internal/initial-task", post(stage_initial_task))
         .route("/v1/internal/trial", post(run_health_check))
@@ -87,6 +89,14 @@ async fn ensure_copy(
 
 async fn synchronize_versions(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Vec<Hash>>> {
     coordinator.scrub_version_blobs().await.map(Json)
+}
+
+async fn offer_replaced_chains(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<()> {
+    coordinator.offer_replaced_chains().await
+}
+
+async fn offer_replaced_models(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<()> {
+    coordinator.offer_replaced_models().await
 }
 
 /// Answers 200 with the scores, or 202 with the reason why the upload cannot be merged.

@@ -110,12 +110,17 @@ impl Coordinator {
         self.require_no_lost_decision()
     }
 
-    /// `records` end at those of `statement`.
-    async fn offer_records(&self, statement: &Statement, records: Vec<OpaqueBytes>) -> Result<()> {
+    /// `records` end at those of `statement`. `rank` overrides that of the last record.
+    pub async fn offer_records(
+        &self,
+        statement: &Statement,
+        records: Vec<OpaqueBytes>,
+        mut rank: Option<(Generation, u64)>,
+    ) -> Result<()> {
         // Most sites return the same records, which only the first needs to propose.
         let _guard = self.record_offers.lock().await;
         let has_records = |mark| self.read_ledger(|ledger| ledger.has_records(mark));
-        let (mut mark, mut generation, mut rank) = (statement.records, statement.head.generation, None);
+        let (mut mark, mut generation) = (statement.records, statement.head.generation);
         let mut offers = Vec::<Vec<_>>::new();
         for OpaqueBytes(bytes) in records.into_iter().rev() {
             if has_records(mark)? {
@@ -170,7 +175,7 @@ async fn return_decisions(
                 let command = RecoveryCommand::Reopen { head: statement.head, now_ms: get_now_ms() };
                 coordinator.propose_command(Command::Recovery(command)).await?;
             }
-            coordinator.offer_records(&statement, records).await?;
+            coordinator.offer_records(&statement, records, None).await?;
         }
         bodies.push(StatementBody::Chain(statement));
     }

@@ -134,8 +134,8 @@ impl BackupDirectory {
     }
 
     /// Returns an unencrypted copy of the ledger, since opening one writes to its file.
-    pub fn copy_ledger(&self, key: Option<&BackupKey>) -> anyhow::Result<NamedTempFile> {
-        let mut copy = NamedTempFile::new()?;
+    pub fn copy_ledger(&self, key: Option<&BackupKey>, output_directory: &Path) -> anyhow::Result<NamedTempFile> {
+        let mut copy = NamedTempFile::new_in(output_directory)?;
         if let Some(key) = key {
             let path = self.path.join(ENCRYPTED_LEDGER_FILE);
             key.decrypt_stream(BufReader::new(File::open(&path)?), copy.as_file())

@@ -4,6 +4,7 @@
 //! downloads only new blobs. `layout` has the files.
 
 mod layout;
+mod replaced;
 mod source;
 
 use std::collections::BTreeSet;
@@ -149,7 +150,7 @@ fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &B
         return Ok(());
     }
     // A backup of release 0.3.0 or earlier has no chain.
-    let copy = directory.copy_ledger(None)?;
+    let copy = directory.copy_ledger(None, &std::env::temp_dir())?;
     let previous = match open_ledger_file(copy.path()) {
         // The copy is readable and writable, so the previous ledger is corrupt and worth nothing.
         Err(pessimist_consensus::Error::Storage(_)) => return Ok(()),

@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_archive::Location;
-use pessimist_consensus::{ArchiveError, ArchiveSource, LedgerView, Peer, create_epoch, open_ledger_file};
+use pessimist_consensus::{
+    ArchiveError, ArchiveSource, LedgerView, Peer, create_epoch, list_replaced_states, open_ledger_file,
+};
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{Command, Hash, NodeRole, Queries, RecoveryCommand, TaskQueries, list_ledger_violations};
 use pessimist_protocol::pki::{Authority, BackupKey};
@@ -19,16 +21,31 @@ use super::layout::{AUTHORITY_DIRECTORY, BLOB_DIRECTORY, BackupDirectory, LEDGER
 use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
-const CLUSTER_ID_FILE: &str = "cluster-id.txt";
+pub(super) const CLUSTER_ID_FILE: &str = "cluster-id.txt";
 
 /// Lets a recovery refuse another cluster's data directory. A full disk must not keep the node from starting.
 pub fn record_cluster_id(data_directory: &Path, cluster_id: &str) {
     let path = data_directory.join(CLUSTER_ID_FILE);
-    if !std::fs::read_to_string(&path).is_ok_and(|text| text == cluster_id)
-        && let Err(error) = write_atomically(&path, cluster_id.as_bytes(), PRIVATE_MODE)
-    {
-        tracing::warn!(%error, "cannot write {}", path.display());
+    let write_id = |path: &Path, id: &str| {
+        if let Err(error) = write_atomically(path, id.as_bytes(), PRIVATE_MODE) {
+            tracing::warn!(%error, "cannot write {}", path.display());
+        }
+    };
+    match std::fs::read_to_string(&path) {
+        Ok(earlier_id) if earlier_id == cluster_id => return,
+        // The states of the earlier cluster stay on this disk. The node may be replacing the first one right now.
+        Ok(earlier_id) => {
+            let label_state = |directory: PathBuf| {
+                if directory.exists() && !directory.join(CLUSTER_ID_FILE).exists() {
+                    write_id(&directory.join(CLUSTER_ID_FILE), &earlier_id);
+                }
+            };
+            label_state(data_directory.join("consensus"));
+            list_replaced_states(data_directory).into_iter().flatten().for_each(label_state);
+        }
+        Err(_) => {}
     }
+    write_id(&path, cluster_id);
 }
 
 /// An archive, a backup, a replica's data directory, or a state that a replica has replaced.
@@ -51,7 +68,7 @@ impl RecoverySource {
         let directory = BackupDirectory::open_path(path)?;
         let key = directory.is_encrypted().then(|| BackupKey::load_directory(root_directory)).transpose();
         let key = key.context("the backup is encrypted; set --directory to a cluster directory with its `root`")?;
-        let ledger_file = directory.copy_ledger(key.as_ref())?;
+        let ledger_file = directory.copy_ledger(key.as_ref(), &std::env::temp_dir())?;
         let ledger = open_ledger_file(ledger_file.path()).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Self { directory, key, ledger, _ledger_file: ledger_file, _lock: lock, archive: None })
     }

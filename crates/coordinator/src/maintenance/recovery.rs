@@ -1,15 +1,17 @@
 //! Ends a recovery in a state from which a run can start.
 
-use pessimist_ledger::{Command, Queries, RecoveryCommand};
+use pessimist_ledger::{Command, Node, NodeRole, Queries, RecoveryCommand, RecoveryQueries};
+use pessimist_protocol::pki::{Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::ErrorCode;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 impl Coordinator {
     /// Returns the command that ends the recovery.
     pub async fn prepare_recovery_finish(&self, force: bool) -> Result<Command> {
+        self.collect_replaced_states(force).await?;
         let state = self.read_ledger(|ledger| ledger.get_state())?;
         if state.restore.is_some() {
             // Without the latest model, the recovery skips numbers.
@@ -26,6 +28,35 @@ impl Coordinator {
             }
         }
         Ok(Command::Recovery(RecoveryCommand::Finish { force, now_ms: get_now_ms() }))
+    }
+
+    /// Makes every replica offer its replaced states. A silent one is an error, since only it may have a decision.
+    async fn collect_replaced_states(&self, force: bool) -> Result<()> {
+        let progress = self.read_ledger(|ledger| ledger.assess_recovery())?;
+        let Some(progress) = progress.filter(|progress| !progress.is_source_complete) else { return Ok(()) };
+        let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
+        nodes.retain(|node| node.role == NodeRole::Voter);
+        let is_trusted = |node: &&Node| !self.credentials.is_revoked(&Identity::new(Role::Node, &node.name));
+        let describe_error = |error: Error| {
+            let message =
+                format!("the recovery needs every replica's earlier state; start or remove the silent one: {error}");
+            Error::new(ErrorCode::Unavailable, message)
+        };
+        for node in nodes.iter().filter(is_trusted) {
+            self.peers.get_node_peer(node).request_replaced_chains().await.map_err(describe_error)?;
+        }
+        // One replica can have the model of a version that only another has recorded.
+        for node in nodes.iter().filter(is_trusted) {
+            self.peers.get_node_peer(node).request_replaced_models().await.map_err(describe_error)?;
+        }
+        self.wait_for_read_barrier().await?;
+        let is_new = |site| !progress.awaited_sites.contains(site);
+        match self.read_ledger(|ledger| ledger.assess_recovery())? {
+            Some(updated) if !force && updated.awaited_sites.iter().any(is_new) => {
+                Err(Error::new(ErrorCode::Unavailable, "a replica has returned a site that has not reported yet"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns false if the ledger lacks the model, which it forgets if every node answers that it has no copy.

@@ -116,6 +116,23 @@ impl Peer {
         self.fetch_json(self.build_request(Method::POST, "synchronize", WORK_TIMEOUT)).await
     }
 
+    /// Makes the node offer the chains of its replaced states to the recovery.
+    pub async fn request_replaced_chains(&self) -> Result<()> {
+        self.request_offer("replaced-chains").await
+    }
+
+    /// Makes the node supply the models that only its replaced states have.
+    pub async fn request_replaced_models(&self) -> Result<()> {
+        self.request_offer("replaced-models").await
+    }
+
+    async fn request_offer(&self, route: &str) -> Result<()> {
+        tokio::select! {
+            reply = self.fetch_response(self.build_request(Method::POST, route, WORK_TIMEOUT)) => reply.map(drop),
+            () = self.wait_until_unreachable_for(TRANSFER_IDLE_TIMEOUT) => Err(self.create_idle_error()),
+        }
+    }
+
     pub async fn request_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
         match self.fetch_response(self.build_request(Method::POST, "scores", WORK_TIMEOUT).json(request)).await? {
             (StatusCode::OK, scores) => Ok(Ok(scores)),

@@ -168,11 +168,19 @@ pub trait DecisionQueries: ReadStore {
         let mut enrolled_indexes = (0..entries.len()).filter(|&index| entries[index].status.receives_releases());
         let last_index = enrolled_indexes.nth(WITNESS_COUNT);
         entries.truncate(last_index.map_or(usize::MAX, |index| index + 1));
-        for entry in &mut entries {
-            entry.hold = Some(self.get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
-        }
-        Ok(entries)
+        add_holds(self, entries)
     }
+
+    fn list_roster_entries(&self) -> StoreResult<Vec<RosterEntry>> {
+        add_holds(self, ROSTER.list_all(self)?)
+    }
+}
+
+fn add_holds(store: &(impl ReadStore + ?Sized), mut entries: Vec<RosterEntry>) -> StoreResult<Vec<RosterEntry>> {
+    for entry in &mut entries {
+        entry.hold = Some(store.get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
+    }
+    Ok(entries)
 }
 
 impl<S: ReadStore + ?Sized> DecisionQueries for S {}

@@ -188,12 +188,16 @@ pub trait RecoveryQueries: ReadStore {
 
     /// Returns what `site` must keep, if anything.
     fn find_restrictions(&self, site: &SiteId) -> StoreResult<Option<Restrictions>> {
+        self.select_restrictions(self.list_witnessed_entries(site)?)
+    }
+
+    /// Returns the restrictions of the recovery in progress, with those of `entries` that it has changed.
+    fn select_restrictions(&self, mut entries: Vec<RosterEntry>) -> StoreResult<Option<Restrictions>> {
         let generation = Generation { epoch: self.get_state()?.epoch, rotation: 0 };
         let keys =
             UNRECORDED_ROWS.list_all(self)?.into_iter().map(|(key, _)| key).filter(|key| is_restriction_key(key));
         let rows: Vec<Row> =
             keys.map(|key| self.get_value(&key).map(|value| (key, value))).collect::<StoreResult<_>>()?;
-        let mut entries = self.list_witnessed_entries(site)?;
         entries.retain(|entry| entry.position.0 == generation);
         Ok((!rows.is_empty() || !entries.is_empty()).then_some(Restrictions { generation, rows, entries }))
     }
