@@ -35,6 +35,16 @@ def test_recovery_waits_for_a_silent_replica_with_the_only_copy_of_a_revocation(
     assert cluster.run_command("keys", "list") == ["monitor monitor"]
 
 
+def test_recovery_ends_after_the_removal_of_a_silent_replica(cluster):
+    revoke_without_replica_a(cluster)
+    restore_cluster(cluster, "a/data")
+    cluster.stop_process("c")
+    cluster.wait_for_nodes(2)
+    cluster.run_command("nodes", "remove", "c")
+    cluster.run_command("recover", "--force")
+    assert cluster.run_command("keys", "list") == ["monitor monitor"]
+
+
 def test_repeated_recovery_keeps_the_revocations_of_both_earlier_epochs(cluster):
     create_backup(cluster)
     revoke_without_replica_a(cluster)
@@ -64,7 +74,8 @@ def test_recovery_keeps_the_versions_models_and_site_revocation_of_a_replaced_st
     assert hashes.items() <= list_version_hashes(cluster).items()
     assert cluster.run_command("releases", "list") == releases
     assert cluster.get_site("south")["status"] == "revoked"
-    assert create_backup(cluster)["missing_models"] == []
+    models = {version["manifest"]["model_hash"] for version in cluster.run_command("versions", "list")}
+    assert create_backup(cluster)["model_count"] == len(models) > 1
 
 
 @pytest.mark.parametrize("is_rotated", [False, True])
