@@ -22,6 +22,11 @@ A reader who wrote none of the changes since 123591f compared their tests with t
 | `plant_checker.py`, 71440695 | It permits a missing policy after a rollback, as the manual does. It also accepted the undone policy's return, which is now reported. It does not check the 15 s before the removal |
 | `minority_cannot_refuse_an_equal_candidate`, deleted | Accepted: two false sites of five are two harmed ones |
 | The retry that resets an optional sensor | Weaker than in 0.3.0, and accepted: after two rounds, under 2% of the effect remains instead of none. The reset itself is checked exactly after one round. Under a check, it asserts weights instead of an effect |
+| The expected failures of `meters.rs` and `test_supervisor_bounds.py` | They pass with their limits unchanged |
+| `a_violation_beyond_the_sensors_range_is_reported` | Its workload gained 20 days of the own controller's gaps. Accepted, but without such gaps `savings` now withholds the violations together with the figure |
+| Four checks that [an earlier reading](second-reading-of-the-supervisor.md) missed, in 24914a03 | Restored. A trial still records a block or two after its advice stops being written, and 40 series are stored four times in a step instead of once |
+| `overheated_site_without_the_sensor_uses_the_margin_that_the_fleet_shows`, deleted | Accepted: it required [the harm below](#sites-without-the-sensor) |
+| `test_no_plant_has_more_violations_under_its_policy_file` | The expected failure passes unchanged, on one seed, and the cause was not isolated |
 | `one_wrong_reading_spends_no_budget` | New, and lowered from -10,000 to -300 before it landed. A larger wrong reading does spend the budget |
 | A constant gain error; three dithering sites of twelve | Accepted: each has two histories with the same logs |
 | `loss_of_the_median_plant_leaves_at_least_five_published_rounds`, deleted | Accepted: it required published losses |
@@ -88,3 +93,4 @@ keeps 0.5 bar of surplus, then ran under advice for 21 days. The cells are its v
 |---|---|---|
 | A multiple of the envelope, at 88558516 | 0, not run, 0, 0 | 0, not run, 0, 0 |
 | A prediction bound that may lie below the envelope, at fe84b157 | 0, 0, 27, 10 | 0, 33, 42, 17 |
+| At least the envelope again, at a21b35ea | Not run, 0, 0, 0; and 0 on seed 5 | The same |
