@@ -138,6 +138,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
+- [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
@@ -653,7 +654,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
-- [residual-violations](bugs/fixed/learner/bug-residual-violations.md): Policies added some violations
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)

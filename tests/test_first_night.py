@@ -5,6 +5,7 @@ import math
 import random
 import subprocess
 
+import pytest
 from local_night import run_night
 
 TEMPLATE_CONFIG = """
@@ -30,6 +31,30 @@ def run_field_night(binary, seed):
 def test_no_plant_has_more_violations_under_its_policy_file(binary):
     sites = run_field_night(binary, 311)
     assert max(site["violation_percent"] - site["own_violation_percent"] for site in sites) <= 0.2
+
+
+def test_true_gains_reach_the_lower_bounds_that_short_logs_give(binary):
+    """A 90% interval lies above the truth at one plant in 20."""
+    sites = [site for site in run_field_night(binary, 7403) if site["adopted"]]
+    assert sum(site["true_gain"] < site["estimated_gain"]["lower"] for site in sites) <= 1
+
+
+def run_short_night(binary, *options):
+    return json.loads(subprocess.check_output([binary, "compare", "--form=field", "--rounds=5", "--json", *options]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-residual-violations.md")
+def test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file(binary):
+    assert (
+        run_short_night(binary, "--sites=12", "--scale=0.5", "--seed=8813")["worst_plant_violation_change_points"]
+        <= 0.2
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-shared-policy-on-unlike-plants.md")
+def test_the_policy_without_a_context_beats_the_best_operator(binary):
+    night = run_short_night(binary, "--sites=6", "--scale=0.3", "--seed=8811")
+    assert night["context_free_score"] > night["best_operator"]
 
 
 def generate_template_log(seed, meter_step_count):
