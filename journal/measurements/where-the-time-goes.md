@@ -76,3 +76,66 @@ Scoring, the only arithmetic, is 13%.
 cycle. Inside a replica, an upload takes 0.07 s to receive, 2.84 s for one of 40 buffers and its validation, 0.13 s for its copies and 0.13 s for the commit.
 The other 4 s pass before that, in handshakes and in the queue for one of 1,024 upload slots. Each buffer is held for those 0.13 s, so a replica admits
 300 uploads a second. The replicas are busy with overhead and wait for each other, so the first step is to give them less to do.
+
+## After the local changes (just before `6860f2c`)
+
+[The changes](../decisions/cluster/request-cost.md) have each one's gain, and three alternating runs of both builds. This is one run on another machine of the same kind,
+with a new recording, seed 2 and eight generators. The learner and the planner have changed meanwhile too: a first round trains for 1.3 to 3.7 s and a later one for 0.03 to 0.29 s, so the limit is 68 s.
+That still assumes 0.81 GB/s, although one test of this disk gave 0.42. All 434,471 receipts have their outcomes, and `audit` passed.
+
+| Night | Limit | Ratio | Later round p50, slowest | Sites merged | Replicas' CPU an upload | Polls an upload | Peak memory, descriptors |
+|---|---|---|---|---|---|---|---|
+| **161 s** | 68 s | **2.4** | 4.5, 11.6 s | 97% | 5.5 ms | 2.5 | 1,369 MB; 16,112 |
+
+| End of the phase, s after the round opened | First round: 50% | 90% | Last | Median later round: 50% | 90% | Last |
+|---|---|---|---|---|---|---|
+| Notice the round | 0.21 | 0.52 | 1.31 | 0.20 | 0.52 | 1.07 |
+| Download the model | 2.88 | 3.57 | 4.95 | 0.54 | 0.98 | 1.44 |
+| Train | 5.10 | 6.44 | 8.24 | 0.71 | 1.13 | 1.65 |
+| Upload until acknowledged | 5.21 | 6.48 | 8.85 | 2.08 | 3.41 | 3.93 |
+| Quorum; seal; publication | | | 5.5; 6.9; 7.5 | | | 2.2; 3.7; 4.5 |
+| Fetch the release, s after the night's end | | | | 1.13 | 1.79 | 2.65 |
+
+| Request, s | p50 | p99 | Slowest |
+|---|---|---|---|
+| Model download | 0.33 | 2.96 | 4.83 |
+| Upload | 1.27 | 2.76 | 3.74 |
+| Poll, beyond its wait | 0.06 | 0.96 | 3.82 |
+
+| Share of the 8 cores, until 90% | Computing | Sending and receiving | In the file system | Idle while the disk works | Idle |
+|---|---|---|---|---|---|
+| Leader | 73% | 7% | 5% | 5% | 11% |
+| Each follower | 67% | 5% | 5% | 7% | 16% |
+
+| Sites of later rounds, mean s | Notice | Download | Train | Upload | Slow machines among them |
+|---|---|---|---|---|---|
+| First 90% | 0.23 | 0.31 | 0.16 | 1.22 | 0.9% |
+| Next 9% | 0.36 | 0.67 | 0.25 | 2.28 | 1.8% |
+| Last 1% | 0.48 | 0.77 | 0.24 | 2.28 | 5.6% |
+
+The last sites still wait for the others, now because the replicas' cores are busy. The generators use half of theirs, and all of them in the first 4 s of round 1.
+
+## Beyond
+
+The same build, one run for each row. A process could open 20,000 files here; the packaged service allows 65,536, which was not measured.
+
+| Case | Result | Check |
+|---|---|---|
+| 20,000 sites, 9 rounds | Rounds 5 to 9 take 5.7 to 7.0 s; 97% merged; acknowledgement p99 3.9 s | Passed |
+| 25,000 sites | Five rounds of 12 to 21 s. **Round 6 was still open after 96 s**, when the benchmark cancelled the run | Passed |
+| 15,000 sites, the leader paused for 30 s at half the quorum of round 9 | Usual round 4.0 s; then 5.5, 4.1, **9.5** and 7.5 s; slowest upload 18 s | Receipts passed. The audit found no violation, but the leader was still paused |
+| The same, with 17 rounds | Usual round 3.3 s; then 4.9, 3.0, **24.5** and 5.1 s; slowest upload 31 s | Passed |
+
+## What stands in the way
+
+1. **CPU spread over every request.** The replicas' cores are 78 to 84% busy during the uploads, at 5.5 ms an upload against a roofline of 0.6. In a profile of an earlier build, scoring was 20% (two thirds of it
+   `Mixture::complete_states`), allocation 14%, reads of the ledger 13%, wakeups and context switches 12%, and Raft's writes 7%. No local change halves that. It takes fewer
+   operations for each upload: batched admission, batched requests for scores, and shards.
+2. **The serial end of a round** takes 0.9 s against 0.2. The merge on the leader is 0.6 s of it.
+3. **Slow first cycles.** The planner waits for about 15 sites that are ten times slower. That added 11 s to this night, and 17 to 46 s to most shorter ones.
+4. **A paused leader.** The other replicas publish again within 6 s, but its 5,000 sites start to leave only after 9 s of silence. Some need up to 31 s, and the second round
+   after the pause waits for them. Both survivors are then at their limit of descriptors.
+5. **Descriptors, which can starve sites.** A site holds two or three HTTP/1 connections. At 25,000 sites, idle ones kept a replica at its limit for the whole of round 6. 67 sites
+   were acknowledged only after 90 s, and the round did not seal. A node should close idle connections before it refuses new ones. One multiplexed connection for each site would remove the cause.
+
+Separate machines, slow links, a killed or slow node and more than 25,000 sites were not measured.

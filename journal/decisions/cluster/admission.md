@@ -19,7 +19,7 @@ The first four were measured only together.
 | P-256 keys, and no P-384 key exchange | Both libraries default to P-384. It took 55% of the nodes' CPU at 3,000 sites, and 7% with new keys alone |
 | A client's ping delay grows with the fleet | Delays caused pings, and their handshakes more delays: 11,279 connections for 3,000 sites |
 | Pings between nodes carry only new heartbeats, and the planner's scan is throttled and blocks no poll | Found by reading; not measured alone |
-| Above 2,000 sites, a connection closes after an upload or ping | The first leader peaked at 715 instead of 756 MB |
+| Above 2,000 sites, a connection closes after an upload or ping ([since replaced](request-cost.md)) | The first leader peaked at 715 instead of 756 MB |
 
 Putting X25519 first in the list was a wrong guess: the rustls server ranks the groups itself, and still chose P-384.
 

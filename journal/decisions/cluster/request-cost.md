@@ -16,3 +16,30 @@ overhead and queues, not arithmetic.
 - **Connections stay open** after a ping, and after an upload while a third of the descriptors is free. Before, both closed above 2,000 sites.
 - **A model that is in use is served without the site's first round**, whose record lists the missing sites.
 - **A node refuses new API connections at 95% of its descriptors.** With a paused leader and earlier pings, connections had used all 20,000, and blob writes had failed.
+
+## Each change's gain
+
+The changes on top of `e6e0d26`, with 15,000 sites, 9 rounds and seed 1; the design was tuned on seed 0. The old and new builds alternated on one machine,
+with the other runs between them. The round is the median of rounds 5 to 9, since earlier ones wait for the first cycles of slow sites.
+Every receipt had its outcome and `audit` passed in every run. The refusal of connections came later, and the first new run still closed connections after pings.
+
+| Build | Round, s | CPU an upload, ms | Acknowledgement p99, s | Merged |
+|---|---|---|---|---|
+| Old, three runs | 14.0, 15.6, 20.1 | 19.0, 19.6, 21.9 | 21.8, 16.3, 19.0 | 82, 86, 93% |
+| New, three runs | 3.6, 4.5, 4.6 | 5.6, 6.8, 6.6 | 2.0, 2.7, 2.9 | 94, 96, 97% |
+| Without segments | **11.4** | **14.0** | 17.0 | 79% |
+| Without mimalloc, in the generators too | **10.7** | **10.7** | 6.4 | 100% |
+| Without longer polls | 4.8 | **7.7** | 2.6 | 98% |
+| Without open connections | 4.6 | 7.0 | 2.6 | 95% |
+| With 40 uploads at a time | 4.2 | 6.8 | 2.8 | **90%** |
+| With the first round decoded for each download | 4.3 | 6.5 | 2.2 | 97% |
+
+Each of the last six rows is one run. Segments and mimalloc make nearly all of the gain. Open connections gain nothing measurable here, since a limit of
+20,000 descriptors closes them again. The last row shows nothing because few sites missed round 1; with 25,000 missing sites a download now takes as long as with 25.
+The leader's peak memory rose from 1,050 to 1,300 MB, mostly with mimalloc.
+
+## Wrong guesses
+
+- **The listen backlog delays the first round.** It never overflowed. The generators spent their time on finding free ports, until each got its own loopback address.
+- **Earlier pings would shorten a paused leader's rounds.** With 3 s instead of 6, the slowest round took 21 s instead of 25 while pings closed their connections.
+  With open ones it took 41 s instead of 11, since the descriptors ran out. The delay stays at 6 s.
