@@ -153,6 +153,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
+- [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one

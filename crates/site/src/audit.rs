@@ -156,6 +156,8 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
 struct RestoreBoundary {
     /// The versions of earlier epochs.
     earlier_versions: BTreeSet<u64>,
+    /// The last round that published in an earlier epoch. Its late uploads can target the current epoch's first round.
+    last_earlier_round: Option<u64>,
     /// The first round that published in the current epoch. Its uploads were trained from an earlier version.
     first_round: Option<u64>,
 }
@@ -165,13 +167,17 @@ impl RestoreBoundary {
         let (earlier, current): (Vec<_>, Vec<_>) = versions.partition(|version| version.manifest.epoch < epoch);
         Self {
             earlier_versions: earlier.iter().map(|version| version.manifest.version).collect(),
+            last_earlier_round: earlier.iter().filter_map(|version| version.manifest.round).max(),
             first_round: current.iter().filter_map(|version| version.manifest.round).min(),
         }
     }
 
     fn follows_receipt(&self, receipt: &Receipt) -> bool {
+        let is_earlier_round = Some(receipt.round) <= self.last_earlier_round;
         self.earlier_versions.contains(&receipt.base_version)
-            && self.first_round.is_none_or(|first_round| receipt.target_round < first_round)
+            && self.first_round.is_none_or(|first_round| {
+                receipt.target_round < first_round || is_earlier_round && receipt.target_round == first_round
+            })
     }
 }
 
@@ -370,10 +376,10 @@ mod tests {
             hash: Hash([0; 32]),
         });
         let boundary = RestoreBoundary::new(7, versions.iter());
-        for (round, base_version, expected) in [(13, 3, true), (14, 3, false), (15, 4, false)] {
+        let cases = [(13, 13, 3, true), (13, 14, 3, true), (14, 14, 3, false), (13, 15, 3, false), (15, 15, 4, false)];
+        for (round, target_round, base_version, expected) in cases {
             let (site, hash) = ("north".parse().unwrap(), Hash([0; 32]));
-            let receipt =
-                Receipt { site, round, hash, base_version, size_bytes: 1, received_at_ms: 0, target_round: round };
+            let receipt = Receipt { site, round, hash, base_version, size_bytes: 1, received_at_ms: 0, target_round };
             assert_eq!(boundary.follows_receipt(&receipt), expected, "round {round}");
         }
     }
