@@ -44,8 +44,9 @@ A reader who wrote none of the changes since 123591f compared their tests with t
 | Operators' initials beside the load, one of them `MW` | Those rows were multiplied by 1,000, even with `unit` | Questioned |
 | A meter that rests on each of 7 nights, or 8 weekends | 1,371 and 11,513 transitions, against 2,015 and 12,665 under 0.3.0 | All are kept |
 | A peak boiler with 30% of the cost, which ran five times | 58% of the transitions are dropped, as by 0.3.0 | The same, until `max_constant_seconds` is declared |
-| `Peak load [MW],1.2` above or below a table in kW; a column that is always `W` or `K` | Questioned, unlike in 0.3.0 | The same, since each may state a unit |
-| A flag with a period of at most two steps that moves the load | Refused, unlike in 0.3.0 | The same: two meters give these rows |
+| `Peak load [MW],1.2` above or below a table in kW | Questioned, unlike in 0.3.0 | Read: the unit belongs to the number |
+| A column that is always `W` or `K` | Questioned, unlike in 0.3.0 | The same, since it may state a unit |
+| A flag with a period of at most two steps that moves the load | Refused, unlike in 0.3.0 | The same, until `duplicates` is set: [two meters give these rows](../decisions/import/sources-and-units.md#sources) |
 
 [Some inputs](../bugs/open/bug-remaining-units-and-meters.md) are still misread.
 

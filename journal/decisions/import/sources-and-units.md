@@ -25,7 +25,8 @@ reading's level as the label. A label is a candidate if most of its readings fol
 Two hosts that poll one noisy sensor at uneven offsets, and name themselves in a column, are refused for the opposite reason, until `duplicates` is set.
 
 Two meters that take turns on one clock, for several rows or at random, have the rows of two boilers under one meter, and are merged too. A flag whose period is at most two steps,
-and which moves a reading, is refused. [A second reading](../../measurements/second-reading-of-import-gate-and-smoother.md) added jitter and slow meters.
+and which moves a reading, is refused until `duplicates` is set: the rows `00:00,900,0`, `00:01,270,1`, `00:02,905,0`, `00:03,268,1` are those of a burner with two stages,
+whose mean load is 585, and of two meters that are polled in turn, whose mean is no plant's load. Only the column's name could differ, and names failed above. [A second reading](../../measurements/second-reading-of-import-gate-and-smoother.md) added jitter and slow meters.
 
 `init` still chooses by name the column about which it asks. For any other, `check-log` names the column and its cells.
 
@@ -37,7 +38,7 @@ Each line outside the table is split into phrases, and searched for the header's
 |---|---|
 | The name and the unit are whole phrases above the header, or in a block of `Tag` and `Unit` lines | Converted |
 | A sentence, one letter, a footer, a row of descriptions, a title above one tag, or no name, as in `Temperatures in °F` and `Units: °F` | Refused if it would change the values, until `unit` is declared |
-| A unit after a number, as in `Design load: 45 MW`, or beside an unknown name | Ignored |
+| A unit of a number, as in `Design load: 45 MW` and `Peak load [MW],1.2`, or beside an unknown name | Ignored |
 | A text column after a value, named after it, or between the time and the first value | Converted |
 | A text column that could belong to either neighbor | Refused in the same way |
 | A name and a unit as whole phrases, in a sheet or a file without a table | Refused in the same way |

@@ -115,8 +115,24 @@ fn list_tokens<'a>(row: &[String], columns: &'a HashMap<String, Vec<usize>>) -> 
     // A description may mention other columns.
     if tokens.iter().any(|token| matches!(token, Token::Name(_, true))) {
         tokens.retain(|token| !matches!(token, Token::Name(_, false)));
+    } else if matches!(tokens[..], [Token::Name(..), Token::Unit(_)]) && is_labelled_number(row) {
+        tokens.clear();
     }
     tokens
+}
+
+/// Returns true for a line such as `Peak load [MW],1.2` or `Mean load in MW: 0.9`, whose unit belongs to its number.
+fn is_labelled_number(row: &[String]) -> bool {
+    let cells: Vec<_> = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty()).collect();
+    let pair = match cells[..] {
+        [label, number] => Some((label, number)),
+        [cell] => cell.rsplit_once([':', '=']),
+        _ => None,
+    };
+    pair.is_some_and(|(label, number)| {
+        let last_word = label.split(PUNCTUATION).flat_map(str::split_whitespace).next_back();
+        is_number(number.trim()) && last_word.is_some_and(is_known_unit)
+    })
 }
 
 /// Returns the index of the line such as `Unit,MW` in the block of lines in which `rows[index]` has the tag.

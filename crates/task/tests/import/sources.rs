@@ -299,6 +299,17 @@ fn a_state_of_one_source_is_no_second_series() {
     }
 }
 
+/// Two meters that are polled in turn give the same file. See `journal/decisions/import/sources-and-units.md`.
+#[test]
+fn a_periodic_flag_that_moves_the_load_is_read_once_duplicates_is_set() {
+    let format_row = |row: i64| format_reading(60 * row, [1.0, 0.3][row as usize % 2], row % 2);
+    let files = [format!("{HEADER},stage\n{}", (0..600).map(format_row).collect::<String>())];
+    let error = import_files(TASK, &files, "reward_aggregation = 'mean'").unwrap_err().to_string();
+    assert!(error.contains(r#"in the column "stage""#) && error.contains("format.duplicates"), "{error}");
+    let (_, report) = import_files(TASK, &files, "reward_aggregation = 'mean'\nduplicates = 'first'").unwrap();
+    assert_eq!(report.transition_count, 119);
+}
+
 /// See `journal/bugs/fixed/import/bug-short-gaps-end-held-setpoints.md`.
 #[test]
 fn two_exports_of_the_same_tags_form_one_series() {
@@ -372,6 +383,9 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
         "Leistung in MW",
         "Values: MW",
         "Enhed: MW",
+        "Heat load [MW]",
+        "Heat load,MW,300",
+        "Heat load in MW at substation: 3",
     ];
     let unrelated_legends = [
         "Design load: 45 MW",
@@ -379,6 +393,8 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
         "Rated power,45,MW",
         "Alarm limit,load,45,MW",
         "Peak load,45,MW",
+        "Peak load [MW],1.2",
+        "Mean load in MW: 0.9",
         "setpoint,Follows the load,°C",
     ];
     let cases = [(&certain_legends[..], Some(500.0)), (&uncertain_legends, None), (&unrelated_legends, Some(0.5))];
@@ -389,6 +405,7 @@ fn a_unit_in_any_form_of_legend_is_applied_or_questioned() {
             }
         }
         assert_eq!(import_half_load(&format!("{table}\n# load: MW\n")), None, "a footer");
+        assert_eq!(import_half_load(&format!("{table}\nPeak load [MW],1.2\n")), Some(0.5), "a summary");
     }
     let descriptions = "Time,Outdoor air [°C],Heat output [MW],Target [°C],Margin";
     assert_eq!(import_half_load(&format!("{descriptions}\n{wide}")), None);
