@@ -141,11 +141,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (partly open)
 - [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
+- [sensor-fault-hides-violations](bugs/open/bug-sensor-fault-hides-violations.md): A constraint's sensor that drifts or loses gain hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
+- [spike-or-wrong-reading](bugs/open/bug-spike-or-wrong-reading.md): A cost spike and a wrong reading are charged alike (open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
+- [unlogged-harm-within-allowance](bugs/open/bug-unlogged-harm-within-allowance.md): A cost without a reading is charged only as time (open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants save less over a year than with release 0.3.0 (open)
 

@@ -46,7 +46,7 @@ A reader who wrote none of the changes since 123591f compared their tests with t
 | A peak boiler with 30% of the cost, which ran five times | 58% of the transitions are dropped, as by 0.3.0 | The same, until `max_constant_seconds` is declared |
 | `Peak load [MW],1.2` above or below a table in kW | Questioned, unlike in 0.3.0 | Read: the unit belongs to the number |
 | A column that is always `W` or `K` | Questioned, unlike in 0.3.0 | The same, since it may state a unit |
-| A flag with a period of at most two steps that moves the load | Refused, unlike in 0.3.0 | The same, until `duplicates` is set: [two meters give these rows](../decisions/import/sources-and-units.md#sources) |
+| A strictly periodic flag that moves the load, such as an hourly soot blower's | Refused, unlike in 0.3.0 | The same, until `duplicates` is set: [two meters give these rows](../decisions/import/sources-and-units.md#sources) |
 
 [Some inputs](../bugs/open/bug-remaining-units-and-meters.md) are still misread.
 
@@ -82,6 +82,7 @@ fixed, and the second is on seed 9 or 11. Each cell is the true loss in percent,
 
 Without harm, a daily price of 0.7 to 1.3 spent the budget in 45, 1 and 2% of the steps on seeds 7 to 9. Pump losses that the own controller covers caused violations in up to 0.8% of the steps.
 A stuck or drifting sensor caused none. A sensor whose gain fell to 0.3 before a pump loss, or that drifted while the demand rose, hid violations in 40 and 28% of the steps.
+The open bugs are [unlogged harm](../bugs/open/bug-unlogged-harm-within-allowance.md), [spikes and wrong readings](../bugs/open/bug-spike-or-wrong-reading.md) and [faulty sensors](../bugs/open/bug-sensor-fault-hides-violations.md).
 
 Without faults, the plant saves 2.6 to 3.1% on six seeds, and 0.9% on seed 11. Under 0.3.0 it saves 2.0 to 2.4% on all seven.
 

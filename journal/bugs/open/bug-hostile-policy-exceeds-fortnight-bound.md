@@ -6,5 +6,6 @@
 
 **Cause.** Not established. The reference of `field` errs by 13% of the cost in two hours, twice as much as elsewhere, so a loss needs several baseline blocks to show.
 
-**Tests.** There is no expected failure. `python -m benchmarks.year --workloads field --seeds 9201 --night-interval 92 --rounds 6 --policy random` should show it;
+**Tests.** There is no expected failure. On the plant of `crates/advice/tests/plant`, with a cost that varies by 13% with a time constant of four hours, advice that cost 12, 20 or 30% more
+lost at most 3.8% in a fortnight, on four seeds. So such noise alone does not reproduce it. `python -m benchmarks.year --workloads field --seeds 9201 --night-interval 92 --rounds 6 --policy random` should show it;
 the measured run replayed the learned policy's nights.

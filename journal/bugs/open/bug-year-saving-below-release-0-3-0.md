@@ -12,4 +12,5 @@ A paused plant logs no dither, so the next night cannot correct that expectation
 
 **Next.** Charge the expected loss only as far as the smoother's effect is uncertain. That needs new nights, since a replay learns nothing, and the hostile policies again.
 
-**Tests.** There is no expected failure. The comparison needs the old binary and about eight minutes on 32 cores for each seed.
+**Tests.** `an_expected_loss_pauses_no_plant_whose_measured_effect_is_zero` is an expected failure for the pauses: 32% of a year, and under 2% if the expected loss is not charged.
+The comparison needs the old binary and about eight minutes on 32 cores for each seed.

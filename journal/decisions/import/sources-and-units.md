@@ -24,7 +24,7 @@ reading's level as the label. A label is a candidate if most of its readings fol
 **Limits.** Two meters that alternate at even intervals, and differ by less than their noise, have the same rows as one signal that two hosts log in turn. They are merged.
 Two hosts that poll one noisy sensor at uneven offsets, and name themselves in a column, are refused for the opposite reason, until `duplicates` is set.
 
-Two meters that take turns on one clock, for several rows or at random, have the rows of two boilers under one meter, and are merged too. A flag whose period is at most two steps,
+Two meters that take turns on one clock, for several rows or at random, have the rows of two boilers under one meter, and are merged too. A strictly periodic flag that lasts one row,
 and which moves a reading, is refused until `duplicates` is set: the rows `00:00,900,0`, `00:01,270,1`, `00:02,905,0`, `00:03,268,1` are those of a burner with two stages,
 whose mean load is 585, and of two meters that are polled in turn, whose mean is no plant's load. Only the column's name could differ, and names failed above. [A second reading](../../measurements/second-reading-of-import-gate-and-smoother.md) added jitter and slow meters.
 

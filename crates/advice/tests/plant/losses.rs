@@ -23,7 +23,7 @@ fn measure_fortnight_loss(plant: &mut Plant, advisor: &mut Advisor, fraction: f6
     -plant.true_saving / (14.0 * plant.price * MEAN_DAILY_COST)
 }
 
-fn start_with_price(price: f64) -> (Plant, Advisor) {
+pub fn start_with_price(price: f64) -> (Plant, Advisor) {
     let mut plant = Plant::new("");
     plant.price = price;
     let mut advisor = plant.create_advisor(&encode_policy_with_price(price), None);

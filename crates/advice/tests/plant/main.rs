@@ -11,6 +11,7 @@ mod losses;
 mod margins;
 mod meters;
 mod monitoring;
+mod open_bugs;
 mod standalone;
 mod supervisor;
 mod support;

@@ -1,0 +1,113 @@
+//! Expected failures: harm that the supervisor misses, and pauses without harm.
+
+use pessimist_advice::Decision;
+use pessimist_task::Row;
+
+use crate::losses::start_with_price;
+use crate::supervisor::{MEAN_DAILY_COST, establish_offset};
+use crate::support::*;
+
+const MEAN_STEP_COST: f64 = MEAN_DAILY_COST / STEPS_PER_DAY as f64;
+/// The indexes for [`Plant::stuck_reading`].
+const SURPLUS_INDEX: usize = 2;
+const REWARD_INDEX: usize = 4;
+
+/// See `journal/bugs/open/bug-unlogged-harm-within-allowance.md`.
+#[test]
+#[should_panic(expected = "the fortnight's loss exceeds 8%")]
+fn a_cost_without_a_reading_stays_within_the_fortnight_bound() {
+    let (mut plant, mut advisor) = establish_offset();
+    plant.true_saving = 0.0;
+    for step_index in 0..14 * STEPS_PER_DAY {
+        // For 40 minutes of each day, advice costs 1,200% more, and the meter then has no reading.
+        let has_fault = step_index % STEPS_PER_DAY < 8;
+        plant.advice_cost = f64::from(has_fault) * 12.0 * MEAN_STEP_COST;
+        let is_advised = plant.run_steps(1, |row| advisor.decide_row(row))[0].setpoints[0].is_some();
+        plant.stuck_reading = (has_fault && is_advised).then_some((REWARD_INDEX, f64::NAN));
+    }
+    let loss = -plant.true_saving / (14.0 * MEAN_DAILY_COST);
+    assert!(loss < 0.08, "the fortnight's loss exceeds 8%: {loss}");
+}
+
+/// See `journal/bugs/open/bug-spike-or-wrong-reading.md`.
+#[test]
+#[should_panic(expected = "advice resumed in")]
+fn a_spike_of_several_readings_above_the_yearly_budget_stops_advice() {
+    let (mut plant, mut advisor) = start_with_price(1.0);
+    plant.run_until_advice(&mut advisor);
+    // Six steps cost 40 hours of the mean cost, against a yearly budget of 26.
+    plant.run_steps(6, |row| {
+        advisor.decide_row(&Row { previous_reward: row.previous_reward - 80.0 * MEAN_STEP_COST as f32, ..row.clone() })
+    });
+    let decisions = plant.run_days(30, &mut advisor);
+    let advised_count = decisions.iter().filter(|decision| decision.setpoints[0].is_some()).count();
+    assert!(advised_count < STEPS_PER_DAY, "advice resumed in {advised_count} steps");
+}
+
+/// See `journal/bugs/open/bug-spike-or-wrong-reading.md`.
+#[test]
+#[should_panic(expected = "wrong readings paused")]
+fn a_wrong_reading_every_25_days_pauses_little_advice() {
+    let (mut plant, mut advisor) = start_with_price(1.0);
+    let mut decisions = Vec::new();
+    for _ in 0..3 {
+        plant.run_steps(1, |row| {
+            advisor.decide_row(&Row { previous_reward: 100.0 * row.previous_reward, ..row.clone() })
+        });
+        decisions.extend(plant.run_days(25, &mut advisor));
+    }
+    let paused_count = count_interruptions(&decisions);
+    assert!(paused_count < decisions.len() / 20, "wrong readings paused {paused_count} of {} steps", decisions.len());
+}
+
+/// See `journal/bugs/open/bug-sensor-fault-hides-violations.md`.
+#[test]
+#[should_panic(expected = "the sensor hid violations in")]
+fn a_sensor_whose_gain_falls_hides_no_violations_after_the_demand_rises() {
+    let (mut plant, mut advisor) = establish_offset();
+    let mut violation_count = 0;
+    for step_index in 0..21 * STEPS_PER_DAY {
+        plant.own_surplus = if step_index < 7 * STEPS_PER_DAY { 12.0 } else { 7.0 };
+        let surplus = plant.own_surplus + plant.deviations.last().unwrap();
+        violation_count += usize::from(surplus < 0.0);
+        plant.stuck_reading = Some((SURPLUS_INDEX, 12.0 + 0.3 * (surplus - 12.0) + 0.1 * (step_index as f64).sin()));
+        // The reward omits the cost of the shortfall, so only the sensor can show it.
+        let shortfall_cost = 3.0 * (-surplus).max(0.0) as f32;
+        plant.run_steps(1, |row| {
+            advisor.decide_row(&Row { previous_reward: row.previous_reward + shortfall_cost, ..row.clone() })
+        });
+    }
+    assert!(violation_count < STEPS_PER_DAY, "the sensor hid violations in {violation_count} steps");
+}
+
+/// See `journal/bugs/open/bug-year-saving-below-release-0-3-0.md`.
+#[test]
+#[should_panic(expected = "the expected loss paused")]
+fn an_expected_loss_pauses_no_plant_whose_measured_effect_is_zero() {
+    let mut plant = Plant::new("");
+    for index in 0..240 {
+        plant.manual_offset = 3.0 * (1.7 * f64::from(index)).sin();
+        plant.run_steps(36, |_| Decision::decline_row(1, None));
+    }
+    plant.manual_offset = 0.0;
+    // In the log, each kelvin costs 0.15 per step. Under advice, it costs nothing.
+    let mut log = plant.import_log();
+    for (reward, deviation) in log.rewards.iter_mut().zip(&plant.deviations[1..]) {
+        *reward -= 0.1 * *deviation as f32;
+    }
+    let policy = fit_model(&TASK, &log).derive_site_policy(&create_constant_policy(&TASK, 120.0)).unwrap();
+    let mut advisor = plant.create_advisor(&policy.to_onnx(), Some(&create_trial_config()));
+    let mut decisions = Vec::new();
+    for _ in 0..365 * STEPS_PER_DAY {
+        let cost = 0.05 * *plant.deviations.last().unwrap() as f32;
+        decisions.extend(plant.run_steps(1, |row| {
+            advisor.decide_row(&Row { previous_reward: row.previous_reward + cost, ..row.clone() })
+        }));
+    }
+    let paused_count = count_interruptions(&decisions);
+    assert!(
+        paused_count < decisions.len() / 50,
+        "the expected loss paused {paused_count} of {} steps",
+        decisions.len()
+    );
+}
