@@ -112,6 +112,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
+- [promise-check-of-the-archive](measurements/promise-check-of-the-archive.md): The promises, checked on the archive, standbys and segments
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
 - [second-reading-of-import-gate-and-smoother](measurements/second-reading-of-import-gate-and-smoother.md): Second reading of import, the gate and the loss smoother
@@ -134,6 +135,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can lose over 8% in a fortnight (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
+- [outdated-root-refuses-sites](bugs/open/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refuses the sites (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged

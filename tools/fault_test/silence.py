@@ -9,12 +9,13 @@ from .processes import Replica
 from .relay import list_all_flows
 from .scenarios import Scenario, kill_processes, list_names, lose_recent_data, start_processes
 
-# Outlasts the timeouts after which a replica counts as silent or isolated.
-MAX_SILENCE_SECONDS = 6
+# Both outlast the 10 s of a call between nodes, and the 15 s after which a silent replica's uploads can count as lost.
+SILENCE_SECONDS = 30
+READMISSION_SECONDS = 20
 
 
 async def silence_minority(
-    injector: Injector, state: str, seconds: float | None = None
+    injector: Injector, state: str, seconds: float = SILENCE_SECONDS
 ) -> tuple[list[Replica], list[Replica]]:
     """Returns the silent replicas and the others. `state` is `dead`, `paused` or `cut off`."""
     await injector.wait_for_repair()
@@ -27,7 +28,7 @@ async def silence_minority(
             replica.send_signal(signal.SIGSTOP)
     else:
         kill_processes(silent)
-    await asyncio.sleep(injector.random.uniform(0, MAX_SILENCE_SECONDS) if seconds is None else seconds)
+    await asyncio.sleep(seconds)
     return silent, others
 
 
@@ -80,7 +81,7 @@ async def crash_beside_silent_replica(injector: Injector) -> None:
 async def kill_after_readmission(injector: Injector) -> None:
     """A silent minority returns. Once it is ready, another one dies."""
     state = injector.random.choice(["dead", "paused", "cut off"])
-    silent, others = await silence_minority(injector, state)
+    silent, others = await silence_minority(injector, state, READMISSION_SECONDS + injector.random.uniform(-0.5, 1))
     end_silence(injector, silent, state)
     async with injector.expect_completion("liveness", "the readmission"):
         await injector.workload.wait_until_ready()
