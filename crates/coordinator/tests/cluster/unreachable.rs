@@ -34,6 +34,8 @@ fn restart_without_workers(cluster: &mut Cluster, edit_disks: impl FnOnce(&Clust
 /// Completes the quorum of round 1 with an upload whose only copy is on the stopped worker, and returns that upload.
 async fn reach_quorum_with_unreachable_upload(cluster: &mut Cluster) -> Upload {
     let round = cluster.wait_until_opened(1).await;
+    // With three replicas up, their copies can be complete before the worker's, which is then no holder.
+    cluster.stop_node(REPLICA_COUNT - 1);
     let upload = send_upload_to(cluster, FIRST_WORKER, 0, &round).await;
     restart_without_workers(cluster, |cluster| {
         let replicas = cluster.list_holders(&upload).into_iter().filter(|&holder| holder < REPLICA_COUNT);
