@@ -1,6 +1,7 @@
 """Edits of a valid campaign history, each of which breaks one promise that the checker must report."""
 
 import copy
+import itertools
 import json
 
 from tools.fault_test.api import compute_hash
@@ -255,9 +256,16 @@ def omit_force(events):
 
 
 def lose_saved_history(events):
-    """Claims that the backup was taken just before the disaster."""
+    """Claims that the backup was taken just before the disaster, and had a version that the restore skipped."""
     restore = find_events(events, "restore")[-1]
     restore["saved_at"] = restore["time"]
+    last_kept_version = [
+        earlier["version"]
+        for earlier, later in itertools.pairwise(list_ledgers(events)[-1]["versions"])
+        if later["kind"] == "restored"
+    ][-1]
+    poll = find_calls(events[: events.index(restore)], "/v1/poll")[-1]
+    poll["body"].update(is_restoring=False, latest_version=last_kept_version + 1, latest_hash="0" * 64)
 
 
 def lose_last_saved_upload(events):
