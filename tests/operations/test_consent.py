@@ -90,7 +90,7 @@ def test_directory_of_release_0_1_0_shares_only_the_columns_that_it_trained_on(d
     write_log(directory / "logs/log.csv", create_rows("north"))
     if not has_release:
         (directory / "data/released/task.toml").unlink()
-    deployment.start_node("a")
+    deployment.start_node("a", "--sole-replica")
     wait_until(lambda: deployment.run_process("schedule", "clear").returncode == 0, "the node")
     wait_until(lambda: deployment.run_command("status")["state"]["version"]["ledger"] > 2, "the upgrade")
     install_task(deployment, TASK.replace('log = "reference.csv"\n', "") + NEW_SENSOR)
