@@ -38,3 +38,17 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 - An agent's check of the previous active task could end after a run had begun, and erase the problem that the run's import had reported. Such a result is now dropped.
 - `test_release_whose_task_a_restore_lost_...` expected no policy after a second release, and passed only if it looked before the installation. A recovery now returns the run, so that release
   brings its own task. The test expects no policy before that release, and the right task after it. No second reader has checked this change.
+
+**With the archive,** four further runs failed, three of them beside other work:
+
+| Failure | Cause | Change |
+|---|---|---|
+| The checker raised `KeyError` | A restore cleared the upload layouts, but not their times | Both are forgotten together |
+| Two seeded tests on a processor without AVX-512 | [Rounding](../decisions/learner/bf16-products.md) had hidden a bug of the merge | That was fixed, and the tests use AVX2 everywhere |
+| Two health reports disagreed | Inferred: a failing disk's message alternated between the probe's error and an upload's | The first cause stays |
+| A recovery lost a suspension | It ended on one site's report, before a site that it did not know | It begins again for such a site |
+| `recover` took over 30 s | It waited for dead nodes behind the relays, and synchronized each model five times | Neither happens now |
+| A planted violation went unreported | The sites had returned the latest version, so the edit skipped none | The edit also announces a version |
+| An upload was rejected while its worker was down | Inferred: three replicas had stored it before the worker, and the test deleted their copies | The test stops one replica first |
+| Three tests used the previous Raft protocol version, or lacked `--sole-replica` | They had not been run with the change | Updated |
+| `revoke_site`: no merged upload within 30 s, at a load over 150 | **Not established**; the history was deleted before it was read | None |

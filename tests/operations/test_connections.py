@@ -1,10 +1,14 @@
 """A node sheds connections before they use the descriptors that its files need."""
 
 import contextlib
+import http.client
 import os
 import socket
 
+import pytest
+
 from tools.harness.cluster import wait_until
+from tools.harness.https import create_tls_context
 
 DESCRIPTOR_LIMIT = 600
 
@@ -20,3 +24,23 @@ def test_connections_leave_descriptors_for_files(cluster):
         wait_until(lambda: "raise the limit on open files" in cluster.read_output("a"), "a refused connection")
         assert len(os.listdir(f"/proc/{cluster.processes['a'].pid}/fd")) < DESCRIPTOR_LIMIT
     cluster.wait_for_nodes(3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node closes no idle connection for a new one")
+def test_idle_connections_make_room_for_a_new_client(cluster):
+    cluster.command_prefix = ["prlimit", f"--nofile={DESCRIPTOR_LIMIT}"]
+    cluster.restart_node("a")
+    cluster.wait_for_nodes(3)
+    # One key's excess connections are closed.
+    names = [f"operator-{index}" for index in range(DESCRIPTOR_LIMIT // 8)]
+    for name in names:
+        cluster.run_process("cluster", "issue", name, "--credentials", name).check_returncode()
+    contexts, accepted_count = [create_tls_context(cluster.root / name) for name in names], 0
+    with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+        for context in contexts * 8:
+            connection = http.client.HTTPSConnection(cluster.addresses["a"], context=context)
+            stack.enter_context(contextlib.closing(connection)).connect()
+            accepted_count += 1
+    if accepted_count < DESCRIPTOR_LIMIT // 2:
+        pytest.fail(f"only {accepted_count} connections were accepted, so the limit was not the cause")
+    assert accepted_count == DESCRIPTOR_LIMIT

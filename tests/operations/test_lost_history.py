@@ -196,3 +196,10 @@ def test_site_applies_a_withdrawal_while_the_restore_waits_for_another_site(back
     cluster.start_agent("north")
     wait_until(lambda: not show_policy(cluster, "north")["has_policy"], "the withdrawal at north")
     assert "south" in get_restore(cluster)["awaited_sites"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites do not return the receipts after the backup")
+def test_restore_recovers_the_uploads_after_the_backup(backed_up_cluster):
+    install_next_version(backed_up_cluster)
+    complete_restore(backed_up_cluster)
+    assert backed_up_cluster.get_site("north")["statistics"]["last_upload_round"] == 6
