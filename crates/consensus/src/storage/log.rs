@@ -269,6 +269,11 @@ fn run_writer(
         }
         batch.drain(..).for_each(|write| (write.on_durable)(result.clone()));
         if result.is_err() {
+            // A write that is sent while the receiver is dropped would stay in the channel, and never complete.
+            queue.close();
+            while let Some(write) = queue.blocking_recv() {
+                (write.on_durable)(result.clone());
+            }
             return;
         }
     }
