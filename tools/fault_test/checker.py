@@ -367,7 +367,7 @@ class Checker:
         self._check_gate(manifests, scores, tolerance)
         errors = find_installation_errors(self._advice_events, ledger["releases"], self._releases.request_times)
         self._report_errors("plant", errors)
-        self._operator_checker.check_runs(ledger, manifests)
+        self._operator_checker.check_runs(ledger, manifests, self._restores.lost_rounds)
         self._releases.check_final_state(ledger, manifests, lost_versions=set(manifests) - set(scores))
         self._releases.check_release_rule(ledger["releases"], manifests, scores, tolerance)
         self.verdict.counts.update(versions=len(numbers), acknowledged_uploads=len(self._acknowledgement_times))

@@ -172,7 +172,8 @@ class OperatorChecker:
                 message = f"{path} reads {read.value} at {read.started}, but the operator had set {values}"
                 self._require(read.value in values, "operator", message)
 
-    def check_runs(self, ledger: Json, manifests: dict[int, Json]) -> None:
+    def check_runs(self, ledger: Json, manifests: dict[int, Json], lost_rounds: set[int]) -> None:
+        """A run that ended after a backup returns from the sites without the records of its `lost_rounds`."""
         triggers = [str(run["trigger"]) for run in self._runs.values()]
         self._require(len(set(triggers)) == len(triggers), "operator", "one request or night started two runs")
         cancelled = set(self._cancelled_runs)
@@ -182,8 +183,12 @@ class OperatorChecker:
         for request_id, number in (start.value for start in self._started_runs):
             is_kept = self._runs.get(number, {}).get("trigger") == {"manual": {"request_id": request_id}}
             self._require(is_kept, "operator", f"acknowledged run {number} is missing or has another trigger")
+        unrecorded_rounds = lost_rounds - {record["round"] for record in ledger["rounds"]}
         for number, run in self._runs.items():
-            round_count = sum(record["run"] == number for record in ledger["rounds"])
+            rounds = [record["round"] for record in ledger["rounds"] if record["run"] == number]
+            first_round = run["first_round"] or 0
+            own_lost_rounds = unrecorded_rounds.intersection(range(first_round, first_round + run["round_count"]))
+            round_count = len(rounds) + len(own_lost_rounds)
             is_complete = run["status"] == "completed" and round_count == run["round_count"]
             is_complete |= run["status"] == "deadline_reached" and run["finish_by_ms"] is not None
             has_release = any(
