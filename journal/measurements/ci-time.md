@@ -53,4 +53,4 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | Three tests used the previous Raft protocol version, or lacked `--sole-replica` | They had not been run with the change | Updated |
 | `revoke_site`: no merged upload within 30 s, at a load over 150 | **Not established**; the history was deleted before it was read | None |
 | The storage simulation hung in `flush_log` | Inferred from the stacks: the log's writer had stopped after a failure, and a write that raced with the drop of its queue never completed | The writer closes the queue, and fails what remains in it |
-| "run 1 ended completed after 36 rounds" | The run ended between a backup and the loss of all disks. The sites return the run, but no round's record | The checker counts the rounds that it saw after the backup, and the manual lists that loss. No second reader has checked this |
+| "run 1 ended completed after 36 rounds" | The run ended between a backup and the loss of all disks. The sites return the run, but no round's record | The checker counts the rounds that it saw after the backup, and the manual lists that loss. A second reader showed that this credited the next run's lost round to a short run, so the run's own counts now bound it |

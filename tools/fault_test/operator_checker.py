@@ -188,7 +188,9 @@ class OperatorChecker:
             rounds = [record["round"] for record in ledger["rounds"] if record["run"] == number]
             first_round = run["first_round"] or 0
             own_lost_rounds = unrecorded_rounds.intersection(range(first_round, first_round + run["round_count"]))
-            round_count = len(rounds) + len(own_lost_rounds)
+            # The range of a run that ended early includes rounds of the next run.
+            closed_count = run["published_count"] + run["refused_count"]
+            round_count = len(rounds) + min(len(own_lost_rounds), max(0, closed_count - len(rounds)))
             is_complete = run["status"] == "completed" and round_count == run["round_count"]
             is_complete |= run["status"] == "deadline_reached" and run["finish_by_ms"] is not None
             has_release = any(
