@@ -53,6 +53,11 @@ On the two builds before it, two campaigns passed and six failed. None of the si
 
 With one old disk beside a dead replica, rounds resume after 22 s if an upload was lost, and after 19 s behind a long history.
 
+## The repetition on 4b165410
+
+After the last fix, with new seeds from 9700: six campaigns on three and five replicas had 56 faults, 50,247 acknowledged uploads and no violation.
+41 directed scenarios passed, and three reproduced the limits below. Under independent reboots for 420 s, the longest gaps were 3.8 s with three replicas and 2.8 s with five.
+
 ## Limits that were reproduced
 
 The documents state these.
