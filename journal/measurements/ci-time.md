@@ -39,7 +39,7 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 - `test_release_whose_task_a_restore_lost_...` expected no policy after a second release, and passed only if it looked before the installation. A recovery now returns the run, so that release
   brings its own task. The test expects no policy before that release, and the right task after it. No second reader has checked this change.
 
-**With the archive,** five further runs failed, three of them beside other work:
+**With the archive,** six further runs failed, three of them beside other work:
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -54,3 +54,4 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | `revoke_site`: no merged upload within 30 s, at a load over 150 | **Not established**; the history was deleted before it was read | None |
 | The storage simulation hung in `flush_log` | Inferred from the stacks: the log's writer had stopped after a failure, and a write that raced with the drop of its queue never completed | The writer closes the queue, and fails what remains in it |
 | "run 1 ended completed after 36 rounds" | The run ended between a backup and the loss of all disks. The sites return the run, but no round's record | The checker counts the rounds that it saw after the backup, and the manual lists that loss. A second reader showed that this credited the next run's lost round to a short run, so the run's own counts now bound it |
+| A revoked key had five open connections instead of four | Inferred: a new connection was answered before the oldest was aborted | It is served only afterwards |

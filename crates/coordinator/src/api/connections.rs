@@ -39,8 +39,11 @@ pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordi
             (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
         let token = coordinator.admission.count_connection();
         let connection = serve_connection(stream, router.clone(), peer.clone(), buffer_bytes);
-        let task = tokio::spawn(connection.inspect(move |_| drop(token)));
+        // The connection is served only after the key's oldest one is aborted, so that no excess one is answered.
+        let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
+        let task = tokio::spawn(start_receiver.then(|_| connection).inspect(move |_| drop(token)));
         limits.add_connection(&coordinator, &peer, task.abort_handle());
+        drop(start_sender);
     }
 }
 
