@@ -318,6 +318,12 @@ def test_fuzzed_uploads_get_a_verdict_and_do_not_stop_the_rounds(fuzz_cluster):
     cluster.run_coroutine(cluster.deployment.run_operator_command("audit"))
 
 
+def list_signed_parts(envelope):
+    """Returns the signed body of the node's certificate, and the ends of its signature and of the statement's."""
+    certificate_length, body_length = struct.unpack_from(">H2xH", envelope, 6)
+    return [envelope[8 : 12 + body_length], envelope[: 8 + certificate_length][-64:], envelope[-64:]]
+
+
 def test_fuzzed_decisions_do_not_change_the_history_during_a_recovery(fuzz_cluster, binary):
     cluster, generator = fuzz_cluster, random.Random(0)
     deployment, site = cluster.deployment, cluster.sites[FUZZ_SITES[0]]
@@ -342,12 +348,17 @@ def test_fuzzed_decisions_do_not_change_the_history_during_a_recovery(fuzz_clust
             pass
         return base64.b64encode(data).decode()
 
+    signed_parts = list_signed_parts(base64.b64decode(page["statement"]["signature"]))
     for _ in range(500):
         key = generator.choice(["statement", "signature", "records"])
         fuzzed = {"statement": dict(page["statement"]), "records": list(page["records"])}
         container, key = (fuzzed[key], -generator.randint(1, 2)) if key == "records" else (fuzzed["statement"], key)
         container[key] = mutate_text(container[key])
+        # Another encoding of the same signatures is authentic, so it would rightly return the records.
+        if key == "signature" and all(part in base64.b64decode(container[key]) for part in signed_parts):
+            fuzzed["records"].pop()
         assert cluster.call_cluster(site, "POST", "/v1/recovery/decisions", request={"latest": fuzzed}).status < 500
-    assert cluster.call_cluster(cluster.operator, "GET", "/v1/status").body["state"]["chain"] == state["chain"]
+        chain = cluster.call_cluster(cluster.operator, "GET", "/v1/status").body["state"]["chain"]
+        assert chain == state["chain"], (key, fuzzed["statement"], page["statement"])
     assert cluster.call_cluster(site, "POST", "/v1/recovery/decisions", request={"latest": page}).status == 200
     assert cluster.call_cluster(site, "GET", "/v1/manifests").body["manifests"] == manifests

@@ -55,3 +55,4 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | The storage simulation hung in `flush_log` | Inferred from the stacks: the log's writer had stopped after a failure, and a write that raced with the drop of its queue never completed | The writer closes the queue, and fails what remains in it |
 | "run 1 ended completed after 36 rounds" | The run ended between a backup and the loss of all disks. The sites return the run, but no round's record | The checker counts the rounds that it saw after the backup, and the manual lists that loss. A second reader showed that this credited the next run's lost round to a short run, so the run's own counts now bound it |
 | A revoked key had five open connections instead of four | Inferred: a new connection was answered before the oldest was aborted | It is served only afterwards |
+| A fuzzed page extended a recovery's chain | Inferred: the mutation only changed the encoding of a valid signature. A probe found such bytes: the format byte, trailing bytes, and four DER tags of the certificate. The failing mutation was not recorded | Such a page is sent without its last record, and the chain is checked after every page |
