@@ -75,6 +75,9 @@ pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, no
             "Its own controller acts meanwhile. Ask the plant to remove the cause.",
         )
     });
+    let source_problem = health.and_then(|health| health.source_problem.as_ref()).map(|cause| {
+        Problem::new(cause, "It trains on the rows that it has. `pessimist check-log` at the plant names the cause.")
+    });
     let duplicate = report.has_duplicate_agents.then(|| {
         Problem::new("has two agents that use its identity", "Stop one, or enrol the other plant under its own name.")
     });
@@ -87,6 +90,7 @@ pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, no
         duplicate,
         participation,
         live_problem,
+        source_problem,
         loss,
         find_data_fault(&report.site),
     ];

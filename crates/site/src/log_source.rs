@@ -20,6 +20,8 @@ use crate::sharing::{record_upload_columns, restrict_plant_config};
 use crate::trial_log::TrialLog;
 use crate::{POLICY_FILE, SiteConfig};
 
+const DAY_MS: i64 = 86_400_000;
+
 type ImportKey = (String, Columns);
 
 /// Tasks with equal keys read the same data from a log. The hash alone omits `[columns]`.
@@ -61,7 +63,7 @@ fn check_transition_count(transition_count: u64) -> Result<(), Problem> {
     Err(Problem::new(summary, anyhow!("transition_count is {transition_count}")))
 }
 
-/// All methods block.
+/// Its methods block, unless they say otherwise.
 pub(crate) struct LogSource {
     pub(crate) site: SiteId,
     pub(crate) config: SiteConfig,
@@ -69,14 +71,23 @@ pub(crate) struct LogSource {
     last_analysis: Mutex<Option<Arc<LogAnalysis>>>,
     /// The task's names of the sensors that were frozen in the newest rows of the last import.
     frozen_columns: Mutex<Vec<String>>,
+    /// The Unix time of the newest row of the last import.
+    newest_row_ms: Mutex<Option<i64>>,
 }
 
 impl LogSource {
     pub(crate) fn new(site: SiteId, config: SiteConfig) -> Self {
-        Self { site, config, last_analysis: Mutex::default(), frozen_columns: Mutex::default() }
+        let (last_analysis, frozen_columns, newest_row_ms) = Default::default();
+        Self { site, config, last_analysis, frozen_columns, newest_row_ms }
     }
 
-    /// Unlike the other methods, it returns at once.
+    /// It returns at once.
+    pub(crate) fn compute_age_days(&self) -> Option<u32> {
+        let newest_row_ms = (*self.newest_row_ms.lock().unwrap_or_else(PoisonError::into_inner))?;
+        Some(((get_now_ms() as i64 - newest_row_ms).max(0) / DAY_MS) as u32)
+    }
+
+    /// It returns at once.
     pub(crate) fn describe_frozen_sensors(&self) -> Option<String> {
         let names = self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner).join(", ");
         (!names.is_empty()).then(|| format!("a sensor is frozen in the log's newest rows ({names})"))
@@ -166,6 +177,8 @@ impl LogSource {
         let report = result.as_ref().map_or_else(|error| error.report.as_deref(), |(_, report)| Some(report));
         *self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner) =
             report.map(|report| report.frozen_columns.clone()).unwrap_or_default();
+        *self.newest_row_ms.lock().unwrap_or_else(PoisonError::into_inner) =
+            report.and_then(|report| Some(report.last_timestamp?.as_millisecond()));
         let record = ImportRecord {
             imported_at_ms: get_now_ms(),
             task_hash: task.compute_hash(),

@@ -19,6 +19,8 @@ pub(crate) struct Report {
     pub(crate) progress: ProgressTracker,
     pub(crate) timing: RoundTiming,
     pub(crate) transition_count: Option<u64>,
+    pub(crate) log_age_days: Option<u32>,
+    pub(crate) source_problem: Option<String>,
     pub(crate) policy: Option<PolicyStatus>,
     /// The failure of the main loop's last step.
     pub(crate) step_problem: Option<String>,
@@ -36,8 +38,8 @@ pub(crate) struct Report {
 
 impl Report {
     /// `result` holds the transition count.
-    pub(crate) fn record_import(&mut self, result: Result<u64, &Problem>) {
-        self.transition_count = result.ok();
+    pub(crate) fn record_import(&mut self, result: Result<u64, &Problem>, log_age_days: Option<u32>) {
+        (self.transition_count, self.log_age_days) = (result.ok(), log_age_days);
         self.log_problem = result.err().map(|problem| problem.summary.clone());
     }
 
@@ -64,6 +66,8 @@ impl Report {
             agent_version: env!("CARGO_PKG_VERSION").into(),
             learner_version: Some(LEARNER_VERSION),
             transition_count: self.transition_count,
+            log_age_days: self.log_age_days,
+            source_problem: self.source_problem.clone(),
             problem: problems.into_iter().chain(policy_problems).find_map(Clone::clone),
             release: installed.map(|record| record.release.release),
             adoption: latest.map(|_| adoption),
@@ -93,13 +97,15 @@ impl Report {
 impl PolicyStatus {
     /// Returns the health that an agent with this status would report after `previous`.
     pub fn update_health(self, previous: Option<SiteHealth>) -> SiteHealth {
-        let SiteHealth { transition_count, problem: step_problem, live_problem, task_checks, .. } =
-            previous.unwrap_or_default();
+        let previous = previous.unwrap_or_default();
+        let SiteHealth { transition_count, problem: step_problem, live_problem, task_checks, .. } = previous;
         Report {
             share_costs: self.share_costs,
             policy: Some(self),
             is_derivation_current: true,
             transition_count,
+            log_age_days: previous.log_age_days,
+            source_problem: previous.source_problem,
             step_problem,
             live_problem,
             task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),

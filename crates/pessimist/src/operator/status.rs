@@ -2,9 +2,9 @@
 
 use std::fmt::Write;
 
-use pessimist_ledger::{Change, SiteId};
+use pessimist_ledger::{Change, SiteId, SiteStatus};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ArchiveHealth, ClusterStatus, PageQuery};
+use pessimist_protocol::wire::{ArchiveHealth, ClusterStatus, PageQuery, SiteReport};
 use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
 use serde::Serialize;
 use serde_json::json;
@@ -17,6 +17,10 @@ use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
 use crate::output::{Output, format_table};
 
+/// A weekly export is not late before this age.
+const MAX_LOG_AGE_DAYS: u32 = 7;
+const MAX_PRINTED_OLD_LOG_COUNT: usize = 20;
+
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
@@ -27,6 +31,8 @@ struct Report {
     archive: Option<ArchiveHealth>,
     node_health: Vec<NodeReport>,
     site_problems: Vec<SiteProblem>,
+    /// The active sites whose newest row is older than `MAX_LOG_AGE_DAYS`, the oldest first.
+    old_logs: Vec<OldLog>,
     /// Why no run of the active task can start.
     task_problem: Option<String>,
     last_change: Option<Change>,
@@ -36,6 +42,23 @@ struct Report {
 struct SiteProblem {
     site: SiteId,
     problem: String,
+}
+
+#[derive(Serialize)]
+struct OldLog {
+    site: SiteId,
+    age_days: u32,
+}
+
+fn list_old_logs(sites: &[SiteReport]) -> Vec<OldLog> {
+    let find_old_log = |report: &SiteReport| {
+        let age_days = report.health.as_ref()?.log_age_days?;
+        let is_old = age_days > MAX_LOG_AGE_DAYS && report.site.status == SiteStatus::Active;
+        is_old.then(|| OldLog { site: report.site.id.clone(), age_days })
+    };
+    let mut logs: Vec<_> = sites.iter().filter_map(find_old_log).collect();
+    logs.sort_by_key(|log| std::cmp::Reverse(log.age_days));
+    logs
 }
 
 pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
@@ -56,6 +79,7 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         archive: find_archive(&node_health),
         node_health,
         site_problems: site_problems.collect(),
+        old_logs: list_old_logs(&sites),
         task_problem: client.list_tasks().await?.describe_lost_files(),
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
@@ -100,6 +124,11 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     if problem_count > 0 {
         let rows = report.site_problems.iter().map(|entry| [entry.site.to_string(), entry.problem.clone()]);
         text += &format_table(["site", "problem"], rows);
+    }
+    if !report.old_logs.is_empty() {
+        writeln!(text, "Sites whose newest row is over {MAX_LOG_AGE_DAYS} days old: {}.", report.old_logs.len())?;
+        let logs = report.old_logs.iter().take(MAX_PRINTED_OLD_LOG_COUNT);
+        text += &format_table(["site", "age in days"], logs.map(|log| [log.site.to_string(), log.age_days.to_string()]));
     }
     Ok(text)
 }

@@ -12,6 +12,10 @@ pub struct SiteHealth {
     pub learner_version: Option<u32>,
     /// From the last import.
     pub transition_count: Option<u64>,
+    /// The age of the newest row of the last import, in whole days.
+    pub log_age_days: Option<u32>,
+    /// Why the site trains without the newest rows of its `[source]`. It holds no setting and no output of the source.
+    pub source_problem: Option<String>,
     /// Why the site cannot train, or cannot use a release. It never quotes the log.
     pub problem: Option<String>,
     /// Why the plant gets no advice, such as a frozen sensor. It holds the task's names, and no logged value.
@@ -52,7 +56,7 @@ impl SiteHealth {
         const MAX_TEXT_BYTES: usize = 1000;
         const MAX_VIOLATION_RISE_COUNT: usize = 32;
         const MAX_CONSTRAINT_NAME_BYTES: usize = 128;
-        let texts = [&mut self.problem, &mut self.live_problem, &mut self.decline_reason];
+        let texts = [&mut self.problem, &mut self.live_problem, &mut self.source_problem, &mut self.decline_reason];
         let texts = texts.into_iter().flatten().chain([&mut self.agent_version]).map(|text| (text, MAX_TEXT_BYTES));
         self.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
         self.violation_rises.shrink_to_fit();

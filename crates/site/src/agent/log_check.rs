@@ -94,8 +94,8 @@ pub(super) async fn run_log_checks(
             if !schedule.is_due(fingerprint, has_problem) {
                 continue;
             }
-            let (source, task_text) = (source.clone(), schedule.task_text.clone());
-            let (result, cpu_time) = run_log_job(move || check_log(&source, &task_text, is_active)).await;
+            let (job_source, task_text) = (source.clone(), schedule.task_text.clone());
+            let (result, cpu_time) = run_log_job(move || check_log(&job_source, &task_text, is_active)).await;
             if let Err(Problem { summary, cause, .. }) = &result {
                 let subject = if is_active { "in the next run" } else { "for a proposed task" };
                 tracing::error!("the log cannot be used {subject}: {summary}: {cause:#}");
@@ -104,7 +104,7 @@ pub(super) async fn run_log_checks(
             // A run or an activation that began during the check has a newer result, which must not be replaced.
             let is_current = |view: &SiteView| view.active_run.is_none() && view.active_task == Some(bundle);
             if is_active && views.borrow().as_ref().is_some_and(is_current) {
-                report.record_import(result.as_ref().copied());
+                report.record_import(result.as_ref().copied(), source.compute_age_days());
             }
             schedule.failed_at = result.is_err().then(Instant::now);
             (schedule.checked_fingerprint, schedule.import_due_at) =

@@ -182,7 +182,8 @@ impl PolicyUpdater<'_> {
         Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint, cpu_time)))
     }
 
-    /// Reports what keeps the plant from getting advice, according to the supervisor or else to the last import.
+    /// Reports what keeps the plant from getting advice, according to the supervisor or else to the last import, and
+    /// the log's age.
     pub(super) async fn report_live_problem(&self) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
         loop {
@@ -192,6 +193,7 @@ impl PolicyUpdater<'_> {
                 Some("the supervisor's state is unreadable".into())
             });
             self.report.borrow_mut().live_problem = problem.or_else(|| self.source.describe_frozen_sensors());
+            self.report.borrow_mut().log_age_days = self.source.compute_age_days();
             tokio::time::sleep(LIVE_PROBLEM_INTERVAL).await;
         }
     }

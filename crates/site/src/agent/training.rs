@@ -110,7 +110,7 @@ impl Agent<'_> {
             None => run_in_background(move || Trainer::new(source, storage, first_round, spec)).await,
         };
         let transition_count = result.as_ref().map(|trainer| trainer.analysis.transition_count);
-        self.report.borrow_mut().record_import(transition_count);
+        self.report.borrow_mut().record_import(transition_count, self.source.compute_age_days());
         if let Ok(transition_count) = transition_count {
             tracing::info!(run, transition_count, "imported the log");
         }
