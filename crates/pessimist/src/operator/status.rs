@@ -128,7 +128,8 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     if !report.old_logs.is_empty() {
         writeln!(text, "Sites whose newest row is over {MAX_LOG_AGE_DAYS} days old: {}.", report.old_logs.len())?;
         let logs = report.old_logs.iter().take(MAX_PRINTED_OLD_LOG_COUNT);
-        text += &format_table(["site", "age in days"], logs.map(|log| [log.site.to_string(), log.age_days.to_string()]));
+        text +=
+            &format_table(["site", "age in days"], logs.map(|log| [log.site.to_string(), log.age_days.to_string()]));
     }
     Ok(text)
 }

@@ -118,7 +118,8 @@ fn render_heartbeat(health: &SiteHealth) -> Markup {
     ];
     let settings = settings.into_iter().filter(|(is_set, _)| *is_set).map(|(_, name)| name.to_owned());
     let rises = health.violation_rises.iter().map(|rise| describe_violation_rise(rise).replace('`', ""));
-    let problems = health.problem.iter().chain(&health.live_problem).chain(&health.source_problem).cloned().chain(rises);
+    let problems =
+        health.problem.iter().chain(&health.live_problem).chain(&health.source_problem).cloned().chain(rises);
     let join_texts = |left: String, right: String| format!("{left}; {right}");
     let rows = [
         ("Software", Some(health.agent_version.clone())),
