@@ -87,6 +87,7 @@ def test_certificate_that_cannot_be_stored_is_reported_and_not_counted_as_renewe
     deployment.enrol_site("north").check_returncode()
     expiry, directory = get_expiry(), deployment.root / "north/credentials"
     directory.chmod(0o500)
+    (deployment.root / "north/data/credential-updates").mkdir(0o500)
     deployment.command_prefix = DROP_CAPABILITIES
     # The renewal is due, and the certificate stays valid for months.
     set_clock_offset(deployment, "north", "+200d")

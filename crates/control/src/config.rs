@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+pub use pessimist_protocol::wire::PlantMode as Mode;
 use pessimist_task::{PlantConfig, RowReader};
 use serde::Deserialize;
 
@@ -11,15 +12,6 @@ use crate::ControlInputs;
 use crate::connection::Connection;
 
 const DEFAULT_MAX_AGE_STEP_COUNT: f64 = 2.0;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Mode {
-    #[default]
-    Shadow,
-    Advice,
-    Control,
-}
 
 /// The points that one mode writes.
 #[derive(Deserialize)]

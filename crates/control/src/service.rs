@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use pessimist_site::LimitsWatcher;
+use pessimist_site::{LimitsWatcher, ModeLock};
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -65,6 +65,7 @@ pub async fn run_service<C: Connection>(
         write_time: Instant::now(),
         logged_state: String::new(),
     };
+    let _mode_lock = ModeLock::acquire_lock(inputs.policy_path, config.mode);
     let context = ConnectionContext {
         config_directory: inputs.config_path.parent().unwrap_or(Path::new("")),
         state_directory: &inputs.get_state_directory(),

@@ -31,6 +31,9 @@ pub struct CoordinatorConfig {
     pub api_listen_address: SocketAddr,
     /// Local socket of the Raft transport.
     pub raft_listen_address: SocketAddr,
+    /// Local socket of the health probes, which need no certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probe_listen_address: Option<SocketAddr>,
     /// Threads that score uploads. The default is the number of available cores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scoring_thread_count: Option<std::num::NonZeroUsize>,

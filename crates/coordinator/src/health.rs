@@ -1,6 +1,9 @@
 //! The one diagnosis behind `status`, `nodes list`, readiness and the metrics.
 
+use std::sync::Arc;
+
 use pessimist_consensus::{Contact, Member, Phase, Status};
+use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
 use pessimist_protocol::wire::NodeProblemKind::{self, *};
 use pessimist_protocol::wire::{ArchiveHealth, NodeHealth, NodeProblem};
@@ -33,6 +36,16 @@ fn describe_wait(contact: &Contact) -> String {
 fn describe_offset(offset_ms: i64) -> String {
     let duration = jiff::SignedDuration::from_secs((offset_ms.abs() + 500) / 1000);
     format!("{duration:#} {}", if offset_ms > 0 { "ahead of" } else { "behind" })
+}
+
+/// Anybody can call a probe, so it gives a problem's kind, and not its message with names and paths.
+pub async fn serve_probes(coordinator: Arc<Coordinator>, listener: ProbeListener) {
+    let find_problem = move || {
+        let problems = coordinator.get_health().problems;
+        let problem = problems.iter().find(|problem| UNREADY_KINDS.contains(&problem.kind))?;
+        serde_json::json!(problem.kind).as_str().map(String::from)
+    };
+    match listener.serve_probes(find_problem).await {}
 }
 
 impl Coordinator {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use pessimist_consensus::{Consensus, Role};
 use pessimist_protocol::pki::{self, Authority, Credentials, Identity};
+use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::task::JoinSet;
 
 use crate::blob::BlobStore;
 use crate::maintenance::{self, MembershipHook};
 use crate::state::Coordinator;
-use crate::{CoordinatorConfig, NodeConfig, allocator, api, driver, peers};
+use crate::{CoordinatorConfig, NodeConfig, allocator, api, driver, health, peers};
 
 /// Runs a node until `shutdown` completes or one of its parts fails.
 ///
@@ -21,7 +22,7 @@ pub async fn run_coordinator(
     bootstrap: bool,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let credentials = Credentials::load_directory(&config.credentials_directory)?;
+    let credentials = Credentials::load_with_overlay(&config.credentials_directory, &config.data_directory)?;
     let (identity, expected_identity) = (credentials.get_identity(), Identity::new(pki::Role::Node, &config.name));
     let directory = config.credentials_directory.display();
     ensure!(
@@ -32,6 +33,7 @@ pub async fn run_coordinator(
     let authority = has_issuing_key.then(|| Authority::load_directory(&config.credentials_directory)).transpose()?;
     let address = config.api_listen_address;
     let listener = bind_listener(address).with_context(|| format!("cannot listen on api_listen_address {address}"))?;
+    let probe_listener = ProbeListener::bind_address(config.probe_listen_address)?;
     let blobs = BlobStore::open_directory(&config.data_directory, config.storage.reserved_bytes)
         .with_context(|| format!("cannot open data_directory {}", config.data_directory.display()))?;
 
@@ -51,6 +53,7 @@ pub async fn run_coordinator(
 
     let router = api::create_router(coordinator.clone());
     let mut tasks = JoinSet::new();
+    tasks.spawn(health::serve_probes(coordinator.clone(), probe_listener));
     tasks.spawn(api::signal_long_polls(coordinator.clone()));
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
     tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));

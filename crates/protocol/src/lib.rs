@@ -5,6 +5,7 @@
 mod administration;
 mod client;
 pub mod pki;
+pub mod probe;
 pub mod runtime;
 pub mod tls;
 pub mod wire;

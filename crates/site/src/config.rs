@@ -32,6 +32,9 @@ pub struct SiteConfig {
     /// Fixed `host:port` addresses, for a site that cannot use those that the cluster announces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_addresses: Option<Vec<String>>,
+    /// Local socket of the agent's health probes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub probe_listen_address: Option<std::net::SocketAddr>,
     /// Older rows describe other equipment, so they are not trained on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub equipment_changed: Option<LocalTime>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RoundTiming};
-use pessimist_protocol::wire::{Adoption, SavingsReport, SiteHealth, TaskCheck, VersionMark};
+use pessimist_protocol::wire::{Adoption, PlantMode, SavingsReport, SiteHealth, TaskCheck, VersionMark};
 use pessimist_safety::VerdictKind;
 
 use crate::background::Problem;
@@ -32,6 +32,8 @@ pub(crate) struct Report {
     pub(crate) renewal_problem: Option<String>,
     pub(crate) lease_problem: Option<String>,
     pub(crate) live_problem: Option<String>,
+    pub(crate) mode: Option<PlantMode>,
+    pub(crate) spent_budget: Option<String>,
     /// The result of the last check of each task's bundle.
     pub(crate) task_problems: BTreeMap<Hash, Option<String>>,
 }
@@ -76,6 +78,8 @@ impl Report {
                 .collect(),
             is_held: policy.is_some_and(|policy| policy.is_held),
             is_withdrawn: policy.is_some_and(|policy| policy.withdrawn_at_ms.is_some()),
+            mode: self.mode,
+            spent_budget: self.spent_budget.clone(),
             has_trial: policy.is_some_and(|policy| policy.has_trial),
             shares_costs: self.share_costs,
             decline_reason: usable
@@ -108,6 +112,8 @@ impl PolicyStatus {
             source_problem: previous.source_problem,
             step_problem,
             live_problem,
+            mode: previous.mode,
+            spent_budget: previous.spent_budget,
             task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),
             ..Report::default()
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, FromRequestParts};
+use axum::http::Method;
 use axum::http::request::Parts;
 use pessimist_ledger::{CommandError, Hash, Queries, RecoveryQueries, Revision, Site, SiteId, SiteStatus};
 use pessimist_protocol::pki::{CertificateInfo, Role};
@@ -88,7 +89,7 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     }
 }
 
-/// An operator. The read barrier has passed, so the handler's reads are linearizable.
+/// An operator, or in a `GET` request a viewer. The read barrier has passed, so the handler's reads are linearizable.
 pub struct OperatorCaller {
     pub name: String,
     /// See `OperatorRequest`, also for `revision`.
@@ -96,7 +97,7 @@ pub struct OperatorCaller {
     pub revision: Revision,
 }
 
-/// A monitoring system or an operator, without a read barrier, for calls that must work without a quorum.
+/// A monitoring system, an operator or a viewer, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
 
 /// An enrolled site that is not revoked. The read barrier has passed.
@@ -116,7 +117,7 @@ pub struct ReturningSite {
 /// A `ReturningSite` whose report is due, or whose key the ledger accepts.
 pub struct ReportingSite(pub ReturningSite);
 
-/// An operator or an enrolled site. The read barrier has passed.
+/// An `OperatorCaller` or an enrolled site. The read barrier has passed.
 pub enum ReadCaller {
     Operator,
     Site(SiteCaller),
@@ -177,7 +178,8 @@ impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
-        let name = require_role(parts, &[Role::Operator])?.identity.name.clone();
+        let roles: &[_] = if parts.method == Method::GET { &[Role::Operator, Role::Viewer] } else { &[Role::Operator] };
+        let name = require_role(parts, roles)?.identity.name.clone();
         coordinator.wait_for_read_barrier().await?;
         coordinator.copy_revocations()?;
         check_revocation(parts, coordinator)?;
@@ -193,7 +195,7 @@ impl FromRequestParts<Arc<Coordinator>> for MonitoringCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &Arc<Coordinator>) -> Result<Self> {
-        require_role(parts, &[Role::Monitor, Role::Operator]).map(|_| Self)
+        require_role(parts, &[Role::Monitor, Role::Operator, Role::Viewer]).map(|_| Self)
     }
 }
 
@@ -246,7 +248,7 @@ impl FromRequestParts<Arc<Coordinator>> for ReadCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
-        match require_role(parts, &[Role::Site, Role::Operator])?.identity.role {
+        match require_role(parts, &[Role::Site, Role::Operator, Role::Viewer])?.identity.role {
             Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
             _ => OperatorCaller::from_request_parts(parts, coordinator).await.map(|_| Self::Operator),
         }
@@ -274,7 +276,7 @@ impl FromRequestParts<Arc<Coordinator>> for RenewalCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
-        let certificate = require_role(parts, &[Role::Site, Role::Operator, Role::Node])?;
+        let certificate = require_role(parts, &[Role::Site, Role::Operator, Role::Viewer, Role::Node])?;
         match certificate.identity.role {
             Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
             _ => Ok(Self::OperatorOrNode(certificate)),

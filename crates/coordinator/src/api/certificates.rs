@@ -88,7 +88,7 @@ async fn enrol_site(
 ///
 /// The new certificate has the same key, subject and lifetime.
 #[utoipa::path(
-    post, path = "/v1/renew", tags = ["site", "operator", "node"],
+    post, path = "/v1/renew", tags = ["site", "operator", "viewer", "node"],
     responses((status = OK, description = "The certificate", body = IssuedCertificate)),
 )]
 async fn renew_certificate(
@@ -110,7 +110,7 @@ async fn renew_certificate(
     Ok(Json(IssuedCertificate { certificate }))
 }
 
-/// List the revoked operators, monitors and nodes
+/// List the revoked operators, viewers, monitors and nodes
 #[utoipa::path(
     get, path = "/v1/revoked-identities", tag = "operator",
     responses((status = OK, description = "Each role and name, with a space between them", body = Vec<String>)),
@@ -119,7 +119,7 @@ async fn list_revoked_identities(State(coordinator): CoordinatorState, _: Operat
     Json(coordinator.credentials.list_revoked_identities().into_iter().collect())
 }
 
-/// Revoke an operator, a monitor or a node
+/// Revoke an operator, a viewer, a monitor or a node
 ///
 /// Every certificate with this role and name is refused for good. A node must be removed first.
 #[utoipa::path(post, path = "/v1/revoked-identities", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]

@@ -49,7 +49,7 @@ fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issu
         _ if coordinator.credentials.is_revoked(&certificate.identity) => REFUSED_KEY_LIMIT,
         Role::Site if is_site_revoked() => REFUSED_KEY_LIMIT,
         Role::Site | Role::Enrolment | Role::Monitor => SITE_LIMIT,
-        Role::Operator => OPERATOR_LIMIT,
+        Role::Operator | Role::Viewer => OPERATOR_LIMIT,
         Role::Node => usize::MAX,
     };
     (Some(certificate.key_hash), limit)

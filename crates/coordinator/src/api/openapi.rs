@@ -19,6 +19,7 @@ pub struct Binary(Vec<u8>);
         (name = "any", description = "Any certificate of the cluster."),
         (name = "site", description = "A site's certificate. A `{site}` in the path must be the site that it names."),
         (name = "operator", description = "An operator's certificate."),
+        (name = "viewer", description = "A viewer's certificate."),
         (name = "monitor", description = "A monitoring system's certificate."),
         (name = "node", description = "A replica's or worker's certificate."),
         (name = "enrolment", description = "The certificate inside an enrolment token."),
@@ -30,7 +31,8 @@ pub fn create_base_document() -> utoipa::openapi::OpenApi {
     BaseDocument::openapi()
 }
 
-/// Adds mutual TLS and the error response to every operation, and the revision to an operator's changes.
+/// Adds mutual TLS and the error response to every operation, the revision to an operator's changes, and the viewer
+/// role to an operator's reads.
 pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
     let mut document = serde_json::to_value(document).expect("the description serializes");
     document["components"]["securitySchemes"] = json!({"certificate": {"type": "mutualTLS"}});
@@ -48,6 +50,11 @@ pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
         if method != "get" && operation["tags"] == json!(["operator"]) {
             let parameters = operation["parameters"].as_array().into_iter().flatten();
             operation["parameters"] = parameters.chain([&revision_parameter]).cloned().collect();
+        }
+        if let Some(tags) =
+            operation["tags"].as_array_mut().filter(|tags| method == "get" && tags.contains(&json!("operator")))
+        {
+            tags.push(json!("viewer"));
         }
         operation["responses"]["default"] = error_response.clone();
     }

@@ -44,7 +44,7 @@ pub async fn maintain_credentials(coordinator: Arc<Coordinator>) {
     if !get_joined_marker_path(&coordinator.config).exists()
         && let Err(error) = write_joined_marker(&coordinator.config.credentials_directory)
     {
-        tracing::warn!(%error, "cannot record that the node has joined a cluster");
+        tracing::warn!(%error, "cannot record that the node has joined a cluster, so omit --bootstrap from later starts");
     }
     loop {
         // A recovery can take the ledger back to before a revocation.

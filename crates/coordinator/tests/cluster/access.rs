@@ -41,10 +41,12 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
     let cluster = Cluster::start_with(1, 0, 2, |_| {}).await;
     let node = create_client(Credentials::load_directory(&cluster.configs[0].credentials_directory).unwrap());
     let token = create_token_client(&cluster, 7).await;
-    let (directory, identity) = (cluster.directory.path().join("monitor"), Identity::new(Role::Monitor, "monitor"));
     let addresses = token.get_credentials().get_replica_addresses();
-    let monitor = cluster.authority.issue_credentials(&directory, &identity, &addresses, Duration::from_secs(3600));
-    let monitor = create_client(monitor.unwrap());
+    let [monitor, viewer] = [Role::Monitor, Role::Viewer].map(|role| {
+        let (directory, identity) = (cluster.directory.path().join(role.as_str()), Identity::new(role, role.as_str()));
+        let lifetime = Duration::from_secs(3600);
+        create_client(cluster.authority.issue_credentials(&directory, &identity, &addresses, lifetime).unwrap())
+    });
     cluster.operator.set_site_status(&get_site_id(1), SiteStatus::Revoked).await.unwrap();
     let callers = [
         ("site", &cluster.sites[0]),
@@ -52,9 +54,11 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
         ("node", &node),
         ("enrolment", &token),
         ("monitor", &monitor),
+        ("viewer", &viewer),
     ];
     for (method, path, tags) in list_routes() {
         let has_tag = |role: &str| tags.as_array().unwrap().contains(&role.into());
+        assert!(!has_tag("viewer") || method == "GET" || path == "/v1/renew", "a viewer may call {method} {path}");
         let get_code = async |caller| {
             cluster
                 .call_available_node(caller, 0, &method, &path, "not JSON".into())

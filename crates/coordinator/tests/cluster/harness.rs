@@ -129,6 +129,7 @@ impl Cluster {
                 initial_task: Some(directory.path().join("task")),
                 api_listen_address: node.api_address.parse().unwrap(),
                 raft_listen_address: node.raft_address.parse().unwrap(),
+                probe_listen_address: None,
                 scoring_thread_count: Some(2.try_into().unwrap()),
                 certificate_lifetime_seconds: None,
                 exclusion_delay_seconds: None,

@@ -8,7 +8,8 @@ use anyhow::{bail, ensure};
 use jiff::Timestamp;
 use pessimist_advice::{Decision, LiveAdvisor};
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_site::{LimitsWatcher, SiteConfig};
+use pessimist_protocol::wire::PlantMode;
+use pessimist_site::{LimitsWatcher, ModeLock, SiteConfig};
 use pessimist_task::{Row, RowReader};
 
 use super::encoding::{AdviceWriter, Encoder};
@@ -57,6 +58,8 @@ pub fn follow_input(
     if let Some(error) = advisor.get_advisor().get_policy_error() {
         bail!("{error}");
     }
+    let mode = if is_shadow { PlantMode::Shadow } else { PlantMode::Advice };
+    let _mode_lock = ModeLock::acquire_lock(policy_path, mode);
     let mut session = LiveSession {
         arguments,
         is_json,

@@ -114,6 +114,7 @@ impl LayoutWriter<'_> {
             initial_task: None,
             api_listen_address: node.api_address.parse()?,
             raft_listen_address: node.raft_address.parse()?,
+            probe_listen_address: None,
             scoring_thread_count: None,
             certificate_lifetime_seconds: None,
             exclusion_delay_seconds: None,

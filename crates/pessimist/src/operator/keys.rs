@@ -8,26 +8,40 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the revoked operators, monitors and nodes
+    /// List the revoked operators, viewers, monitors and nodes
     List,
     /// Refuse every certificate with this role and name for good; a node is also removed from the cluster
-    Revoke { role: RevocableRole, name: String },
+    Revoke { role: IssuedRole, name: String },
 }
 
+/// The roles that `cluster issue` grants.
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum RevocableRole {
+pub enum IssuedRole {
     Operator,
+    /// Reads the status, the records and the dashboard, and changes nothing
+    Viewer,
+    /// Reads metrics and health
     Monitor,
     Node,
 }
 
+impl From<IssuedRole> for Role {
+    fn from(role: IssuedRole) -> Self {
+        match role {
+            IssuedRole::Operator => Self::Operator,
+            IssuedRole::Viewer => Self::Viewer,
+            IssuedRole::Monitor => Self::Monitor,
+            IssuedRole::Node => Self::Node,
+        }
+    }
+}
+
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     if let Command::Revoke { role, name } = command {
-        let role = match role {
-            RevocableRole::Operator => Role::Operator,
-            RevocableRole::Monitor => Role::Monitor,
-            RevocableRole::Node => remove_member(client, &name, false).await.map(|_| Role::Node)?,
-        };
+        let role = Role::from(role);
+        if role == Role::Node {
+            remove_member(client, &name, false).await?;
+        }
         client.revoke_identity(&Identity::new(role, name)).await?;
         if role == Role::Node {
             eprintln!("If its keys may be stolen, also run `pessimist cluster rotate-authority`.");

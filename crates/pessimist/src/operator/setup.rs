@@ -14,6 +14,7 @@ use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use serde_json::json;
 
+use super::keys::IssuedRole;
 use super::members::{Members, fetch_last_decision, find_members, list_api_addresses};
 use super::pending_recovery::{describe_earlier_cluster, find_earlier_cluster};
 use super::run_to_completion;
@@ -68,17 +69,19 @@ enum Command {
         #[arg(long)]
         worker: bool,
     },
-    /// Issue credentials to another operator, or to an operator or node whose certificate has expired
+    /// Issue credentials to another operator, a viewer or a monitor, or to a holder whose certificate has expired
     Issue {
         name: String,
         /// The credentials directory to write; an existing key in it is kept only for the same role and name
         #[arg(long, value_name = "DIRECTORY")]
         credentials: PathBuf,
-        /// Issue them to a node instead of an operator
-        #[arg(long)]
+        #[arg(long, default_value = "operator")]
+        role: IssuedRole,
+        /// The same as --role node
+        #[arg(long, conflicts_with = "role")]
         node: bool,
-        /// Issue them to a monitoring system instead of an operator
-        #[arg(long, conflicts_with = "node")]
+        /// The same as --role monitor
+        #[arg(long, conflicts_with_all = ["role", "node"])]
         monitor: bool,
     },
     /// Replace the authority and every key in the cluster directory; the sites follow by themselves
@@ -148,13 +151,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             vec![cluster.create_node(&node, &nodes, task_archive.as_deref(), None)?]
         }
         Command::RotateAuthority => cluster.rotate_authority()?,
-        Command::Issue { name, credentials, node, monitor } => {
+        Command::Issue { name, credentials, role, node, monitor } => {
             let role = if node {
                 Role::Node
             } else if monitor {
                 Role::Monitor
             } else {
-                Role::Operator
+                role.into()
             };
             let members = find_members(&cluster.path, &cluster.authority)?;
             cluster.issue_member_credentials(&credentials, &Identity::new(role, name), &members)?;

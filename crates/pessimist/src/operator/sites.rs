@@ -1,25 +1,21 @@
 //! `pessimist sites`.
 
-use std::time::Duration;
+mod invitations;
+mod site_list;
 
 use pessimist_ledger::{SiteId, SiteStatus};
 use pessimist_protocol::Client;
+use pessimist_protocol::wire::SiteHealth;
 use pessimist_report::find_site_problem;
 
-use super::values::parse_duration;
 use crate::output::{Output, format_option, format_table, format_time, format_variant};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List the sites with their participation and problems
     List,
-    /// Print a one-time enrolment token, for a new site or for one that lost its key
-    Invite {
-        site: SiteId,
-        /// How long the token is valid
-        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
-        lifetime: Duration,
-    },
+    /// Create one-time enrolment tokens, for new sites or for those that lost their keys
+    Invite(invitations::Arguments),
     /// Stop counting a site toward quorums; it still receives releases
     Suspend { site: SiteId },
     /// Make a suspended site active again
@@ -31,10 +27,7 @@ pub enum Command {
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     let (site, status) = match command {
         Command::List => return list_sites(client, output).await,
-        Command::Invite { site, lifetime } => {
-            let reply = client.create_token(&site, lifetime).await?;
-            return output.print_result(&reply, || reply.token.clone());
-        }
+        Command::Invite(arguments) => return invitations::invite_sites(arguments, client, output).await,
         Command::Suspend { site } => (site, SiteStatus::Suspended),
         Command::Resume { site } => (site, SiteStatus::Active),
         Command::Revoke { site } => (site, SiteStatus::Revoked),
@@ -56,9 +49,25 @@ async fn list_sites(client: &Client, output: Output) -> anyhow::Result<()> {
             (statistics.rejected_count - statistics.unused_count).to_string(),
             format_option(statistics.last_evidence.map(|evidence| format!("{:.3}", evidence.weight))),
             format_option(health.and_then(|health| health.release)),
+            format_option(health.map(|health| &health.agent_version)),
+            format_option(health.and_then(SiteHealth::describe_hold)),
+            format_option(health.and_then(|health| Some(health.mode?.as_str()))),
             format_option(find_site_problem(report, &status)),
         ]
     });
-    let header = ["site", "status", "last seen", "transitions", "merged", "rejected", "weight", "release", "problem"];
+    let header = [
+        "site",
+        "status",
+        "last seen",
+        "transitions",
+        "merged",
+        "rejected",
+        "weight",
+        "release",
+        "agent",
+        "hold",
+        "mode",
+        "problem",
+    ];
     output.print_result(&reports, || format_table(header, rows))
 }

@@ -61,7 +61,7 @@ fn diagnose_tls_error(error: &rustls::Error, own: &CertificateInfo) -> Failure {
     let now = jiff::Timestamp::now();
     let remedy = match own.identity.role {
         Role::Site | Role::Enrolment => "ask the operator for a new token and run `pessimist enrol`",
-        Role::Operator | Role::Node | Role::Monitor => {
+        Role::Operator | Role::Node | Role::Monitor | Role::Viewer => {
             "issue new credentials from the cluster directory (docs/operate.md)"
         }
     };

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, RwLock};
@@ -16,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::identity::decode_certificate;
+use super::overlay::LayeredDirectory;
 use super::trust::{TrustBundle, split_certificates};
 use super::{
     BackupRecipient, CertificateInfo, EnrolmentToken, Generation, Identity, PkiError, PrecedingDecision, Role,
@@ -46,7 +46,7 @@ pub struct Credentials(Arc<SharedCredentials>);
 
 struct SharedCredentials {
     /// `None` for an enrolment token, which is never stored.
-    directory: Option<PathBuf>,
+    directory: Option<LayeredDirectory>,
     trust: RwLock<TrustBundle>,
     /// A node has presented a certificate from a successor of the trusted authority.
     is_authority_replaced: AtomicBool,
@@ -89,12 +89,23 @@ impl Credentials {
     }
 
     pub fn load_directory(directory: &Path) -> Result<Self, PkiError> {
-        let certificate_pem = read_text(directory.join(CERTIFICATE_FILE))?;
-        let trust = TrustBundle::load_directory(directory)?;
-        let key_pem = read_text(directory.join(KEY_FILE))?;
-        let addresses = Self::read_replica_addresses(directory)?;
-        Self::from_parts(Some(directory.to_owned()), trust, &certificate_pem, key_pem, addresses)
-            .map_err(|error| PkiError::from_cause(format!("credentials in {}", directory.display()), error))
+        Self::load_layers(LayeredDirectory::new(directory, None))
+    }
+
+    /// While `directory` is read-only, renewals, addresses and revocations are stored beneath `data_directory`.
+    pub fn load_with_overlay(directory: &Path, data_directory: &Path) -> Result<Self, PkiError> {
+        Self::load_layers(LayeredDirectory::new(directory, Some(data_directory)))
+    }
+
+    fn load_layers(directory: LayeredDirectory) -> Result<Self, PkiError> {
+        let certificate_directory = directory.select_layer(CERTIFICATE_FILE);
+        let certificate_pem = read_text(certificate_directory.join(CERTIFICATE_FILE))?;
+        let trust = TrustBundle::load_directory(&certificate_directory)?;
+        let key_pem = read_text(directory.base.join(KEY_FILE))?;
+        let addresses = Self::read_replica_addresses(&directory.select_layer(REPLICAS_FILE))?;
+        let subject = format!("credentials in {}", directory.base.display());
+        Self::from_parts(Some(directory), trust, &certificate_pem, key_pem, addresses)
+            .map_err(|error| PkiError::from_cause(subject, error))
     }
 
     /// Reads only the certificate, so that a directory whose key does not match can be issued again.
@@ -114,13 +125,13 @@ impl Credentials {
     }
 
     fn from_parts(
-        directory: Option<PathBuf>,
+        directory: Option<LayeredDirectory>,
         trust: TrustBundle,
         certificate_pem: &str,
         key_pem: String,
         replica_addresses: Vec<String>,
     ) -> Result<Self, PkiError> {
-        let revoked_path = directory.as_ref().map(|directory| directory.join(REVOKED_FILE));
+        let revoked_path = directory.as_ref().map(|directory| directory.select_layer(REVOKED_FILE).join(REVOKED_FILE));
         let revoked: Option<RevokedList> = revoked_path.filter(|path| path.exists()).map(read_list).transpose()?;
         Ok(Self(Arc::new(SharedCredentials {
             revoked_identities: RwLock::new(revoked.unwrap_or_default().identities),
@@ -139,7 +150,7 @@ impl Credentials {
     }
 
     pub fn get_directory(&self) -> Option<&Path> {
-        self.0.directory.as_deref()
+        Some(&self.0.directory.as_ref()?.base)
     }
 
     pub fn get_identity(&self) -> Identity {
@@ -203,7 +214,7 @@ impl Credentials {
         if *self.0.replica_addresses.read().expect("lock is not poisoned") != addresses {
             addresses.clone_into(&mut self.0.replica_addresses.write().expect("lock is not poisoned"));
             if let Some(directory) = &self.0.directory {
-                write_replica_list(directory, addresses)?;
+                directory.write_layer(REPLICAS_FILE, |layer| write_replica_list(layer, addresses))?;
             }
         }
         Ok(())
@@ -231,7 +242,7 @@ impl Credentials {
         match &self.0.directory {
             Some(directory) if revoked.len() > previous_count => {
                 let list = RevokedList { format_version: FORMAT_VERSION, identities: revoked.clone() };
-                write_list(&directory.join(REVOKED_FILE), &list)
+                directory.write_layer(REVOKED_FILE, |layer| write_list(&layer.join(REVOKED_FILE), &list))
             }
             _ => Ok(()),
         }
@@ -241,10 +252,7 @@ impl Credentials {
     /// requested.
     pub(crate) fn check_directory_writable(&self) -> Result<(), PkiError> {
         let Some(directory) = &self.0.directory else { return Ok(()) };
-        let result = tempfile::tempfile_in(directory)
-            .and_then(|mut file| file.write_all(self.get_trust().get_pem().as_bytes()).and_then(|()| file.sync_data()));
-        let describe_error = |error: io::Error| format!("cannot write to {}: {error}", directory.display());
-        Ok(result.map_err(|error| io::Error::new(error.kind(), describe_error(error)))?)
+        directory.check_writable(CERTIFICATE_FILE, self.get_trust().get_pem().as_bytes())
     }
 
     /// Stores the result of `Authority::renew_certificate`. Every later handshake uses it.
@@ -260,12 +268,14 @@ impl Credentials {
         // An administrator may have copied new credentials there for the next start.
         let has_other_key =
             |directory: &Path| std::fs::read_to_string(directory.join(KEY_FILE)).is_ok_and(|pem| pem != self.0.key_pem);
-        if let Some(directory) = self.0.directory.as_deref().filter(|directory| !has_other_key(directory)) {
-            if forgets_revocations && directory.join(REVOKED_FILE).exists() {
-                std::fs::remove_file(directory.join(REVOKED_FILE))?;
+        if let Some(directory) = self.0.directory.as_ref().filter(|directory| !has_other_key(&directory.base)) {
+            if forgets_revocations && directory.select_layer(REVOKED_FILE).join(REVOKED_FILE).exists() {
+                directory.write_layer(REVOKED_FILE, |layer| Self::write_revoked_identities(layer, &[]))?;
             }
-            trust.save_files(directory)?;
-            write_atomically(&directory.join(CERTIFICATE_FILE), parts[0].as_bytes(), PUBLIC_MODE)?;
+            directory.write_layer(CERTIFICATE_FILE, |layer| {
+                trust.save_files(layer)?;
+                Ok(write_atomically(&layer.join(CERTIFICATE_FILE), parts[0].as_bytes(), PUBLIC_MODE)?)
+            })?;
         }
         if forgets_revocations {
             self.0.revoked_identities.write().expect("lock is not poisoned").clear();
@@ -280,7 +290,8 @@ impl Credentials {
     pub fn install_authority(&self, authority_pem: &str) -> Result<(), PkiError> {
         let directory =
             self.0.directory.as_ref().ok_or_else(|| PkiError::from_cause("token", "it stores no authority"))?;
-        let (certificate_pem, generation) = (read_text(directory.join(CERTIFICATE_FILE))?, self.get_generation());
+        let certificate_pem = read_text(directory.select_layer(CERTIFICATE_FILE).join(CERTIFICATE_FILE))?;
+        let generation = self.get_generation();
         self.install_certificate(&(split_certificates(&certificate_pem).swap_remove(0) + authority_pem))?;
         self.0.is_authority_replaced.store(self.get_generation() > generation, Ordering::Relaxed);
         Ok(())

@@ -24,6 +24,8 @@ pub enum Role {
     Enrolment,
     /// Reads metrics and health, and nothing else.
     Monitor,
+    /// Reads what an operator can read, and changes nothing.
+    Viewer,
 }
 
 impl Role {
@@ -34,6 +36,7 @@ impl Role {
             Self::Node => "node",
             Self::Enrolment => "enrolment",
             Self::Monitor => "monitor",
+            Self::Viewer => "viewer",
         }
     }
 }
@@ -82,7 +85,7 @@ impl CertificateInfo {
         let (_, certificate) = x509_parser::parse_x509_certificate(der).map_err(|error| to_error(&error))?;
         let subject = certificate.subject();
         let unit = get_first_text(subject.iter_organizational_unit());
-        let role = [Role::Site, Role::Operator, Role::Node, Role::Enrolment, Role::Monitor]
+        let role = [Role::Site, Role::Operator, Role::Node, Role::Enrolment, Role::Monitor, Role::Viewer]
             .into_iter()
             .find(|role| Some(role.as_str()) == unit)
             .ok_or_else(|| to_error(&"the subject's OU is not a role"))?;

@@ -10,6 +10,7 @@ mod authority;
 mod backup_key;
 mod credentials;
 mod identity;
+mod overlay;
 mod root;
 mod signature;
 mod token;

@@ -28,6 +28,10 @@ pub struct SiteHealth {
     pub is_held: bool,
     /// The plant's engineer removed the policy with `pessimist policy withdraw`.
     pub is_withdrawn: bool,
+    /// Absent while neither `control` nor `advise --live` runs.
+    pub mode: Option<PlantMode>,
+    /// The supervisor's account that is spent, so that the plant's own controller acts.
+    pub spent_budget: Option<String>,
     pub has_trial: bool,
     pub shares_costs: bool,
     /// Why the installed policy is not adopted. It holds no amount and no logged value.
@@ -43,6 +47,29 @@ pub struct SiteHealth {
     pub task_checks: Vec<TaskCheck>,
 }
 
+/// What a plant does with the policy's setpoints.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PlantMode {
+    /// They are only recorded.
+    #[default]
+    Shadow,
+    /// They are shown to the plant's operators.
+    Advice,
+    /// They are written to the plant's controller.
+    Control,
+}
+
+impl PlantMode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Shadow => "shadow",
+            Self::Advice => "advice",
+            Self::Control => "control",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TaskCheck {
     pub bundle: Hash,
@@ -51,12 +78,23 @@ pub struct TaskCheck {
 }
 
 impl SiteHealth {
+    /// Names the plant's own restriction of releases.
+    pub fn describe_hold(&self) -> Option<&'static str> {
+        if self.is_withdrawn { Some("withdrawn") } else { self.is_held.then_some("held") }
+    }
+
     /// A node stores only this much of a heartbeat, which bounds its memory.
     pub fn truncate_texts(&mut self) {
         const MAX_TEXT_BYTES: usize = 1000;
         const MAX_VIOLATION_RISE_COUNT: usize = 32;
         const MAX_CONSTRAINT_NAME_BYTES: usize = 128;
-        let texts = [&mut self.problem, &mut self.live_problem, &mut self.source_problem, &mut self.decline_reason];
+        let texts = [
+            &mut self.problem,
+            &mut self.live_problem,
+            &mut self.source_problem,
+            &mut self.decline_reason,
+            &mut self.spent_budget,
+        ];
         let texts = texts.into_iter().flatten().chain([&mut self.agent_version]).map(|text| (text, MAX_TEXT_BYTES));
         self.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
         self.violation_rises.shrink_to_fit();

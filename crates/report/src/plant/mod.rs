@@ -63,7 +63,8 @@ pub fn render_plant_page(config: &SiteConfig) -> Result<String> {
 
 /// A log that cannot be imported is reported on the page, beside all that does not depend on it.
 pub(crate) fn render_plant_document(config: &SiteConfig, refresh_interval: Option<Duration>) -> Result<String> {
-    let credentials = Credentials::load_directory(&config.credentials_directory).context("the site is not enrolled")?;
+    let credentials = Credentials::load_with_overlay(&config.credentials_directory, &config.data_directory)
+        .context("the site is not enrolled")?;
     let status = PolicyStore::new(config).read_status()?;
     let task_paths = [&config.get_released_directory(), &config.data_directory].map(|path| path.join("task.toml"));
     let task = task_paths.iter().find(|path| path.exists()).map(Task::load_file).transpose()?;

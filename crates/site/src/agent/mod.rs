@@ -4,6 +4,7 @@ mod log_check;
 mod model_download;
 mod policy_updates;
 mod preparation;
+mod probe;
 mod release;
 mod restart;
 mod training;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus};
 use pessimist_protocol::pki::{Credentials, Role};
+use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
@@ -59,6 +61,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
     }
+    let probe_listener = ProbeListener::bind_address(config.probe_listen_address)?;
     let decisions = DecisionKeeper::open_directory(&config.data_directory, state.get_history())?;
     let store = PolicyStore::new(&config);
     let open_history = OpenHistory::new(&config.data_directory, history.share_length())?;
@@ -111,6 +114,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         cause = restart::watch_credentials(credentials) => Err(cause.into()),
         result = run_heartbeat(&client, &report, &source.config.data_directory, &storage, &store, decisions, view_sender) => result,
         result = release::enforce_site_state(views.clone(), release_sender, store.clone()) => result,
+        result = probe::serve_probes(probe_listener, views.clone()) => result,
         result = agent.run_steps() => result,
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,
@@ -132,7 +136,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
 
 /// Returns a client with the site's credentials, proxy and addresses.
 pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
-    let credentials = Credentials::load_directory(&config.credentials_directory)
+    let credentials = Credentials::load_with_overlay(&config.credentials_directory, &config.data_directory)
         .context("the site has no usable credentials; run `pessimist enrol` with a token from the operator")?;
     let identity = credentials.get_identity();
     ensure!(identity.role == Role::Site, "credentials_directory holds the certificate of {identity}, not of a site");

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_advice::read_live_problem;
+use pessimist_advice::{read_live_problem, read_pause_reason};
 use pessimist_ledger::Release;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
@@ -15,6 +15,7 @@ use crate::background::run_log_job;
 use crate::clearance::Clearance;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
+use crate::plant_mode::find_plant_mode;
 use crate::policy_directory::{POLICY_FILE, compute_task_hash};
 use crate::policy_store::PolicyStore;
 use crate::report::Report;
@@ -182,18 +183,24 @@ impl PolicyUpdater<'_> {
         Ok(Some((result.unwrap_or_else(Derivation::UnusableLog), fingerprint, cpu_time)))
     }
 
-    /// Reports what keeps the plant from getting advice, according to the supervisor or else to the last import, and
-    /// the log's age.
+    /// Reports the plant's mode, the log's age, and what keeps the plant from getting advice, according to the supervisor
+    /// or else to the last import.
     pub(super) async fn report_live_problem(&self) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
         loop {
             let path = self.source.config.get_released_directory().join(POLICY_FILE);
-            let problem = run_blocking(move || read_live_problem(&path)).await.unwrap_or_else(|error| {
+            let mode = find_plant_mode(&path);
+            let result = run_blocking(move || anyhow::Ok((read_live_problem(&path)?, read_pause_reason(&path)?))).await;
+            let (problem, spent_budget) = result.unwrap_or_else(|error| {
                 warnings.log_warning(error);
-                Some("the supervisor's state is unreadable".into())
+                (Some("the supervisor's state is unreadable".into()), None)
             });
-            self.report.borrow_mut().live_problem = problem.or_else(|| self.source.describe_frozen_sensors());
-            self.report.borrow_mut().log_age_days = self.source.compute_age_days();
+            {
+                let mut report = self.report.borrow_mut();
+                report.live_problem = problem.or_else(|| self.source.describe_frozen_sensors());
+                report.log_age_days = self.source.compute_age_days();
+                (report.mode, report.spent_budget) = (mode, spent_budget);
+            }
             tokio::time::sleep(LIVE_PROBLEM_INTERVAL).await;
         }
     }
