@@ -16,6 +16,7 @@
 #![recursion_limit = "256"]
 
 mod archive;
+mod compaction;
 mod config;
 mod contact;
 mod epoch;

@@ -9,6 +9,7 @@ use pessimist_ledger::NodeId;
 use tokio::sync::{Notify, watch};
 
 use crate::archive::ArchiveReport;
+use crate::compaction::LogPins;
 use crate::contact::ContactTable;
 use crate::network::{NodeReport, Transport};
 use crate::session::Session;
@@ -41,6 +42,7 @@ pub struct Node {
     pub transport: Transport,
     pub status: watch::Sender<Status>,
     pub contact: ContactTable,
+    pub log_pins: LogPins,
     /// The last ID of this node whose committed entries a leader contradicted.
     pub diverged_id: watch::Sender<Option<NodeId>>,
     /// Notified when the archive, or this node's ledger, contradicts the leader.
@@ -61,6 +63,7 @@ impl Node {
             transport: Transport::new(&config.credentials, Some(sender)),
             callers: Mutex::default(),
             contact: ContactTable::default(),
+            log_pins: LogPins::default(),
             divergence: Notify::new(),
             archive_error: Mutex::default(),
             diverged_id: watch::Sender::default(),

@@ -15,15 +15,12 @@ use crate::poll::{POLL_INTERVAL, poll_nodes};
 use crate::session::Session;
 use crate::storage::{Fault, Storage, StorageResult};
 use crate::types::{Identity, Raft};
-use crate::{Consensus, Phase, Status, archive, contact, joining, latency, monitor, recovery, startup};
+use crate::{Consensus, Phase, Status, archive, compaction, contact, joining, latency, monitor, recovery, startup};
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a full disk, the node resumes when this much is free.
 const MIN_AVAILABLE_BYTES: u64 = 4 << 20;
 const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
-/// A node that misses more entries than this, which is about four nights, receives a snapshot.
-pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
-pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
 
 /// Why the node has to start again.
 #[derive(Debug)]
@@ -66,8 +63,9 @@ fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
         // A node can resume with a rolled-back log when no barrier can commit. Its fence keeps that safe.
         allow_log_reversion: Some(true),
         backoff: Some("20ms 40ms ...200ms".into()),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(CHECKPOINT_ENTRY_COUNT),
-        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(compaction::CHECKPOINT_ENTRY_COUNT),
+        // `compaction` purges the log.
+        max_in_snapshot_log_to_keep: u64::MAX,
         max_payload_entries: 1_024,
         ..Default::default()
     };
@@ -158,6 +156,7 @@ async fn run_session(consensus: &Consensus, storage: &Storage) -> Result<Infalli
         result = recovery::watch_generation(node) => result,
         result = take_part => result,
         never = maintain_reserve_file(node) => Ok(never),
+        never = compaction::compact_periodically(node, &session) => Ok(never),
         never = contact::poll_periodically(node) => Ok(never),
         never = monitor::manage_elections(node, &session) => Ok(never),
     }

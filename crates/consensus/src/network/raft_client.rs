@@ -9,7 +9,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use pessimist_ledger::NodeId;
 use serde::de::DeserializeOwned;
 
@@ -112,6 +112,7 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         if snapshot.meta.last_log_id.is_some_and(|log_id| log_id.leader_id > *vote.leader_id()) {
             return Err(convert_error(Error::from_unavailable("this node no longer leads")));
         }
+        self.node.log_pins.pin_entries(self.target.node_id, snapshot.meta.last_log_id.next_index());
         let address = self.get_address();
         tokio::select! {
             closed = cancel => Err(closed.into()),

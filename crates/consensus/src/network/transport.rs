@@ -178,6 +178,8 @@ impl Transport {
     ) -> Result<SnapshotResponse<TypeConfig>, Error> {
         let request = Request::InstallSnapshot { target, vote, meta };
         let mut connection = self.start_transfer(address, &request, self.scale_timeout(TRANSFER_START_TIMEOUT)).await?;
+        #[cfg(test)]
+        self.faults.wait_until_snapshot_passes().await;
         connection.send_ledger(view).await?;
         let reply = timeout(TRANSFER_REPLY_TIMEOUT, connection.receive_message()).await;
         reply.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| describe_error(address, &error))?

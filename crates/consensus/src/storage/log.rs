@@ -50,6 +50,10 @@ fn has_commit_proof(entries: &BTreeMap<u64, Entry>, index: u64) -> bool {
     entries.range(index..).any(|(_, entry)| is_proof(entry))
 }
 
+fn count_command_bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.command.len() } else { 0 }
+}
+
 fn is_publication(entry: &Entry) -> bool {
     let EntryPayload::Normal(proposal) = &entry.payload else { return false };
     matches!(
@@ -144,6 +148,16 @@ impl LogStore {
         let entries = &self.lock_contents().entries;
         let entries = entries.range(indexes.start()..).take_while(|(index, _)| indexes.contains(index));
         entries.map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// Returns the lowest index from which the commands before `end_index` have at most `max_bytes`, or 0 if all do.
+    pub fn find_suffix_start(&self, end_index: u64, max_bytes: usize) -> u64 {
+        let mut byte_count = 0;
+        let exceeds_limit = |(_, entry): &(&u64, &Entry)| {
+            byte_count += count_command_bytes(entry);
+            byte_count > max_bytes
+        };
+        self.lock_contents().entries.range(..end_index).rfind(exceeds_limit).map_or(0, |(index, _)| index + 1)
     }
 
     pub fn find_last_index(&self, start_index: u64, predicate: impl Fn(&Entry) -> bool) -> Option<u64> {
@@ -294,9 +308,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
             if index >= end || byte_count >= MAX_BATCH_BYTES {
                 break;
             }
-            if let EntryPayload::Normal(proposal) = &entry.payload {
-                byte_count += proposal.command.len();
-            }
+            byte_count += count_command_bytes(entry);
             entries.push(entry.clone());
         }
         Ok(entries)

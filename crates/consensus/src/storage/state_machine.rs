@@ -5,7 +5,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt};
 use openraft::alias::SnapshotOf;
@@ -82,13 +83,21 @@ pub struct StateMachine {
     database: Arc<RwLock<Arc<Database>>>,
     path: PathBuf,
     faults: FaultLatch,
+    /// The time spent applying entries since the last checkpoint.
+    replay_duration: Arc<Mutex<Duration>>,
     /// Absent outside a node's storage.
     pub(super) gate: Option<Gate>,
 }
 
 impl StateMachine {
     pub fn new(database: Database, path: &Path, faults: FaultLatch) -> Self {
-        Self { database: Arc::new(RwLock::new(Arc::new(database))), path: path.into(), faults, gate: None }
+        let database = Arc::new(RwLock::new(Arc::new(database)));
+        Self { database, path: path.into(), faults, replay_duration: Arc::default(), gate: None }
+    }
+
+    /// Estimates how long a restart after a crash would apply entries again.
+    pub fn get_replay_duration(&self) -> Duration {
+        *self.replay_duration.lock().expect("no holder panics")
     }
 
     pub(super) fn with_gate(self, gate: Gate) -> StorageResult<Self> {
@@ -123,9 +132,12 @@ impl StateMachine {
             matches!(entry.payload, EntryPayload::Membership(_)) || ArchiveCommand::from_entry(entry).is_some()
         };
         let durability = if entries.iter().any(is_needed_early) { Durability::Immediate } else { Durability::None };
-        let responses = self
-            .get_database()
-            .run_transaction(durability, |table| LedgerWriter { table, faults }.apply_entries(entries))?;
+        let responses = self.get_database().run_transaction(durability, |table| {
+            let start = Instant::now();
+            let responses = LedgerWriter { table, faults }.apply_entries(entries);
+            *self.replay_duration.lock().expect("no holder panics") += start.elapsed();
+            responses
+        })?;
         self.update_gate().map(|()| responses)
     }
 
@@ -138,7 +150,10 @@ impl StateMachine {
     }
 
     pub fn make_durable(&self) -> StorageResult<()> {
-        self.get_database().run_transaction(Durability::Immediate, |_| Ok(()))
+        self.get_database().run_transaction(Durability::Immediate, |_| {
+            *self.replay_duration.lock().expect("no holder panics") = Duration::ZERO;
+            Ok(())
+        })
     }
 
     fn create_snapshot(&self) -> StorageResult<Snapshot> {

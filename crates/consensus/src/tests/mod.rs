@@ -27,6 +27,9 @@ pub struct NetworkFaults {
     blocked_replies: watch::Sender<BTreeSet<String>>,
     /// Delays the requests that this node receives from commands such as `restore`.
     are_commands_blocked: watch::Sender<bool>,
+    /// Delays the snapshots that this node sends, after their receivers have accepted them.
+    are_snapshots_blocked: watch::Sender<bool>,
+    snapshot_count: AtomicUsize,
     round_trip: watch::Sender<Duration>,
     request_count: AtomicUsize,
 }
@@ -39,6 +42,11 @@ impl NetworkFaults {
 
     pub async fn wait_until_command_passes(&self) {
         self.are_commands_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.unwrap();
+    }
+
+    pub async fn wait_until_snapshot_passes(&self) {
+        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
+        self.are_snapshots_blocked.subscribe().wait_for(|is_blocked| !is_blocked).await.unwrap();
     }
 
     pub async fn wait_for_round_trips(&self, count: u32) {

@@ -1,17 +1,18 @@
 //! Bootstrap, proposals, reads and failover.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pessimist_ledger::{Command, Queries, Response, SiteStatus};
+use pessimist_ledger::{Command, Queries, Response, RunStatus, SiteStatus};
 use pessimist_protocol::pki;
 
 use super::cluster::{TestCluster, read_sites, register_site};
+use crate::compaction::{CHECKPOINT_ENTRY_COUNT, RETAINED_BYTES, RETAINED_ENTRY_COUNT};
 use crate::network::{Call, Transport};
 use crate::node::LEADER_LEASE;
-use crate::supervisor::{CHECKPOINT_ENTRY_COUNT, RETAINED_ENTRY_COUNT};
 use crate::types::{Cluster, Identity, Proposal};
-use crate::{Consensus, Error};
+use crate::{Consensus, Error, Role};
 
 #[tokio::test]
 async fn every_replica_commits_and_reads() {
@@ -132,6 +133,62 @@ async fn node_behind_the_compacted_log_receives_a_snapshot() {
     cluster.stop_all_nodes().await;
     cluster.start_stopped_nodes();
     assert_eq!(cluster.read_sites(order[2]).await.len(), 5_000);
+}
+
+/// Commits more bytes than the log retains, makes a checkpoint, and returns an index before those bytes.
+async fn exceed_retained_bytes(cluster: &TestCluster) -> u64 {
+    const COMMAND_BYTES: usize = 1 << 20;
+    let node = cluster.get_node(0);
+    let start_index = node.get_status().applied_index;
+    for _ in 0..RETAINED_BYTES / COMMAND_BYTES + 2 {
+        let detail = Some("x".repeat(COMMAND_BYTES));
+        let command = Command::FinishRun { run: 1, status: RunStatus::Failed, detail, now_ms: 0 };
+        cluster.wait_until("a command commits", async || node.propose_command(command.clone()).await.ok()).await;
+    }
+    make_checkpoint(cluster).await;
+    start_index
+}
+
+async fn make_checkpoint(cluster: &TestCluster) {
+    cluster.commit_site(0, "site").await;
+    let session = cluster.get_node(0).node.get_current_session().unwrap();
+    let applied = session.get_metrics().last_applied;
+    let has_checkpoint = async || {
+        session.raft.trigger().snapshot().await.unwrap();
+        (session.get_metrics().snapshot >= applied).then_some(())
+    };
+    cluster.wait_until("the ledger is durable", has_checkpoint).await;
+}
+
+#[tokio::test]
+async fn leader_keeps_the_entries_after_a_snapshot_until_its_receiver_has_them() {
+    let mut cluster = TestCluster::start_voters(1).await;
+    let session = cluster.get_node(0).node.get_current_session().unwrap();
+    let wait_for_purge = async |cluster: &TestCluster, index| {
+        let is_purged = async || session.get_metrics().purged.filter(|log_id| log_id.index >= index);
+        cluster.wait_until("the log is purged", is_purged).await.index
+    };
+    wait_for_purge(&cluster, exceed_retained_bytes(&cluster).await).await;
+
+    let leader = cluster.get_node(0).clone();
+    let faults = &leader.node.transport.faults;
+    faults.are_snapshots_blocked.send_replace(true);
+    let worker = cluster.add_config(Role::Worker);
+    leader.admit_node(cluster.configs[worker].node.clone(), Role::Worker).await.unwrap();
+    let earlier_index = leader.get_status().applied_index;
+    cluster.start_node(worker);
+    let has_begun = async || (faults.snapshot_count.load(Ordering::Relaxed) > 0).then_some(());
+    cluster.wait_until("the transfer has begun", has_begun).await;
+    let snapshot_index = exceed_retained_bytes(&cluster).await;
+    assert!(wait_for_purge(&cluster, earlier_index).await <= snapshot_index);
+
+    faults.are_snapshots_blocked.send_replace(false);
+    cluster.assert_sites_everywhere(&["site"]).await;
+    let has_released_pin = async || {
+        make_checkpoint(&cluster).await;
+        session.get_metrics().purged.filter(|log_id| log_id.index > snapshot_index)
+    };
+    cluster.wait_until("the pinned entries are purged", has_released_pin).await;
 }
 
 #[tokio::test]
