@@ -9,6 +9,7 @@ use std::time::Instant;
 use pessimist_consensus::LedgerView;
 use pessimist_ledger::{Queries, RunStatus, SiteStatus, StoreResult};
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::wire::SiteReport;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -21,6 +22,53 @@ use crate::state::Coordinator;
 
 /// How many of the latest runs are searched for one that succeeded.
 const RECENT_RUN_COUNT: usize = 100;
+
+/// A larger fleet has series only for this many of the sites with each condition, the worst first.
+const MAX_SITE_SERIES_COUNT: usize = 500;
+const SILENCE_SECONDS: f64 = 120.0;
+const EXPIRY_WARNING_SECONDS: f64 = 30.0 * 86_400.0;
+
+struct SiteGauge {
+    name: &'static str,
+    help: &'static str,
+    condition: &'static str,
+    get_value: fn(&SiteReport) -> Option<f64>,
+    /// Takes the value and the current time, and is positive if the site has the condition.
+    measure_excess: fn(f64, f64) -> f64,
+}
+
+const SITE_GAUGES: [SiteGauge; 4] = [
+    SiteGauge {
+        name: "site_last_contact_timestamp_seconds",
+        help: "The last heartbeat or upload, or 0",
+        condition: "silent",
+        get_value: |report| {
+            Some(convert_to_seconds(report.seen_at_ms.max(report.site.statistics.last_upload_at_ms).unwrap_or(0)))
+        },
+        measure_excess: |contact_seconds, now_seconds| now_seconds - contact_seconds - SILENCE_SECONDS,
+    },
+    SiteGauge {
+        name: "site_problem",
+        help: "1 if the site reports that it cannot train",
+        condition: "problem",
+        get_value: |report| report.health.as_ref().map(|health| f64::from(health.problem.is_some())),
+        measure_excess: |value, _| value,
+    },
+    SiteGauge {
+        name: "site_flagged",
+        help: "1 if the site's last merge flagged it",
+        condition: "flagged",
+        get_value: |report| report.site.statistics.last_evidence.map(|evidence| f64::from(evidence.flagged)),
+        measure_excess: |value, _| value,
+    },
+    SiteGauge {
+        name: "site_certificate_expiry_timestamp_seconds",
+        help: "When the site's certificate expires",
+        condition: "expiring",
+        get_value: |report| report.site.certificate.map(|certificate| convert_to_seconds(certificate.expires_at_ms)),
+        measure_excess: |expiry_seconds, now_seconds| now_seconds + EXPIRY_WARNING_SECONDS - expiry_seconds,
+    },
+];
 
 type Durations = Family<[(&'static str, &'static str); 1], Histogram>;
 
@@ -168,22 +216,28 @@ impl Coordinator {
     fn add_site_metrics(&self, scrape: &mut Scrape, ledger: &LedgerView) -> StoreResult<()> {
         let sites = ledger.list_sites(None, usize::MAX)?.into_iter().filter(|site| site.status == SiteStatus::Active);
         let reports: Vec<_> = sites.map(|site| self.heartbeats.create_report(site)).collect();
-        let mut add_site_gauge = |name, help, get_value: fn(&pessimist_protocol::wire::SiteReport) -> Option<f64>| {
+        let now_seconds = convert_to_seconds(get_now_ms());
+        // With a selection of sites, no other node's series would correct what a node that is cut off reports.
+        let is_current = self.get_health().is_ready;
+        let mut counts = Vec::new();
+        for SiteGauge { name, help, condition, get_value, measure_excess } in SITE_GAUGES {
             let values = reports.iter().filter_map(|report| Some((report.site.id.as_str(), get_value(report)?)));
-            scrape.add_labelled_gauge(name, help, "site", values);
-        };
-        add_site_gauge("site_last_contact_timestamp_seconds", "The last heartbeat or upload, or 0", |report| {
-            Some(convert_to_seconds(report.seen_at_ms.max(report.site.statistics.last_upload_at_ms).unwrap_or(0)))
-        });
-        add_site_gauge("site_problem", "1 if the site reports that it cannot train", |report| {
-            report.health.as_ref().map(|health| f64::from(health.problem.is_some()))
-        });
-        add_site_gauge("site_flagged", "1 if the site's last merge flagged it", |report| {
-            report.site.statistics.last_evidence.map(|evidence| f64::from(evidence.flagged))
-        });
-        add_site_gauge("site_certificate_expiry_timestamp_seconds", "When the site's certificate expires", |report| {
-            report.site.certificate.map(|certificate| convert_to_seconds(certificate.expires_at_ms))
-        });
+            let get_excess = |(_, value): &(&str, f64)| measure_excess(*value, now_seconds);
+            let mut affected: Vec<_> = values.clone().filter(|entry| get_excess(entry) > 0.0).collect();
+            counts.push((condition, affected.len() as f64));
+            if reports.len() <= MAX_SITE_SERIES_COUNT {
+                scrape.add_labelled_gauge(name, help, "site", values);
+            } else if is_current {
+                affected.sort_by(|left, right| get_excess(right).total_cmp(&get_excess(left)));
+                scrape.add_labelled_gauge(name, help, "site", affected.into_iter().take(MAX_SITE_SERIES_COUNT));
+            }
+        }
+        scrape.add_labelled_gauge(
+            "affected_sites",
+            "Active sites with this condition",
+            "condition",
+            counts.into_iter(),
+        );
         Ok(())
     }
 }

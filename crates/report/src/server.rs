@@ -14,7 +14,7 @@ use pessimist_protocol::Client;
 use pessimist_protocol::wire::PageQuery;
 use pessimist_site::SiteConfig;
 
-use crate::cluster::Dashboard;
+use crate::cluster::{Dashboard, Listing};
 use crate::page::{render_page, render_sentence};
 use crate::plant::render_plant_document;
 
@@ -49,9 +49,12 @@ async fn serve_cluster_page(
     State(dashboard): State<Arc<Dashboard>>,
     path: Result<Option<Path<String>>, PathRejection>,
     query: Result<Query<PageQuery>, QueryRejection>,
+    listing: Result<Query<Listing>, QueryRejection>,
 ) -> Response {
-    let (status, document) = match (path, query) {
-        (Ok(path), Ok(query)) => dashboard.render_path(&path.map(|path| path.0).unwrap_or_default(), query.from).await,
+    let (status, document) = match (path, query, listing) {
+        (Ok(path), Ok(query), Ok(Query(listing))) => {
+            dashboard.render_path(&path.map(|path| path.0).unwrap_or_default(), query.from, listing).await
+        }
         _ => dashboard.render_missing_page("the URL is malformed"),
     };
     (status, Html(document))

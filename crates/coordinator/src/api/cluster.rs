@@ -30,6 +30,8 @@ use crate::state::Coordinator;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds each list of sites in the status.
+const MAX_NAMED_SITE_COUNT: usize = 1000;
 
 pub fn create_routes() -> Routes {
     Routes::new()
@@ -102,7 +104,11 @@ async fn get_status(
     let mut status = coordinator.read_ledger(|ledger| {
         let (mut state, progress) = (ledger.get_state()?, ledger.assess_recovery()?);
         if let Some((restore, progress)) = state.restore.as_mut().zip(progress.as_ref()) {
-            restore.awaited_sites.clone_from(&progress.awaited_sites);
+            restore.awaited_sites = progress.awaited_sites.iter().take(MAX_NAMED_SITE_COUNT).cloned().collect();
+        }
+        let mut round = ledger.get_round(state.last_round)?;
+        if let Some(round) = &mut round {
+            round.missing_sites.take_if(|sites| sites.len() > MAX_NAMED_SITE_COUNT);
         }
         Ok(ClusterStatus {
             applied_index,
@@ -112,7 +118,7 @@ async fn get_status(
             node_reports,
             live_site_count: 0,
             run: ledger.list_runs(None, 1)?.pop(),
-            round: ledger.get_round(state.last_round)?,
+            round,
             latest_version: ledger.get_latest_version()?,
             release: ledger.get_release()?,
             undone_releases: Some(list_undone_releases(&ledger.list_releases(None, usize::MAX)?)),

@@ -20,6 +20,8 @@ use crate::output::{Output, format_table};
 /// A weekly export is not late before this age.
 const MAX_LOG_AGE_DAYS: u32 = 7;
 const MAX_PRINTED_OLD_LOG_COUNT: usize = 20;
+/// `sites list` has the problems of all sites.
+const MAX_LISTED_SITE_COUNT: usize = 200;
 
 #[derive(Serialize)]
 struct Report {
@@ -30,9 +32,13 @@ struct Report {
     previous_released_score: Option<f64>,
     archive: Option<ArchiveHealth>,
     node_health: Vec<NodeReport>,
+    /// The first `MAX_LISTED_SITE_COUNT` of `site_problem_count`.
     site_problems: Vec<SiteProblem>,
-    /// The active sites whose newest row is older than `MAX_LOG_AGE_DAYS`, the oldest first.
+    site_problem_count: usize,
+    /// The `MAX_LISTED_SITE_COUNT` oldest of the `old_log_count` active sites whose newest row is older than
+    /// `MAX_LOG_AGE_DAYS`.
     old_logs: Vec<OldLog>,
+    old_log_count: usize,
     /// Why no run of the active task can start.
     task_problem: Option<String>,
     last_change: Option<Change>,
@@ -70,16 +76,20 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
     let (released_score, previous_released_score) =
         if status.release.is_some() { fetch_released_scores(client).await? } else { (None, None) };
     let sites = client.list_sites().await?;
-    let site_problems = sites.iter().filter_map(|report| {
+    let mut site_problems = sites.iter().filter_map(|report| {
         Some(SiteProblem { site: report.site.id.clone(), problem: find_site_problem(report, &status)? })
     });
+    let listed_problems: Vec<_> = site_problems.by_ref().take(MAX_LISTED_SITE_COUNT).collect();
+    let old_logs = list_old_logs(&sites);
     let report = Report {
         released_score,
         previous_released_score,
         archive: find_archive(&node_health),
         node_health,
-        site_problems: site_problems.collect(),
-        old_logs: list_old_logs(&sites),
+        site_problem_count: listed_problems.len() + site_problems.count(),
+        site_problems: listed_problems,
+        old_log_count: old_logs.len(),
+        old_logs: old_logs.into_iter().take(MAX_LISTED_SITE_COUNT).collect(),
         task_problem: client.list_tasks().await?.describe_lost_files(),
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
@@ -119,14 +129,17 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     }
     writeln!(text, "{}", describe_schedule(status.schedule.as_ref()))?;
     writeln!(text, "{}\n\n{}", describe_archive(report.archive.as_ref()), format_nodes(&report.node_health))?;
-    let (roster_size, problem_count) = (status.state.roster_size, report.site_problems.len());
+    let (roster_size, problem_count) = (status.state.roster_size, report.site_problem_count);
     writeln!(text, "Active sites: {roster_size}. Sites that need attention: {problem_count}.")?;
     if problem_count > 0 {
         let rows = report.site_problems.iter().map(|entry| [entry.site.to_string(), entry.problem.clone()]);
         text += &format_table(["site", "problem"], rows);
     }
+    if let omitted_count @ 1.. = problem_count - report.site_problems.len() {
+        writeln!(text, "`pessimist sites list` and the dashboard show the other {omitted_count}.")?;
+    }
     if !report.old_logs.is_empty() {
-        writeln!(text, "Sites whose newest row is over {MAX_LOG_AGE_DAYS} days old: {}.", report.old_logs.len())?;
+        writeln!(text, "Sites whose newest row is over {MAX_LOG_AGE_DAYS} days old: {}.", report.old_log_count)?;
         let logs = report.old_logs.iter().take(MAX_PRINTED_OLD_LOG_COUNT);
         text +=
             &format_table(["site", "age in days"], logs.map(|log| [log.site.to_string(), log.age_days.to_string()]));

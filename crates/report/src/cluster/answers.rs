@@ -12,7 +12,7 @@ use super::nodes::needs_attention;
 use super::policy_state::PolicyState;
 use super::runs::render_run_answer;
 use super::savings::render_savings_answer;
-use super::sites::render_problems;
+use super::sites::render_problem_section;
 use crate::format::{format_quantity, format_variant};
 use crate::nodes::NodeReport;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
@@ -27,7 +27,7 @@ pub fn render_answers(night: &Night, nodes: &[NodeReport], links: &Links) -> Mar
             (render_savings_answer(night))
             (render_attention_answer(night, nodes, links))
         }
-        (render_problems(night, &night.sites, links))
+        (render_problem_section(night, night.sites.iter().collect(), links))
     }
 }
 

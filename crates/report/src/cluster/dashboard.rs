@@ -10,14 +10,21 @@ use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 
 use super::links::Links;
+use super::listing::Listing;
 use super::local_report::LocalOutput;
 use super::nodes::render_nodes;
 use super::pages::{Page, PageRenderer};
 use crate::nodes::NodeReport;
 use crate::page::{render_page, render_sentence, render_time};
 
-const NAVIGATION: [(&str, &str); 5] =
-    [("", "Overview"), ("runs", "Runs"), ("releases", "Releases"), ("versions", "Versions"), ("changes", "Changes")];
+const NAVIGATION: [(&str, &str); 6] = [
+    ("", "Overview"),
+    ("sites", "Plants"),
+    ("runs", "Runs"),
+    ("releases", "Releases"),
+    ("versions", "Versions"),
+    ("changes", "Changes"),
+];
 /// After this long, a request gets the page's last known contents.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
@@ -55,12 +62,12 @@ impl Dashboard {
     }
 
     /// `path` is relative to the overview. `from` is the highest number that a list shows.
-    pub async fn render_path(self: Arc<Self>, path: &str, from: Option<u64>) -> (StatusCode, String) {
+    pub async fn render_path(self: Arc<Self>, path: &str, from: Option<u64>, listing: Listing) -> (StatusCode, String) {
         if let Some(document) = self.local_output.as_ref().and_then(|output| output.read_plant_page(path)) {
             return (StatusCode::OK, document);
         }
         let render_missing = || self.render_missing_page(&format!("this cluster has no `{path}`"));
-        let Some(page) = Page::parse_path(path, from) else { return render_missing() };
+        let Some(page) = Page::parse_path(path, from, listing) else { return render_missing() };
         let report = self.local_output.as_ref().filter(|_| page == Page::Overview).and_then(LocalOutput::read_report);
         let (status, content) = match report {
             Some(report) => (StatusCode::OK, report),

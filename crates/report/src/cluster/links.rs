@@ -5,8 +5,13 @@ use std::collections::BTreeSet;
 use maud::{Markup, html};
 use pessimist_ledger::SiteId;
 
+use super::listing::Listing;
+use crate::format::format_count;
 use crate::page::render_list;
 use crate::plant::PLANT_PAGE_FILE;
+
+/// A run's page has a list for each refused round.
+const MAX_LINKED_COUNT: usize = 50;
 
 pub enum Links {
     /// Holds the path of the overview.
@@ -16,7 +21,7 @@ pub enum Links {
 }
 
 impl Links {
-    /// `kind` is "run", "release" or "version".
+    /// `kind` is "run", "round", "release" or "version".
     pub fn link_record(&self, kind: &str, number: u64) -> Markup {
         match self {
             Self::Dashboard(root) => html! { a href={ (root) (kind) "s/" (number) } { (kind) " " (number) } },
@@ -35,7 +40,34 @@ impl Links {
         }
     }
 
+    /// Names the first `MAX_LINKED_COUNT` sites, and counts the others.
     pub fn link_sites<'a>(&self, sites: impl IntoIterator<Item = &'a SiteId>) -> Markup {
-        render_list(sites.into_iter().map(|site| self.link_site(site)))
+        let mut sites = sites.into_iter();
+        let list = render_list(sites.by_ref().take(MAX_LINKED_COUNT).map(|site| self.link_site(site)));
+        let omitted_count = sites.count();
+        html! { (list) @if omitted_count > 0 { "and " (format_count(omitted_count)) " others" } }
+    }
+
+    /// Links to the round's own page if `link_sites` omits some of its missing sites.
+    pub fn link_missing_sites(&self, round: u64, sites: &[SiteId]) -> Markup {
+        html! {
+            (self.link_sites(sites))
+            @if sites.len() > MAX_LINKED_COUNT { " in " (self.link_record("round", round)) }
+        }
+    }
+
+    /// Renders the first of `items`, with a search on the dashboard's page `path`. A report has them all.
+    pub fn render_first_items<T>(
+        &self,
+        path: &str,
+        items: Vec<T>,
+        render_rows: impl FnOnce(Vec<T>) -> Markup,
+    ) -> Markup {
+        match self {
+            Self::Dashboard(root) => {
+                Listing::default().render_items(&format!("{root}{path}"), items, |_| String::new(), render_rows)
+            }
+            Self::Report(_) => render_rows(items),
+        }
     }
 }

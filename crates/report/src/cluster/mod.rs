@@ -4,6 +4,7 @@ mod answers;
 mod dashboard;
 mod history;
 mod links;
+mod listing;
 mod local_report;
 mod night;
 mod nodes;
@@ -15,6 +16,7 @@ mod savings;
 mod sites;
 
 pub use dashboard::Dashboard;
+pub use listing::Listing;
 pub use night::Night;
 pub use policy_state::PolicyState;
 pub use report::{Benchmarks, render_report};

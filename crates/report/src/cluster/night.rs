@@ -23,7 +23,7 @@ pub struct Night {
     /// Absent if a restore lost the released version's run.
     pub(super) released_task: Option<Task>,
     /// The sites that the open round lacks.
-    pub(super) awaited_sites: Vec<SiteId>,
+    pub(super) awaited_sites: BTreeSet<SiteId>,
     /// Newest first, as are `changes`.
     pub(super) releases: Vec<Release>,
     pub(super) changes: Vec<Change>,
@@ -37,32 +37,40 @@ impl Night {
 
     /// Describes `run`, if given, instead of the last run.
     pub(super) async fn fetch_with_run(client: &Client, run: Option<Run>) -> Result<Self> {
+        let mut night = Self::fetch_sites_and_releases(client, run).await?;
+        if let Some(run) = &night.status.run {
+            night.rounds = fetch_rounds(client, run).await?;
+            night.awaited_sites = fetch_awaited_sites(client, &night.sites, &night.rounds).await?;
+        }
+        Ok(night)
+    }
+
+    /// Leaves `rounds` and `awaited_sites` empty. They take as long to read as all the rest.
+    pub(super) async fn fetch_without_rounds(client: &Client) -> Result<Self> {
+        Self::fetch_sites_and_releases(client, None).await
+    }
+
+    async fn fetch_sites_and_releases(client: &Client, run: Option<Run>) -> Result<Self> {
         let (mut status, sites) = tokio::try_join!(client.get_status(), client.list_sites())?;
         let fetched_at_ms = get_now_ms();
         status.run = run.or(status.run);
-        let rounds = match &status.run {
-            Some(run) => fetch_rounds(client, run).await?,
-            None => Vec::new(),
-        };
         let (mut released_version, mut released_task) = (None, None);
         if let Some(release) = status.release {
             let version = released_version.insert(client.get_version(release.version).await?);
             let description = convert_not_found(client.get_run_description(version.manifest.run).await)?;
             released_task = description.and_then(|description| Task::parse_toml(&description.spec.task_text).ok());
         }
-        let (awaited_sites, releases) = tokio::try_join!(fetch_awaited_sites(client, &sites, &rounds), async {
-            Ok(client.list_releases(PageQuery::default()).await?)
-        })?;
+        let releases = client.list_releases(PageQuery::default()).await?;
         let times =
             [status.run.as_ref().map(|run| run.started_at_ms), releases.first().map(|last| last.released_at_ms)];
         let changes = fetch_changes(client, times.into_iter().flatten().min().unwrap_or(u64::MAX)).await?;
         Ok(Self {
             status,
-            rounds,
+            rounds: Vec::new(),
             sites,
             released_version,
             released_task,
-            awaited_sites,
+            awaited_sites: BTreeSet::new(),
             releases,
             changes,
             fetched_at_ms,
@@ -75,6 +83,10 @@ impl Night {
         problems
     }
 
+    pub(super) fn list_sites_with_problems(&self) -> Vec<&SiteReport> {
+        self.sites.iter().filter(|report| !self.list_problems(report).is_empty()).collect()
+    }
+
     /// Returns the sites that receive releases.
     pub(super) fn iterate_plants(&self) -> impl Iterator<Item = &SiteReport> {
         self.sites.iter().filter(|report| report.site.status.receives_releases())
@@ -82,10 +94,10 @@ impl Night {
 }
 
 /// Returns the active sites without an upload for the open round.
-async fn fetch_awaited_sites(client: &Client, sites: &[SiteReport], rounds: &[Round]) -> Result<Vec<SiteId>> {
+async fn fetch_awaited_sites(client: &Client, sites: &[SiteReport], rounds: &[Round]) -> Result<BTreeSet<SiteId>> {
     let Some((round, earlier_rounds)) = rounds.split_last().filter(|(round, _)| round.status == RoundStatus::Open)
     else {
-        return Ok(Vec::new());
+        return Ok(BTreeSet::new());
     };
     // Uploads keep waiting through rounds that are never sealed.
     let unsealed_count = earlier_rounds.iter().rev().take_while(|round| round.sealed_at_ms.is_none()).count();

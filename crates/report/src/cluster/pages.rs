@@ -6,19 +6,22 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, Hash, Node, Release, SiteId, Upload};
+use pessimist_ledger::{Evidence, Hash, MergedUpload, Node, Release, SiteId, Upload};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::PageQuery;
+use pessimist_protocol::wire::{PageQuery, SiteReport};
 
 use super::answers::{render_answers, render_release_answer};
 use super::history::{render_changes, render_merged_uploads, render_releases, render_runs, render_versions};
 use super::links::Links;
+use super::listing::Listing;
 use super::night::Night;
 use super::runs::{render_live_round, render_rounds, render_run_answer, render_scores};
-use super::sites::{render_agent, render_problems, render_sites, render_uploads};
+use super::sites::{
+    get_search_text, render_agent, render_problem_section, render_problems, render_sites, render_uploads,
+};
 use crate::fetch::{convert_not_found, fetch_changes, fetch_releases, fetch_upload_list};
 use crate::nodes::{NodeReport, inspect_cluster};
-use crate::page::render_section;
+use crate::page::{render_section, render_table};
 
 const PAGE_SIZE: usize = 50;
 const OVERVIEW_ROUND_COUNT: usize = 10;
@@ -32,13 +35,16 @@ pub enum Page {
     Versions(Option<u64>),
     Changes(Option<u64>),
     Run(u64),
-    Release(u64),
-    Version(u64),
+    Round(u64, Listing),
+    Release(u64, Listing),
+    Version(u64, Listing),
+    Sites(Listing),
+    Problems(Listing),
     Site(SiteId, Option<u64>),
 }
 
 impl Page {
-    pub fn parse_path(path: &str, from: Option<u64>) -> Option<Self> {
+    pub fn parse_path(path: &str, from: Option<u64>, listing: Listing) -> Option<Self> {
         Some(match path.split_once('/').unwrap_or((path, "")) {
             ("", "") => Self::Overview,
             ("runs", "") => Self::Runs(from),
@@ -46,8 +52,11 @@ impl Page {
             ("versions", "") => Self::Versions(from),
             ("changes", "") => Self::Changes(from),
             ("runs", key) => Self::Run(key.parse().ok()?),
-            ("releases", key) => Self::Release(key.parse().ok()?),
-            ("versions", key) => Self::Version(key.parse().ok()?),
+            ("rounds", key) => Self::Round(key.parse().ok()?, listing),
+            ("releases", key) => Self::Release(key.parse().ok()?, listing),
+            ("versions", key) => Self::Version(key.parse().ok()?, listing),
+            ("sites", "") => Self::Sites(listing),
+            ("problems", "") => Self::Problems(listing),
             ("sites", key) => Self::Site(key.parse().ok()?, from),
             _ => return None,
         })
@@ -61,8 +70,11 @@ impl Page {
             Self::Versions(_) => "Versions".into(),
             Self::Changes(_) => "Changes".into(),
             Self::Run(number) => format!("Run {number}"),
-            Self::Release(number) => format!("Release {number}"),
-            Self::Version(number) => format!("Version {number}"),
+            Self::Round(number, _) => format!("Round {number}"),
+            Self::Release(number, _) => format!("Release {number}"),
+            Self::Version(number, _) => format!("Version {number}"),
+            Self::Sites(_) => "Plants".into(),
+            Self::Problems(_) => "Problems".into(),
             Self::Site(site, _) => format!("Plant {site}"),
         }
     }
@@ -94,8 +106,11 @@ impl PageRenderer {
             Page::Versions(from) => self.render_version_list(*from).await.map(Some),
             Page::Changes(from) => self.render_change_list(create_query(from)).await.map(Some),
             Page::Run(number) => self.render_run(*number).await,
-            Page::Release(number) => self.render_release(*number).await,
-            Page::Version(number) => self.render_version(*number).await,
+            Page::Round(number, listing) => self.render_round(*number, listing).await,
+            Page::Release(number, listing) => self.render_release(*number, listing).await,
+            Page::Version(number, listing) => self.render_version(*number, listing).await,
+            Page::Sites(listing) => self.render_site_list(listing).await.map(Some),
+            Page::Problems(listing) => self.render_problem_list(listing).await.map(Some),
             Page::Site(site, from) => self.render_site(site, create_query(from)).await,
         };
         (result, nodes)
@@ -108,13 +123,56 @@ impl PageRenderer {
         (status, *nodes) = inspect_cluster(client, &known_members).await?;
         *self.known_members.lock().expect("no holder panics") = status?.nodes;
         let night = Night::fetch_from_cluster(client).await?;
+        let render_rows = |reports| render_sites(&night, reports, links);
         Ok(html! {
             (render_answers(&night, nodes, links))
             (render_live_round(&night, links))
-            (render_section("sites", "Plants", render_sites(&night, &night.sites, links)))
+            (render_section("sites", "Plants", links.render_first_items("sites", night.sites.iter().collect(), render_rows)))
             (render_scores(&night, None))
             (render_rounds(&night, links, OVERVIEW_ROUND_COUNT))
         })
+    }
+
+    fn render_matching_sites<'a>(
+        &self,
+        night: &Night,
+        reports: impl IntoIterator<Item = &'a SiteReport>,
+        listing: &Listing,
+    ) -> Markup {
+        let render_rows = |reports| render_sites(night, reports, &self.links);
+        listing.render_items("", reports, |report| get_search_text(night, report), render_rows)
+    }
+
+    async fn render_site_list(&self, listing: &Listing) -> Result<Markup> {
+        let night = Night::fetch_without_rounds(&self.client).await?;
+        Ok(html! { section #sites { (self.render_matching_sites(&night, &night.sites, listing)) } })
+    }
+
+    async fn render_problem_list(&self, listing: &Listing) -> Result<Markup> {
+        let night = Night::fetch_without_rounds(&self.client).await?;
+        let (reports, render_rows) =
+            (night.list_sites_with_problems(), |reports| render_problems(&night, reports, &self.links));
+        let table = listing.render_items("", reports, |report| get_search_text(&night, report), render_rows);
+        Ok(html! { section #problems { (table) } })
+    }
+
+    async fn render_round(&self, number: u64, listing: &Listing) -> Result<Option<Markup>> {
+        let rounds = self.client.list_rounds(PageQuery { from: Some(number), limit: Some(1) }).await?;
+        let render_rows =
+            |sites: Vec<&SiteId>| render_table(["Plant"], sites.iter().map(|site| [self.links.link_site(site)]));
+        Ok(rounds.iter().find(|round| round.round == number).map(|round| {
+            render_section(
+                "sites",
+                "Plants without a usable upload",
+                html! {
+                    p { (round.reported_count) " of " (round.roster_size) " plants reported to this round of "
+                        (self.links.link_record("run", round.run)) "." }
+                    @if let Some(sites) = &round.missing_sites {
+                        (listing.render_items("", sites, |site| site.to_string(), render_rows))
+                    } @else { p.note { "They are not recorded." } }
+                },
+            )
+        }))
     }
 
     async fn render_run_list(&self, query: PageQuery) -> Result<Markup> {
@@ -128,7 +186,7 @@ impl PageRenderer {
 
     async fn render_release_list(&self, query: PageQuery) -> Result<Markup> {
         let (night, releases) =
-            (Night::fetch_from_cluster(&self.client).await?, fetch_releases(&self.client, query).await?);
+            (Night::fetch_without_rounds(&self.client).await?, fetch_releases(&self.client, query).await?);
         let (releases, older) = split_page(&releases);
         let table = self.render_release_table(releases).await?;
         Ok(html! {
@@ -175,10 +233,10 @@ impl PageRenderer {
         }))
     }
 
-    async fn render_release(&self, number: u64) -> Result<Option<Markup>> {
-        let Self { client, links, .. } = self;
+    async fn render_release(&self, number: u64, listing: &Listing) -> Result<Option<Markup>> {
+        let client = &self.client;
         let releases = fetch_releases(client, PageQuery { from: Some(number), limit: Some(1) }).await?;
-        let night = Night::fetch_from_cluster(client).await?;
+        let night = Night::fetch_without_rounds(client).await?;
         let table = self.render_release_table(&releases).await?;
         let sites = night
             .iterate_plants()
@@ -186,23 +244,25 @@ impl PageRenderer {
         Ok(releases.iter().any(|release| release.release == number).then(|| {
             html! {
                 section #releases { (table) }
-                (render_section("sites", "Plants that have this release now", render_sites(&night, sites, links)))
+                (render_section("sites", "Plants that have this release now", self.render_matching_sites(&night, sites, listing)))
             }
         }))
     }
 
-    async fn render_version(&self, number: u64) -> Result<Option<Markup>> {
+    async fn render_version(&self, number: u64, listing: &Listing) -> Result<Option<Markup>> {
         let Self { client, links, .. } = self;
         let Some(version) = convert_not_found(client.get_version(number).await)? else { return Ok(None) };
         let uploads = fetch_upload_list(client, &version).await?;
         let mut releases = fetch_releases(client, PageQuery::default()).await?;
         releases.retain(|release| release.version == number);
         let table = self.render_release_table(&releases).await?;
+        let get_text =
+            |upload: &MergedUpload| format!("{} {}", upload.site, if upload.evidence.flagged { "flagged" } else { "" });
         Ok(Some(html! {
             section #versions { (render_versions(slice::from_ref(&version), links)) }
             (render_section("releases", "Releases", table))
             (render_section("uploads", "Merged uploads", match uploads {
-                Some(uploads) => render_merged_uploads(&uploads, links),
+                Some(uploads) => listing.render_items("", uploads, get_text, |page| render_merged_uploads(&page, links)),
                 None => html! { p.note { "The list was lost in a restore." } },
             }))
             (render_section("manifest", "Manifest", html! {
@@ -213,14 +273,14 @@ impl PageRenderer {
 
     async fn render_site(&self, id: &SiteId, query: PageQuery) -> Result<Option<Markup>> {
         let Self { client, links, .. } = self;
-        let night = Night::fetch_from_cluster(client).await?;
+        let night = Night::fetch_without_rounds(client).await?;
         let Some(report) = night.sites.iter().find(|report| report.site.id == *id) else { return Ok(None) };
         let uploads = client.list_site_uploads(&report.site.id, query).await?;
         let (uploads, older) = split_page(&uploads);
         let evidence =
             self.fetch_evidence(if report.site.statistics.flagged_count > 0 { uploads } else { &[] }).await?;
         Ok(Some(html! {
-            (render_problems(&night, slice::from_ref(report), links))
+            (render_problem_section(&night, vec![report], links))
             section #sites {
                 (render_sites(&night, [report], links))
                 @if let Some(release) = report.health.as_ref().and_then(|health| health.release) {

@@ -5,6 +5,8 @@ use pessimist_protocol::wire::{Adoption, SiteReport};
 
 use super::links::Links;
 
+const HOLD_SUFFIX: &str = ", held by the plant";
+
 /// What controls a plant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Operation {
@@ -66,26 +68,36 @@ impl PolicyState {
         self.earlier_release.filter(|_| self.operation <= Operation::NotAdopted)
     }
 
+    fn describe_operation(self) -> &'static str {
+        match self.operation {
+            Operation::SharedPolicy => "Shared policy, without safeguards",
+            Operation::Adopted => "Adopted",
+            Operation::OnTrial => "On trial, not adopted",
+            Operation::NotAdopted => "Own controller, except in a trial",
+            Operation::Declined => "Own controller: declined",
+            Operation::Vetoed => "Own controller: vetoed",
+            Operation::Withdrawn => "Own controller: withdrawn at the plant",
+            Operation::NoPolicy => "Own controller",
+            Operation::Unknown => "Not reported",
+        }
+    }
+
+    /// Returns the words of `render_label`.
+    pub fn format_label(self) -> String {
+        let release = self.earlier_release.map(|release| format!(", still on release {release}")).unwrap_or_default();
+        format!("{}{release}{}", self.describe_operation(), if self.is_held { HOLD_SUFFIX } else { "" })
+    }
+
     pub fn render_label(self, links: &Links) -> Markup {
         let is_warning = self.find_outdated_release().is_some() || self.operation == Operation::SharedPolicy;
         html! {
             span.warning[is_warning] {
-                @match self.operation {
-                    Operation::SharedPolicy => "Shared policy, without safeguards",
-                    Operation::Adopted => "Adopted",
-                    Operation::OnTrial => "On trial, not adopted",
-                    Operation::NotAdopted => "Own controller, except in a trial",
-                    Operation::Declined => "Own controller: declined",
-                    Operation::Vetoed => "Own controller: vetoed",
-                    Operation::Withdrawn => "Own controller: withdrawn at the plant",
-                    Operation::NoPolicy => "Own controller",
-                    Operation::Unknown => "Not reported",
-                }
+                (self.describe_operation())
                 @if let Some(release) = self.earlier_release {
                     @if is_warning { ", still on " } @else { " " }
                     (links.link_record("release", release))
                 }
-                @if self.is_held { ", held by the plant" }
+                @if self.is_held { (HOLD_SUFFIX) }
             }
         }
     }

@@ -126,7 +126,7 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         @if let Some(round) = quorum_failures.last() {
             .line.warning #missing-sites {
                 (format_quantity(quorum_failures.len(), "round")) " had no quorum. Missing in round " (round.round) ": "
-                @if let Some(sites) = &round.missing_sites { (links.link_sites(sites)) } @else { "not recorded" }
+                @if let Some(sites) = &round.missing_sites { (links.link_missing_sites(round.round, sites)) } @else { "not recorded" }
             }
         }
         @for change in night.changes.iter().rev().filter(|change| change.run == Some(run.run)) {
@@ -238,7 +238,9 @@ fn describe_refusal(round: &Round, links: &Links) -> Option<Markup> {
     Some(html! {
         (rule)
         @if let Some(detail) = &round.detail { .note.message { (detail) } }
-        @if let Some(sites) = &round.missing_sites { .note.message { "Missing: " (links.link_sites(sites)) } }
+        @if let Some(sites) = &round.missing_sites {
+            .note.message { "Missing: " (links.link_missing_sites(round.round, sites)) }
+        }
     })
 }
 

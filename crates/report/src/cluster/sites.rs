@@ -21,10 +21,29 @@ pub fn format_weight(evidence: Evidence) -> String {
     if is_excluded(evidence) { "excluded".into() } else { format!("{:.1}%", 100.0 * evidence.weight) }
 }
 
+/// Returns what a search looks at: the site's name, state, policy, agent version and problems.
+pub fn get_search_text(night: &Night, report: &SiteReport) -> String {
+    let policy = PolicyState::from_report(report, night.status.get_last_release());
+    let mut parts = vec![report.site.id.to_string(), format_variant(report.site.status), policy.format_label()];
+    parts.extend(report.health.as_ref().map(|health| health.agent_version.clone()));
+    parts.extend(night.list_problems(report).into_iter().map(|problem| format!("needs attention {}", problem.summary)));
+    parts.join(" ")
+}
+
 /// Is empty if none of `reports` has a problem.
-pub fn render_problems(night: &Night, reports: &[SiteReport], links: &Links) -> Markup {
-    let sites = reports.iter().map(|report| (&report.site.id, night.list_problems(report)));
-    let rows = sites.filter(|(_, problems)| !problems.is_empty()).map(|(site, problems)| {
+pub fn render_problem_section(night: &Night, mut reports: Vec<&SiteReport>, links: &Links) -> Markup {
+    reports.retain(|report| !night.list_problems(report).is_empty());
+    let render_rows = |reports| render_problems(night, reports, links);
+    match reports.len() {
+        0 => html! {},
+        1 => render_section("problems", "Problems", render_rows(reports)),
+        _ => render_section("problems", "Problems", links.render_first_items("problems", reports, render_rows)),
+    }
+}
+
+pub fn render_problems(night: &Night, reports: Vec<&SiteReport>, links: &Links) -> Markup {
+    let rows = reports.into_iter().map(|report| {
+        let (site, problems) = (&report.site.id, night.list_problems(report));
         let remedies = problems.chunk_by(|left, right| left.remedy == right.remedy);
         [
             links.link_site(site),
@@ -32,12 +51,7 @@ pub fn render_problems(night: &Night, reports: &[SiteReport], links: &Links) -> 
             html! { @for group in remedies { div { (render_sentence(group[0].remedy)) } } },
         ]
     });
-    let rows: Vec<_> = rows.collect();
-    html! {
-        @if !rows.is_empty() {
-            (render_section("problems", "Problems", render_table(["Plant", "Problem", "What to do"], rows)))
-        }
-    }
+    render_table(["Plant", "Problem", "What to do"], rows)
 }
 
 /// `flagged_count` includes uploads to refused rounds, so it is no part of `merged_count`.
