@@ -19,6 +19,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
 - [ledger-design](decisions/cluster/ledger-design.md): The ledger's state and formats
 - [library-assumptions](decisions/cluster/library-assumptions.md): Assumptions about libraries
+- [long-history](decisions/cluster/long-history.md): Years of history at 15,000 sites
 - [membership](decisions/cluster/membership.md): Membership changes, and models that a restore lacks
 - [operator-changes](decisions/cluster/operator-changes.md): Who changed what
 - [raft-storage](decisions/cluster/raft-storage.md): Raft storage
