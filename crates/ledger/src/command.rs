@@ -8,7 +8,7 @@ use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
     RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
     RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus,
-    TaskCommand, Upload, UploadHeader, Version,
+    TaskCommand, TaskId, Upload, UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -220,9 +220,18 @@ pub enum Command {
     Task(TaskCommand),
     SiteLease(SiteLeaseCommand),
     Recovery(RecoveryCommand),
+    /// Applies `command` to a further task. Without this wrapper, a command applies to the first.
+    ForTask {
+        task: TaskId,
+        command: Box<Command>,
+    },
 }
 
 impl Command {
+    pub fn with_task(self, task: TaskId) -> Self {
+        if task == TaskId::FIRST { self } else { Self::ForTask { task, command: Box::new(self) } }
+    }
+
     pub fn with_operator(self, operator: String, now_ms: u64) -> Self {
         Self::ByOperator { operator, command: Box::new(self), now_ms }
     }
@@ -248,6 +257,7 @@ impl Command {
     pub fn list_version_blobs(&self) -> Vec<(BlobKind, Hash)> {
         let (model, merge_states) = match self {
             Self::ByOperator { command, .. }
+            | Self::ForTask { command, .. }
             | Self::IfUnchanged { command, .. }
             | Self::OperatorRequest(OperatorRequest { command, .. }) => return command.list_version_blobs(),
             Self::PublishInitialVersion { model, .. }

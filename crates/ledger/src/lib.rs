@@ -25,6 +25,7 @@ mod schedule;
 mod signing;
 mod store;
 mod tables;
+mod task_view;
 mod verification;
 
 pub use apply::apply_command;
@@ -41,4 +42,5 @@ pub use rules::*;
 pub use schedule::ScheduledStart;
 pub use signing::SigningKey;
 pub use store::*;
+pub use task_view::{TaskId, TaskView};
 pub use verification::list_ledger_violations;

@@ -7,7 +7,7 @@ use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore,
     Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError,
-    StoreResult, Subject, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
+    StoreResult, Subject, TaskId, TaskQueries, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -31,7 +31,12 @@ pub struct SealedRound {
 /// The ledger's queries, available on every `ReadStore`.
 pub trait Queries: ReadStore {
     fn get_state(&self) -> StoreResult<LedgerState> {
-        Ok(tables::STATE.get_record(self, &())?.unwrap_or_default())
+        let state: LedgerState = tables::STATE.get_record(self, &())?.unwrap_or_default();
+        if self.get_task_id() == TaskId::FIRST {
+            return Ok(state);
+        }
+        let first = tables::STATE.get_record(&self.select_task(TaskId::FIRST), &())?;
+        Ok(state.with_cluster_fields(&first.unwrap_or_default()))
     }
 
     fn list_nodes(&self) -> StoreResult<Vec<Node>> {

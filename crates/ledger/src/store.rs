@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::TaskId;
+
 /// A local failure. The replica must stop, because other replicas may have applied the same command.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -35,6 +37,19 @@ pub trait ReadStore {
 
     /// Returns the first `limit` entries, in `order`, with `start <= key < end`. Callers ensure `start <= end`.
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>>;
+
+    /// Only `TaskView` overrides this and the following methods, which bypass its translation of keys.
+    fn get_task_id(&self) -> TaskId {
+        TaskId::FIRST
+    }
+
+    fn get_stored_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
+        self.get_value(key)
+    }
+
+    fn scan_stored_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>> {
+        self.scan_range(start, end, order, limit)
+    }
 }
 
 /// A write transaction. Reads must see earlier writes, and the writes of one `apply_command` must commit atomically.

@@ -5,18 +5,23 @@
 //! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads, and the other gaps are retired. |
 //! | 60 to 69 | `records/task.rs`. The chain of decisions records 60 to 64. |
 //! | 70 to 79 | `records/site_lease.rs` |
-//! | 128 | Reserved for further tasks: the length of the task's name, the name, and then a key of this layout. The first task's keys have no such prefix, so its history never moves. |
+//! | 128 | The tables of the further tasks; see `task_view.rs` |
+//!
+//! Each task has its own copy of every table, except those that [`is_cluster_key`] names.
 
 use std::marker::PhantomData;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::records::SITE_TASKS;
 use crate::signing::RotatedKeys;
+use crate::task_view::TASK_PREFIX;
 use crate::{
     Blob, BlobKind, Change, Generation, Hash, LedgerState, Node, Order, ReadStore, Receipt, Recovery, Release,
     Response, Restore, RevocationList, RosterEntry, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site,
-    SiteHistory, SiteId, Store, StoreError, StoreResult, Subject, Upload, decode_value, encode_value,
+    SiteHistory, SiteId, Store, StoreError, StoreResult, Subject, TaskId, TaskQueries, TaskRecovery, Upload,
+    decode_value, encode_value,
 };
 
 pub const ROTATED_KEYS: Table<(), RotatedKeys> = Table::new(0);
@@ -63,6 +68,7 @@ pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 /// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
 pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
+pub const TASK_RECOVERY: Table<(), TaskRecovery> = Table::new(34);
 /// Before version 5: the withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
 pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
 /// Before version 5: the texts of the tasks whose runs a restore lost, by their hashes.
@@ -93,6 +99,35 @@ pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);
 /// The earlier state of the decision rows that a recovery has written itself, by their keys.
 pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
 
+/// Tells whether all tasks share the table of `key`.
+pub fn is_cluster_key(key: &[u8]) -> bool {
+    const PREFIXES: [u8; 22] = [
+        ROTATED_KEYS.prefix,
+        NODES.prefix,
+        ISSUED_TOKENS.prefix,
+        get_blob_table(BlobKind::Upload).prefix,
+        get_blob_table(BlobKind::MergeState).prefix,
+        get_blob_table(BlobKind::Model).prefix,
+        SIGNING_KEY.prefix,
+        REVOCATIONS.prefix,
+        SEQUENCE.prefix,
+        SITE_TASKS.prefix,
+        REVOKED_IDENTITIES.prefix,
+        GENERATIONS.prefix,
+        CHAIN_HASHES.prefix,
+        DECISION_RECORDS.prefix,
+        REPLACED_ROWS.prefix,
+        ROSTER.prefix,
+        RECOVERY.prefix,
+        REPORTS.prefix,
+        RETURNED_ROSTER.prefix,
+        ABANDONED_ROWS.prefix,
+        UNRECORDED_ROWS.prefix,
+        TASK_PREFIX,
+    ];
+    key.first().is_some_and(|prefix| PREFIXES.contains(prefix))
+}
+
 /// Tells whether the chain records each write of `key`. Every site stores the chain, so the size of these tables must
 /// not depend on the number of sites.
 pub fn is_decision_key(key: &[u8]) -> bool {
@@ -108,7 +143,7 @@ pub fn is_decision_key(key: &[u8]) -> bool {
         DECIDED_STATE.prefix,
         GENERATIONS.prefix,
     ];
-    key.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=64).contains(prefix))
+    TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=64).contains(prefix))
 }
 
 /// Tells whether `key` is one of the decision rows that can end a policy or an access.
@@ -116,12 +151,15 @@ pub fn is_restriction_key(key: &[u8]) -> bool {
     RELEASES.has_key(key) || REVOKED_IDENTITIES.has_key(key)
 }
 
-/// Lists the rows for which [`is_decision_key`] holds, in the order of their keys.
+/// Lists the rows of all tasks for which [`is_decision_key`] holds, in the order of their stored keys.
 pub fn list_decision_rows(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<Row>> {
     let mut rows = Vec::new();
-    for prefix in (0..u8::MAX).filter(|&prefix| is_decision_key(&[prefix])) {
-        let entries = store.scan_range(&[prefix], &[prefix + 1], Order::Ascending, usize::MAX)?;
-        rows.extend(entries.into_iter().map(|(key, value)| (key, Some(value))));
+    for task in store.list_task_ids()? {
+        let is_own = |prefix| task == TaskId::FIRST || !is_cluster_key(&[prefix]);
+        for prefix in (0..TASK_PREFIX).filter(|&prefix| is_decision_key(&[prefix]) && is_own(prefix)) {
+            let entries = store.select_task(task).scan_range(&[prefix], &[prefix + 1], Order::Ascending, usize::MAX)?;
+            rows.extend(entries.into_iter().map(|(key, value)| (task.qualify_key(&key).into_owned(), Some(value))));
+        }
     }
     Ok(rows)
 }
@@ -241,8 +279,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         store.delete_key(&self.encode_key(key))
     }
 
+    /// `key` can be the stored key of any task.
     pub fn has_key(&self, key: &[u8]) -> bool {
-        key.first() == Some(&self.prefix)
+        TaskId::split_key(key).1.first() == Some(&self.prefix)
     }
 
     /// Empties the table, and returns its values.

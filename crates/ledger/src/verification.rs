@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use crate::tables::{DECISION_RECORDS, list_decision_rows};
-use crate::{DecisionRecord, Queries, ReadStore, RecordMark, StoreResult, TaskQueries, decode_value};
+use crate::{DecisionRecord, Queries, ReadStore, RecordMark, StoreResult, TaskId, TaskQueries, decode_value};
 
-/// Verifies the chain of versions and their upload lists, and that a replay of the decision records gives the ledger's rows.
-pub fn list_ledger_violations(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<String>> {
+fn list_task_violations(store: &impl ReadStore) -> StoreResult<Vec<String>> {
     let (mut violations, mut parent) = (Vec::new(), None);
     for version in store.list_versions(0, usize::MAX)? {
         violations.extend(version.check_parent(parent.as_ref()).err().map(|error| error.to_string()));
@@ -20,6 +19,18 @@ pub fn list_ledger_violations(store: &(impl ReadStore + ?Sized)) -> StoreResult<
     let lost_bundles = store.list_lost_bundles()?;
     let lost_task = store.get_active_task()?.filter(|task| lost_bundles.contains(&task.bundle));
     violations.extend(lost_task.map(|task| task.describe_lost_files()));
+    Ok(violations)
+}
+
+/// Verifies each task's chain of versions and their upload lists, and that a replay of the decision records gives the
+/// ledger's rows.
+pub fn list_ledger_violations(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<String>> {
+    let mut violations = Vec::new();
+    for task in store.list_task_ids()? {
+        let view = store.select_task(task);
+        let prefix = if task == TaskId::FIRST { String::new() } else { format!("task {}: ", view.get_task_name()?) };
+        violations.extend(list_task_violations(&view)?.into_iter().map(|violation| format!("{prefix}{violation}")));
+    }
 
     let state = store.get_state()?;
     let (mut mark, mut replayed_rows) = (RecordMark::default(), BTreeMap::new());

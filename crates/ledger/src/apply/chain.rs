@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use super::{Ledger, Outcome};
 use crate::tables::{
-    CHAIN_HASHES, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, REPLACED_ROWS, ROSTER, SCHEDULE, SITES,
+    CHAIN_HASHES, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, REPLACED_ROWS, ROSTER, SCHEDULE, SITES, STATE,
     UNRECORDED_ROWS, is_decision_key, list_decision_rows,
 };
 use crate::{
     ChainHead, DecisionRecord, Entry, Generation, Hash, LedgerState, Order, RECORD_PAGE_BYTES, ReadStore, RosterEntry,
-    Row, Site, SiteStatus, Store, StoreResult, encode_value,
+    Row, Site, SiteStatus, Store, StoreResult, TaskId, TaskView, encode_value,
 };
 
 /// A store that remembers the earlier value of each decision row that is written.
@@ -63,10 +63,7 @@ impl<'a> RecordingStore<'a> {
     }
 
     /// Appends a decision if the command has made one, and updates `state.chain`.
-    pub(super) fn append_decision(mut self, previous_state: &LedgerState, state: &mut LedgerState) -> StoreResult<()> {
-        if state != previous_state {
-            DECIDED_STATE.put_record(&mut self, &(), &state.with_local_fields(&LedgerState::default()))?;
-        }
+    pub(super) fn append_decision(self, previous_state: &LedgerState, state: &mut LedgerState) -> StoreResult<()> {
         let Self { store, mut earlier_values } = self;
         if previous_state.restore.is_some() {
             earlier_values.extend(UNRECORDED_ROWS.take_all(store)?);
@@ -135,6 +132,21 @@ fn list_checkpoint_pages(store: &dyn Store) -> StoreResult<Vec<Vec<Row>>> {
 }
 
 impl Ledger<'_> {
+    /// Writes the decided part of the state of each task that the command can have changed.
+    pub(super) fn save_decided_states(&mut self, previous_state: &LedgerState) -> StoreResult<()> {
+        let select_decided = |state: &LedgerState| state.with_local_fields(&LedgerState::default());
+        if self.state != *previous_state {
+            DECIDED_STATE.put_record(self.store, &(), &select_decided(&self.state))?;
+        }
+        for &task in self.visited_tasks.iter().filter(|&&task| task != TaskId::FIRST) {
+            let view = &mut TaskView { store: &mut *self.store.store, task };
+            if let Some(state) = STATE.get_record(view, &())? {
+                DECIDED_STATE.put_record(view, &(), &select_decided(&state))?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn record_generation(&mut self, generation: Generation) -> Outcome<()> {
         if GENERATIONS.list_before(self.store, None, 1)?.pop().unwrap_or_default() < generation {
             GENERATIONS.put_record(self.store, &generation.epoch, &generation)?;
@@ -168,6 +180,7 @@ impl Ledger<'_> {
         let key = RosterEntry::compute_key(&site.id);
         let entry = RosterEntry {
             site: site.id.clone(),
+            task: self.store.task,
             status: site.status,
             certificate: site.certificate,
             position,

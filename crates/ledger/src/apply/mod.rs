@@ -17,15 +17,18 @@ mod runs;
 mod signed_texts;
 mod site_lease;
 mod sites;
+mod task_scope;
 mod tasks;
 mod upgrade;
 mod uploads;
 mod versions;
 
+use std::collections::BTreeSet;
+
 use self::chain::RecordingStore;
 use crate::{
     Command, CommandError, HoldReason, LedgerState, Queries, RecoveryCommand, Response, Store, StoreError, StoreResult,
-    tables,
+    TaskId, TaskView, tables,
 };
 
 /// Applies one command. The result depends only on the store's contents and the command.
@@ -37,29 +40,36 @@ pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Re
     // The rows of an adopted record are in the chain already.
     let is_adoption = matches!(command, Command::Recovery(RecoveryCommand::OfferRecords { .. }));
     let mut recorder = RecordingStore::new(store);
-    let mut ledger = Ledger { store: &mut recorder, state: previous_state.clone() };
+    let mut view = TaskView { store: &mut recorder as &mut dyn Store, task: TaskId::FIRST };
+    let mut ledger = Ledger { store: &mut view, state: previous_state.clone(), visited_tasks: BTreeSet::new() };
     let response = match ledger.dispatch_command(command) {
         Ok(response) => response,
         Err(Failure::Command(error)) => return Ok(Response::Error(error)),
         Err(Failure::Store(error)) => return Err(error),
     };
     ledger.outdate_requests_on_new_hold(&previous_state)?;
-    let (has_chain, mut state) = (ledger.has_version_5_rules(), ledger.state);
+    let has_chain = ledger.has_version_5_rules();
+    if has_chain && ledger.state.restore.is_none() {
+        ledger.save_decided_states(&previous_state)?;
+    }
+    let (stored_state, mut state) = (ledger.store.get_state()?, ledger.state);
     match state.restore {
         None if has_chain => recorder.append_decision(&previous_state, &mut state)?,
         Some(_) if !is_adoption => recorder.defer_rows()?,
         _ => {}
     }
-    if state != previous_state {
+    if state != stored_state {
         tables::STATE.put_record(store, &(), &state)?;
     }
     Ok(response)
 }
 
 struct Ledger<'a> {
-    store: &'a mut dyn Store,
-    /// Written back when the command succeeds.
+    store: &'a mut TaskView<&'a mut dyn Store>,
+    /// That of the task in `store`. Written back when the command succeeds.
     state: LedgerState,
+    /// The tasks that `run_in_task` has selected.
+    visited_tasks: BTreeSet<TaskId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -113,6 +123,7 @@ impl Ledger<'_> {
                 SetReplicas { .. } | UpdateHolders { .. } | Upgrade { .. } | ByOperator { .. } | OperatorRequest(_),
                 _,
             ) => Ok(()),
+            (Command::ForTask { .. }, _) => Ok(()),
             (Recovery(RecoveryCommand::Start { .. } | RecoveryCommand::RecordLostDecision(_)), _) => Ok(()),
             (_, Some(lost)) => Err(CommandError::Outdated(lost.to_string()).into()),
             // A returned record could overwrite it.
@@ -129,7 +140,9 @@ impl Ledger<'_> {
             Command::RegisterSites { sites } => self.register_sites(sites)?,
             Command::InviteSite { site, token } => return self.invite_site(site, token).map(Response::Site),
             Command::EnrolSite { site, token_hash, certificate, now_ms } => {
-                return self.enrol_site(&site, token_hash, certificate, now_ms).map(Response::Site);
+                // The node may not have applied the invitation yet, and so cannot know the task.
+                let enrol_site = |ledger: &mut Self| ledger.enrol_site(&site, token_hash, certificate, now_ms);
+                return self.run_in_site_task(&site, enrol_site).map(Response::Site);
             }
             Command::RenewCertificate { site, presented_key_hash, certificate } => {
                 return self.renew_certificate(&site, presented_key_hash, certificate).map(Response::Site);
@@ -166,7 +179,8 @@ impl Ledger<'_> {
                     if self.state.restore.is_some() {
                         return Err(CommandError::Restoring.into());
                     }
-                    if !tables::RECOVERY.get_record(self.store, &())?.is_some_and(|last| last.has_unknown_release) {
+                    if !tables::TASK_RECOVERY.get_record(self.store, &())?.is_some_and(|last| last.has_unknown_release)
+                    {
                         tables::WITHHELD_RELEASE.delete_record(self.store, &())?;
                     }
                 }
@@ -207,6 +221,7 @@ impl Ledger<'_> {
             | Command::RetiredAttestSigner
             | Command::RetiredAdoptTask => return Err(StoreError::UnappliedRestore.into()),
             Command::Recovery(command) => self.apply_recovery_command(command)?,
+            Command::ForTask { task, command } => return self.apply_task_scoped(task, *command),
             Command::Task(command) => return self.apply_task_command(command),
             Command::SiteLease(command) => return self.apply_site_lease_command(command),
             Command::IfUnchanged { subject, revision, command } => {

@@ -3,7 +3,7 @@
 //! 1. The root key signs an authority for a new epoch. Each site moves to it, and so refuses every earlier cluster.
 //! 2. The site then returns its chain. The one with the latest generation wins, and among those the longest.
 //! 3. A chain that loses contributes only its revocations and withdrawals, as does one that arrives after the end.
-//! 4. The recovery ends with over half of the sites. Numbers continue only if every site has reported, and has seen no
+//! 4. The recovery ends with over half of each task's sites. Numbers continue only if every site has reported, and has seen no
 //!    later one.
 //! 5. A site that no report has named begins the recovery again, unless a further decision has been recorded.
 //!
@@ -18,18 +18,30 @@ use crate::records::{SITE_HOLDS, compute_progress};
 use crate::tables::{
     ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, RELEASES,
     REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_ROSTER, REVOKED_IDENTITIES, ROSTER, ROUNDS, RUNS,
-    UNRECORDED_ROWS, UPLOAD_LISTS, WITHHELD_RELEASE, get_blob_table, is_decision_key, is_restriction_key,
+    TASK_RECOVERY, UNRECORDED_ROWS, UPLOAD_LISTS, WITHHELD_RELEASE, get_blob_table, is_decision_key,
+    is_restriction_key,
 };
 use crate::{
     Blob, BlobKind, ChainHead, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation, Hash,
-    HoldReason, Judgement, MAX_EPOCH, Manifest, Queries, Recovery, RecoveryCommand, RecoveryQueries, Release, Restore,
-    Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, VersionKind, decode_value, encode_value,
+    HoldReason, Judgement, LedgerState, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery, RecoveryCommand,
+    RecoveryQueries, Release, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, Store,
+    Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value, encode_value,
 };
 
 const CANCELLATION_DETAIL: &str = "the cluster was restored";
 
+/// Returns the last run whose judgements the sites were told.
+fn find_judged_run(store: &impl ReadStore) -> Outcome<Option<Run>> {
+    let runs = store.list_runs(None, usize::MAX)?;
+    Ok(runs.into_iter().find(|run| run.status != RunStatus::Running && run.published_count > 0))
+}
+
 impl Ledger<'_> {
+    /// A recovery covers all tasks, and reads the stored keys of the chain's rows, which only the first task's view shows.
     pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) -> Outcome<()> {
+        if self.store.task != TaskId::FIRST && !matches!(command, RecoveryCommand::AdoptModel { .. }) {
+            return self.run_in_task(TaskId::FIRST, |ledger| ledger.apply_recovery_command(command));
+        }
         match command {
             RecoveryCommand::RecordGeneration(generation) => self.record_generation(generation),
             RecoveryCommand::RecordLostDecision(decision) => {
@@ -52,10 +64,12 @@ impl Ledger<'_> {
                 Ok(get_blob_table(BlobKind::Model).delete_record(self.store, &hash)?)
             }
             RecoveryCommand::ReportSite { site, key_hash, history, outcomes } => {
-                if self.store.get_site(&site)?.is_some_and(|known| known.accepts_key(key_hash)) {
-                    let mut own_outcomes = outcomes.into_iter().filter(|upload| upload.receipt.site == site);
-                    own_outcomes.try_for_each(|upload| self.adopt_outcome(upload))?;
-                }
+                self.run_in_site_task(&site, |ledger| {
+                    let is_known = ledger.store.get_site(&site)?.is_some_and(|known| known.accepts_key(key_hash));
+                    let mut own_outcomes =
+                        outcomes.into_iter().filter(|upload| is_known && upload.receipt.site == site);
+                    own_outcomes.try_for_each(|upload| ledger.adopt_outcome(upload))
+                })?;
                 Ok(REPORTS.put_record(self.store, &(key_hash, site.clone()), &(site, key_hash, history))?)
             }
             RecoveryCommand::Finish { force, now_ms } => self.finish_recovery(force, now_ms),
@@ -65,6 +79,21 @@ impl Ledger<'_> {
     fn start_recovery(&mut self, epoch: u64, wait_ms: u64, is_complete: bool, now_ms: u64) -> Outcome<()> {
         require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
         require!(epoch <= MAX_EPOCH, InvalidArgument, "epoch {epoch} is greater than {MAX_EPOCH}");
+        self.run_in_each_task(|ledger| ledger.interrupt_task(now_ms))?;
+        self.create_roster(0)?;
+        REPORTS.take_all(self.store)?;
+        // An unfinished recovery passes on what it has learned.
+        let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
+        let recovery = unfinished.unwrap_or(Recovery { best_head: self.state.chain, ..Recovery::default() });
+        // An epoch in between may have continued the same source.
+        let is_complete = is_complete && epoch == self.state.epoch + 1 && self.state.restore.is_none();
+        RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
+        (self.state.epoch, self.state.lost_decision) = (epoch, None);
+        self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
+        Ok(())
+    }
+
+    fn interrupt_task(&mut self, now_ms: u64) -> Outcome<()> {
         self.interrupt_pending_uploads()?;
         self.invalidate_restored_tokens()?;
         let active_round = self.state.active_round;
@@ -74,17 +103,10 @@ impl Ledger<'_> {
             let round = Round { detail, missing_sites: None, ..self.load_round(number)? };
             ROUNDS.put_record(self.store, &number, &round)?;
         }
-        self.create_roster(0)?;
-        REPORTS.take_all(self.store)?;
         APPLIED_REVERSALS.take_all(self.store)?;
-        // An unfinished recovery passes on what it has learned.
-        let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
-        let recovery = unfinished.unwrap_or(Recovery { best_head: self.state.chain, ..Recovery::default() });
-        // An epoch in between may have continued the same source.
-        let is_complete = is_complete && epoch == self.state.epoch + 1 && self.state.restore.is_none();
-        RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
-        (self.state.epoch, self.state.lost_decision) = (epoch, None);
-        self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
+        if self.state.restore.is_none() {
+            TASK_RECOVERY.delete_record(self.store, &())?;
+        }
         Ok(())
     }
 
@@ -118,6 +140,12 @@ impl Ledger<'_> {
         Ok(RECOVERY.put_record(self.store, &(), &recovery)?)
     }
 
+    fn update_task_recovery(&mut self, update: impl FnOnce(&mut TaskRecovery)) -> Outcome<()> {
+        let mut recovery = TASK_RECOVERY.get_record(self.store, &())?.unwrap_or_default();
+        update(&mut recovery);
+        Ok(TASK_RECOVERY.put_record(self.store, &(), &recovery)?)
+    }
+
     fn offer_records(&mut self, records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64) -> Outcome<()> {
         let mut unknown_records = Vec::new();
         for bytes in records {
@@ -138,11 +166,14 @@ impl Ledger<'_> {
         if self.state.restore.is_some() {
             return Ok(());
         }
-        if self.store.can_skip_numbers()? {
-            self.cancel_last_run(now_ms)?;
-            self.skip_numbers();
-            self.continue_versions(now_ms)?;
-        }
+        self.run_in_each_task(|ledger| {
+            if ledger.store.can_skip_numbers()? {
+                ledger.cancel_last_run(now_ms)?;
+                ledger.state.skip_numbers(ledger.state.epoch);
+                ledger.continue_versions(now_ms)?;
+            }
+            Ok(())
+        })?;
         self.apply_abandoned_rows(now_ms)
     }
 
@@ -175,11 +206,15 @@ impl Ledger<'_> {
         }
         for row in restored_rows {
             if MANIFESTS.has_key(&row.0) {
-                self.store.delete_key(&UPLOAD_LISTS.encode_key(&row.0[1..].to_vec()))?;
+                let (task, key) = TaskId::split_key(&row.0);
+                self.store.delete_key(&task.qualify_key(&UPLOAD_LISTS.encode_key(&key[1..].to_vec())))?;
             }
             self.replace_row(row)?;
         }
-        let (latest_version, judged_run) = (self.state.latest_version, self.find_judged_run()?);
+        let mut judged_runs = BTreeMap::new();
+        for task in self.store.list_task_ids()? {
+            judged_runs.extend(find_judged_run(&self.store.select_task(task))?.map(|run| (task, run)));
+        }
         for (record, bytes) in records {
             let mark = record.compute_mark(&bytes);
             let replaced_rows: Outcome<Vec<_>> = record.rows.into_iter().map(|row| self.replace_row(row)).collect();
@@ -187,11 +222,20 @@ impl Ledger<'_> {
             DECISION_RECORDS.put_record(self.store, &mark.count, &bytes)?;
             (self.state.chain.generation, self.state.chain.records) = (record.generation, mark);
         }
-        if let Some(decided) = DECIDED_STATE.get_record(self.store, &())? {
+        self.update_recovery(|recovery| recovery.is_complete = false)?;
+        self.run_in_each_task(|ledger| ledger.adopt_decided_state(judged_runs.get(&ledger.store.task)))
+    }
+
+    /// `judged_run` is the result of `find_judged_run` before the adoption.
+    fn adopt_decided_state(&mut self, judged_run: Option<&Run>) -> Outcome<()> {
+        let latest_version = self.state.latest_version;
+        // A further task has no row if all its records were undone. The first lacks it until a checkpoint is complete.
+        let initial = (self.store.task != TaskId::FIRST).then(LedgerState::default);
+        if let Some(decided) = DECIDED_STATE.get_record(self.store, &())?.or(initial) {
             self.state = decided.with_local_fields(&self.state);
         }
         self.state.active_run = None;
-        let lost_run = self.find_judged_run()?.filter(|run| Some(run) != judged_run.as_ref());
+        let lost_run = find_judged_run(self.store)?.filter(|run| Some(run) != judged_run);
         let lost_judgement = lost_run.map(|Run { task_hash, run, first_round: round, .. }| Judgement {
             task_hash,
             run,
@@ -199,9 +243,8 @@ impl Ledger<'_> {
             finding: Some(Judgement::LOST_FINDING.into()),
             effect_signs: None,
         });
-        self.update_recovery(|recovery| {
-            recovery.is_complete = false;
-            recovery.lost_judgement = lost_judgement.or(recovery.lost_judgement.take());
+        self.update_task_recovery(|recovery| {
+            recovery.lost_judgement = lost_judgement.or(recovery.lost_judgement.take())
         })?;
         // An operator's withdrawal during this recovery has a higher number than every record.
         let last_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
@@ -210,12 +253,6 @@ impl Ledger<'_> {
             self.replace_merge_state(None)?;
         }
         Ok(())
-    }
-
-    /// Returns the last run whose judgements the sites were told.
-    fn find_judged_run(&self) -> Outcome<Option<Run>> {
-        let runs = self.store.list_runs(None, usize::MAX)?;
-        Ok(runs.into_iter().find(|run| run.status != RunStatus::Running && run.published_count > 0))
     }
 
     /// Returns the row as the chain had it.
@@ -274,9 +311,9 @@ impl Ledger<'_> {
                 self.revoke_identity(decode_value(&value)?)?;
             } else if SITE_HOLDS.has_key(&key) {
                 let (site, hold) = decode_value(&value)?;
-                self.save_hold(&site, hold)?;
+                self.run_in_task(TaskId::split_key(&key).0, |ledger| ledger.save_hold(&site, hold))?;
             } else if let Some(reversal) = Some(decode_value::<Release>(&value)?).filter(Release::is_reversal) {
-                self.repeat_reversal(reversal, now_ms)?;
+                self.run_in_task(TaskId::split_key(&key).0, |ledger| ledger.repeat_reversal(reversal, now_ms))?;
             }
         }
         Ok(())
@@ -308,8 +345,8 @@ impl Ledger<'_> {
     }
 
     fn offer_roster(&mut self, head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64) -> Outcome<()> {
-        let create_row = |RosterEntry { site, hold, .. }: &RosterEntry| {
-            (SITE_HOLDS.encode_key(site), hold.map(|hold| encode_value(&(site, hold))))
+        let create_row = |RosterEntry { site, task, hold, .. }: &RosterEntry| {
+            (task.qualify_key(&SITE_HOLDS.encode_key(site)).into_owned(), hold.map(|hold| encode_value(&(site, hold))))
         };
         self.abandon_rows(head.generation, entries.iter().map(create_row).collect())?;
         if self.state.restore.is_none() {
@@ -331,6 +368,10 @@ impl Ledger<'_> {
                 .get_record(self.store, &key)?
                 .is_none_or(|(_, known)| known.get_rank() < entry.get_rank())
             {
+                // The site's further requests to this recovery need its task.
+                if self.can_claim_site(entry.task, &entry.site)? {
+                    self.run_in_task(entry.task, |ledger| ledger.claim_site(&entry.site))?;
+                }
                 RETURNED_ROSTER.put_record(self.store, &key, &(generation, entry))?;
             }
         }
@@ -348,6 +389,9 @@ impl Ledger<'_> {
         };
         if known.status == SiteStatus::Revoked || self.is_generation_replaced(generation)? {
             return Ok(());
+        }
+        if known.task != self.store.task {
+            return self.run_in_task(known.task, |ledger| ledger.repeat_revocation(generation, lost));
         }
         if is_revoked {
             // A token that the site has now is from after the recovery, and stays valid.
@@ -373,51 +417,72 @@ impl Ledger<'_> {
         if self.state.restore.is_none() {
             return Ok(());
         }
+        self.save_state()?;
         let progress = compute_progress(self.store, &self.state)?;
         if !(progress.has_majority || force) {
             return Err(CommandError::RestoreIncomplete(progress.describe_gap().unwrap_or_default()).into());
         }
         let best_head = RECOVERY.get_record(self.store, &())?.unwrap_or_default().best_head;
         self.state.chain.index = self.state.chain.index.max(best_head.index);
-        self.state.last_round = progress.last_round;
         // Without the latest model, a version is published before any site has stored a record of this epoch.
-        let has_latest_model = self.state.latest_version.map_or(Ok(true), |latest| self.has_model(latest))?;
+        let mut has_latest_model = true;
+        self.run_in_each_task(|ledger| {
+            has_latest_model &= ledger.state.latest_version.map_or(Ok(true), |latest| ledger.has_model(latest))?;
+            Ok(())
+        })?;
         let is_gapless =
             (progress.has_all_sites() || progress.is_source_complete) && !progress.has_lost_numbers && has_latest_model;
         let continued_chain = is_gapless.then_some((self.state.chain.generation, self.state.chain.records));
         self.update_recovery(|recovery| recovery.continued_chain = continued_chain)?;
-        if !is_gapless {
-            self.skip_numbers();
-        } else if progress.has_lost_rounds {
-            self.state.last_round = self.state.last_round.max(self.state.epoch * EPOCH_STRIDE);
+        for (&task, &TaskProgress { last_round, .. }) in &progress.tasks {
+            self.run_in_task(task, |ledger| {
+                let epoch = ledger.state.epoch;
+                ledger.state.last_round = last_round.max(u64::from(progress.has_lost_rounds) * epoch * EPOCH_STRIDE);
+                if !is_gapless {
+                    ledger.state.skip_numbers(epoch);
+                }
+                ledger.cancel_last_run(now_ms)
+            })?;
         }
-        self.cancel_last_run(now_ms)?;
-        for RosterEntry { site: id, status, certificate, .. } in progress.roster {
-            let site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
-            let get_key_hash = |site: &Site| site.certificate.map(|certificate| certificate.key_hash);
-            let recovered = Site { certificate, previous_key_hash: None, ..site.clone() };
-            self.save_site(if get_key_hash(&site) == get_key_hash(&recovered) { site } else { recovered }, status)?;
+        for entry in progress.roster {
+            let task = if self.can_claim_site(entry.task, &entry.site)? {
+                entry.task
+            } else {
+                self.store.get_site_task(&entry.site)?
+            };
+            self.run_in_task(task, |ledger| ledger.recover_site(entry))?;
         }
         for (generation, entry) in RETURNED_ROSTER.take_all(self.store)? {
             self.repeat_revocation(generation, &entry)?;
         }
-        self.continue_versions(now_ms)?;
+        self.run_in_each_task(|ledger| ledger.continue_versions(now_ms))?;
         self.apply_abandoned_rows(now_ms)?;
-        let recovered_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default().release;
-        self.update_recovery(|recovery| recovery.has_unknown_release = progress.reported_release > recovered_release)?;
         self.record_generation(Generation { epoch: self.state.epoch, rotation: 0 })?;
         self.state.restore = None;
+        self.run_in_each_task(|ledger| {
+            ledger
+                .hold_recovered_release(progress.tasks.get(&ledger.store.task).map_or(0, |task| task.reported_release))
+        })
+    }
+
+    /// If two histories have enrolled the name under different tasks, it stays in this ledger's task, and is revoked.
+    fn recover_site(&mut self, RosterEntry { site: id, task, status, certificate, .. }: RosterEntry) -> Outcome<()> {
+        self.claim_site(&id)?;
+        let status = if task == self.store.task { status } else { SiteStatus::Revoked };
+        let site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
+        let get_key_hash = |site: &Site| site.certificate.map(|certificate| certificate.key_hash);
+        let recovered = Site { certificate, previous_key_hash: None, ..site.clone() };
+        self.save_site(if get_key_hash(&site) == get_key_hash(&recovered) { site } else { recovered }, status).map(drop)
+    }
+
+    fn hold_recovered_release(&mut self, reported_release: u64) -> Outcome<()> {
+        let recovered_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default().release;
+        self.update_task_recovery(|recovery| recovery.has_unknown_release = reported_release > recovered_release)?;
         self.reject_interrupted_uploads()?;
+        self.outdate_requests(&Subject::ReleaseHold)?;
         // No site may have learned of the last hold or withdrawal.
         self.set_release_hold(Some(HoldReason::Restore));
         Ok(WITHHELD_RELEASE.put_record(self.store, &(), &self.state.last_release)?)
-    }
-
-    fn skip_numbers(&mut self) {
-        let (first_number, state) = (self.state.epoch * EPOCH_STRIDE, &mut self.state);
-        for number in [&mut state.next_version, &mut state.last_round, &mut state.last_release] {
-            *number = first_number.max(*number);
-        }
     }
 
     /// Makes the latest version one that has a model and directly precedes the next, since merges count their staleness

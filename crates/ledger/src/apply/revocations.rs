@@ -18,7 +18,7 @@ impl Ledger<'_> {
     pub(super) fn invalidate_revoked_operators_tokens(&mut self) -> Outcome<()> {
         let identities = if self.has_version_4_rules() { self.store.list_revoked_identities()? } else { Vec::new() };
         let mut operators = identities.iter().filter_map(|identity| identity.strip_prefix("operator "));
-        operators.try_for_each(|operator| self.invalidate_operator_tokens(operator))
+        operators.try_for_each(|operator| self.run_in_each_task(|ledger| ledger.invalidate_operator_tokens(operator)))
     }
 
     /// Moves the identities of the list before version 5 into their table.

@@ -26,7 +26,9 @@ impl Ledger<'_> {
     }
 
     pub(super) fn register_sites(&mut self, ids: Vec<SiteId>) -> Outcome<()> {
+        ids.iter().try_for_each(|id| self.check_site_claim(id))?;
         for id in ids {
+            self.claim_site(&id)?;
             if self.store.get_site(&id)?.is_none() {
                 self.save_site(create_site(id), SiteStatus::Active)?;
             }
@@ -38,6 +40,7 @@ impl Ledger<'_> {
         let mut site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
         // A delayed duplicate must not revive a token that was used, replaced or revoked.
         if ISSUED_TOKENS.get_record(self.store, &token.hash)?.is_none() {
+            self.claim_site(&site.id)?;
             ISSUED_TOKENS.put_record(self.store, &token.hash, &())?;
             site.token = Some(token);
             SITES.put_record(self.store, &site.id, &site)?;
@@ -116,7 +119,8 @@ impl Ledger<'_> {
 
     pub(super) fn set_site_status(&mut self, id: &SiteId, status: SiteStatus) -> Outcome<Site> {
         // A recovery can wait for a site that only a returned statement names.
-        let returned = self.store.find_returned_entry(id)?.filter(|_| status == SiteStatus::Revoked);
+        let returned = self.store.find_returned_entry(id)?;
+        let returned = returned.filter(|entry| status == SiteStatus::Revoked && entry.task == self.store.task);
         let mut site = match (self.store.get_site(id)?, returned) {
             (None, Some(entry)) => Site { certificate: entry.certificate, ..create_site(entry.site) },
             _ => self.load_site(id)?,

@@ -5,8 +5,8 @@ use crate::queries::get_existing_version;
 use crate::records::{ACTIVE_TASK, PROPOSED_TASKS, TASK_REVISIONS};
 use crate::tables::SCHEDULE;
 use crate::{
-    BlobKind, CommandError, Hash, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskQueries,
-    TaskRevision,
+    BlobKind, CommandError, Hash, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskId,
+    TaskQueries, TaskRevision,
 };
 
 /// Every site checks each proposal, and reports on it in its heartbeats.
@@ -37,6 +37,8 @@ impl Ledger<'_> {
                     TASK_REVISIONS.put_record(self.store, &revision.bundle, &revision)?;
                 }
             }
+            TaskCommand::Create { name } => self.create_task(name)?,
+            TaskCommand::Remove { name } => self.remove_task(&name)?,
             TaskCommand::Propose { bundle } => self.propose_task(bundle)?,
             TaskCommand::Discard { bundle } => self.remove_proposal(&self.load_task(bundle)?)?,
             TaskCommand::Import { .. } if self.store.get_task_activation()?.is_some() => {}
@@ -53,6 +55,9 @@ impl Ledger<'_> {
     /// A proposal of the active revision only removes the earlier one of that name.
     fn propose_task(&mut self, bundle: Hash) -> Outcome<()> {
         let name = self.load_task(bundle)?.name;
+        if let Some(cause) = self.find_foreign_name(&name)? {
+            return Err(CommandError::InvalidArgument(cause).into());
+        }
         if self.store.get_task_activation()?.is_some_and(|active| active.bundle == bundle) {
             return Ok(PROPOSED_TASKS.delete_record(self.store, &name)?);
         }
@@ -89,8 +94,19 @@ impl Ledger<'_> {
         Ok(ACTIVE_TASK.put_record(self.store, &(), &activation)?)
     }
 
-    /// The cluster has one release, so that of a task with another name would take the plants' policy from them.
+    /// Only the first task can change its name, and only to one that no other has.
+    fn find_foreign_name(&self, name: &str) -> Outcome<Option<String>> {
+        let is_foreign = self.store.find_task(name)?.unwrap_or(TaskId::FIRST) != self.store.task;
+        let own_name = self.store.get_task_name()?;
+        Ok(is_foreign
+            .then(|| format!("the task file has the name {name:?}, so it is no revision of task {own_name:?}")))
+    }
+
+    /// A task has one release, so that of a revision with another name would take the plants' policy from them.
     fn find_name_conflict(&self, revision: &TaskRevision) -> Outcome<Option<String>> {
+        if let Some(cause) = self.find_foreign_name(&revision.name)? {
+            return Ok(Some(cause));
+        }
         let Some(release) = self.store.get_release()? else { return Ok(None) };
         let bundle = self.find_version_bundle(release.version)?.map(|(bundle, _)| bundle);
         let released =
@@ -98,7 +114,7 @@ impl Ledger<'_> {
         Ok(released.map(|released| released.name).filter(|name| *name != revision.name).map(|name| {
             format!(
                 "the plants use a policy of task {name:?}, which one of task {:?} would replace; keep the name to change \
-                 that task, use another cluster for a second task, or first run `pessimist releases withdraw`",
+                 that task, add a second task with `pessimist tasks propose`, or first run `pessimist releases withdraw`",
                 revision.name
             )
         }))

@@ -33,9 +33,12 @@ impl Ledger<'_> {
             self.migrate_revocations()?;
             self.create_roster(1)?;
         }
-        if let Some(run) = self.state.active_run.filter(|_| previous.learner.is_some()) {
-            self.finish_run(run, RunStatus::Cancelled, Some(UPGRADE_CANCELLATION_DETAIL.into()), now_ms)?;
-        }
+        self.run_in_each_task(|ledger| {
+            if let Some(run) = ledger.state.active_run.filter(|_| previous.learner.is_some()) {
+                ledger.finish_run(run, RunStatus::Cancelled, Some(UPGRADE_CANCELLATION_DETAIL.into()), now_ms)?;
+            }
+            Ok(())
+        })?;
         if let Some((schedule, spec)) = self.store.get_schedule()?.zip(schedule_spec) {
             SCHEDULE.put_record(self.store, &(), &Schedule { spec, ..schedule })?;
         }

@@ -11,8 +11,8 @@ use crate::signing::Keyring;
 use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
     Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
-    Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, Version, VersionKind,
-    is_fleet_check, is_stale, update_step_scale,
+    Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, TaskQueries, Version,
+    VersionKind, is_fleet_check, is_stale, update_step_scale,
 };
 
 pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {
@@ -246,9 +246,19 @@ impl Ledger<'_> {
 
     pub(super) fn replace_merge_state(&mut self, merge_state: Option<Blob>) -> Outcome<()> {
         if let Some(hash) = std::mem::replace(&mut self.state.merge_state, merge_state.as_ref().map(|blob| blob.hash)) {
-            get_blob_table(BlobKind::MergeState).delete_record(self.store, &hash)?;
+            self.drop_merge_state(hash)?;
         }
         merge_state.map_or(Ok(()), |blob| self.save_blob(BlobKind::MergeState, blob))
+    }
+
+    /// The blob stays live if another task has the same bytes.
+    fn drop_merge_state(&mut self, hash: Hash) -> Outcome<()> {
+        for task in self.store.list_task_ids()?.into_iter().filter(|&task| task != self.store.task) {
+            if self.store.select_task(task).get_state()?.merge_state == Some(hash) {
+                return Ok(());
+            }
+        }
+        Ok(get_blob_table(BlobKind::MergeState).delete_record(self.store, &hash)?)
     }
 
     pub(super) fn cache_score(&mut self, check_id: &str, model_hash: Hash, score: f64) -> Outcome<()> {

@@ -13,7 +13,7 @@ use crate::queries::find_policy;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
     Command, LedgerState, Queries, ReadStore, RecoveryCommand, RefusalReason, Round, RoundStatus, Run, RunStatus,
-    RunTrigger, Schedule, ScheduledStart, SiteId, StoreResult, compute_progress,
+    RunTrigger, Schedule, ScheduledStart, SiteId, StoreResult, TaskId, compute_progress,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
@@ -111,7 +111,8 @@ impl Planner {
     pub fn plan_next_action(&mut self, store: &(impl ReadStore + ?Sized), input: &PlannerInput) -> StoreResult<Action> {
         let state = store.get_state()?;
         let now_ms = input.now_ms;
-        if state.lost_decision.is_some() {
+        // The first task's driver plans the recovery of all.
+        if state.lost_decision.is_some() || state.restore.is_some() && store.get_task_id() != TaskId::FIRST {
             return Ok(Action::Wait { until_ms: None });
         }
         if state.restore.is_some() {

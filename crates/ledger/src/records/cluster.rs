@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::codec::{since_format_2, since_format_5};
-use crate::{ChainHead, Hash, HoldReason, LostDecision, NodeId, Restore, SiteId};
+use crate::{ChainHead, EPOCH_STRIDE, Hash, HoldReason, LostDecision, NodeId, Restore, SiteId};
 
-/// The ledger's counters and pointers. It has constant size.
+/// The counters and pointers of one task, with those of the cluster. It has constant size.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerState {
     /// 0 until the first recovery.
@@ -52,6 +52,20 @@ pub struct LedgerState {
 }
 
 impl LedgerState {
+    /// Returns this state with those fields of `cluster` that all tasks share.
+    pub(crate) fn with_cluster_fields(&self, cluster: &Self) -> Self {
+        let Self { epoch, version, revocation_count, chain, .. } = *cluster;
+        let (restore, lost_decision) = (cluster.restore.clone(), cluster.lost_decision.clone());
+        Self { epoch, restore, version, revocation_count, chain, lost_decision, ..self.clone() }
+    }
+
+    /// Continues after every number that an epoch before `epoch` can have used.
+    pub(crate) fn skip_numbers(&mut self, epoch: u64) {
+        for number in [&mut self.next_version, &mut self.last_round, &mut self.last_release] {
+            *number = (epoch * EPOCH_STRIDE).max(*number);
+        }
+    }
+
     /// Returns this state with those fields of `local` that are no decisions, and that the chain therefore omits.
     pub(crate) fn with_local_fields(&self, local: &Self) -> Self {
         let Self { epoch, last_round, active_round, merge_state, roster_size, last_allocated_at_ms, .. } = *local;

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, ROSTER};
 use crate::{
     Generation, Hash, Queries, ReadStore, SiteCertificate, SiteHold, SiteId, SiteLeaseQueries, SiteStatus, StoreResult,
-    encode_value,
+    TaskId, TaskQueries, encode_value,
 };
 
 /// If half of the sites are silent at random, a recovery loses a revocation with probability 2^-16.
@@ -71,6 +71,7 @@ impl DecisionRecord {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct RosterEntry {
     pub site: SiteId,
+    pub task: TaskId,
     pub status: SiteStatus,
     pub certificate: Option<SiteCertificate>,
     /// The decision's generation and index.
@@ -178,7 +179,7 @@ pub trait DecisionQueries: ReadStore {
 
 fn add_holds(store: &(impl ReadStore + ?Sized), mut entries: Vec<RosterEntry>) -> StoreResult<Vec<RosterEntry>> {
     for entry in &mut entries {
-        entry.hold = Some(store.get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
+        entry.hold = Some(store.select_task(entry.task).get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
     }
     Ok(entries)
 }

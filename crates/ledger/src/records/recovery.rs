@@ -1,6 +1,6 @@
 //! The commands and the progress of a recovery. `apply/recovery.rs` has the protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -9,7 +9,7 @@ use crate::codec::{is_omitted, since_format_4};
 use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
 use crate::{
     Blob, ChainHead, DecisionQueries, Generation, Hash, Judgement, LedgerState, LostDecision, Queries, ReadStore,
-    RecordMark, RosterEntry, Row, RunStatus, SiteId, StoreResult, Upload,
+    RecordMark, RosterEntry, Row, RunStatus, SiteId, StoreResult, TaskId, TaskQueries, Upload,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
@@ -94,19 +94,34 @@ pub(crate) struct Recovery {
     pub has_fork: bool,
     /// The source has every commit, and no site has returned a decision that contradicts that.
     pub is_complete: bool,
+    /// The generation and the records that its end has continued, unless it skipped numbers.
+    pub continued_chain: Option<(Generation, RecordMark)>,
+}
+
+/// What that recovery has lost of one task.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TaskRecovery {
     /// A site has seen a later release than the last recovered one, which may have been a withdrawal.
     pub has_unknown_release: bool,
     /// See `Lease::lost_judgement`.
     pub lost_judgement: Option<Judgement>,
-    /// The generation and the records that its end has continued, unless it skipped numbers.
-    pub continued_chain: Option<(Generation, RecordMark)>,
+}
+
+/// What the sites of one task have reported.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct TaskProgress {
+    /// The highest release number that a site has reported.
+    pub reported_release: u64,
+    pub last_round: u64,
+    reported_count: usize,
+    known_count: usize,
 }
 
 /// What a recovery has learned so far.
 #[derive(Debug, Clone, PartialEq)]
 pub struct RecoveryProgress {
     pub awaited_sites: Vec<SiteId>,
-    /// Over half of the enrolled sites have reported.
+    /// Over half of the enrolled sites of each task have reported, so an earlier cluster can close no further round.
     pub has_majority: bool,
     /// The recovered roster is that of the latest head. Otherwise the recovery may not know every site.
     pub is_roster_complete: bool,
@@ -117,10 +132,8 @@ pub struct RecoveryProgress {
     /// The silent sites have nothing that the ledger lacks.
     pub is_source_complete: bool,
     pub wait_ms: u64,
-    /// The highest release number that a site has reported.
-    pub(crate) reported_release: u64,
     pub(crate) roster: Vec<RosterEntry>,
-    pub(crate) last_round: u64,
+    pub(crate) tasks: BTreeMap<TaskId, TaskProgress>,
 }
 
 impl RecoveryProgress {
@@ -197,7 +210,7 @@ pub trait RecoveryQueries: ReadStore {
         let keys =
             UNRECORDED_ROWS.list_all(self)?.into_iter().map(|(key, _)| key).filter(|key| is_restriction_key(key));
         let rows: Vec<Row> =
-            keys.map(|key| self.get_value(&key).map(|value| (key, value))).collect::<StoreResult<_>>()?;
+            keys.map(|key| self.get_stored_value(&key).map(|value| (key, value))).collect::<StoreResult<_>>()?;
         entries.retain(|entry| entry.position.0 == generation);
         Ok((!rows.is_empty() || !entries.is_empty()).then_some(Restrictions { generation, rows, entries }))
     }
@@ -229,11 +242,17 @@ pub(crate) fn compute_progress(
     let Recovery { wait_ms, best_head, has_fork, is_complete, .. } =
         RECOVERY.get_record(store, &())?.unwrap_or_default();
     let roster = merge_roster(store, best_head.generation)?;
-    // The opening of a round is no decision, so an active run may have opened one more than it has closed.
-    let last_round = RUNS.get_record(store, &state.last_run)?.map_or(0, |run| {
-        run.first_round + u64::from(run.count_closed_rounds()) - u64::from(run.status != RunStatus::Running)
-    });
-    let last_round = last_round.max(state.last_round);
+    let (mut tasks, mut task_states) = (BTreeMap::new(), BTreeMap::new());
+    for task in BTreeSet::from_iter(store.list_task_ids()?.into_iter().chain(roster.iter().map(|entry| entry.task))) {
+        let view = store.select_task(task);
+        let task_state = view.get_state()?;
+        // The opening of a round is no decision, so an active run may have opened one more than it has closed.
+        let last_round = RUNS.get_record(&view, &task_state.last_run)?.map_or(0, |run| {
+            run.first_round + u64::from(run.count_closed_rounds()) - u64::from(run.status != RunStatus::Running)
+        });
+        tasks.insert(task, TaskProgress { last_round: last_round.max(task_state.last_round), ..Default::default() });
+        task_states.insert(task, task_state);
+    }
     let mut reports = BTreeMap::<SiteId, Vec<_>>::new();
     for (site, key_hash, history) in REPORTS.list_all(store)? {
         reports.entry(site).or_default().push((key_hash, history));
@@ -241,15 +260,17 @@ pub(crate) fn compute_progress(
 
     let mut has_lost_numbers = has_fork || best_head.records != state.chain.records;
     let (mut awaited_sites, mut reported_count, mut has_lost_rounds) = (Vec::new(), 0, false);
-    let mut reported_release = 0;
     for entry in roster.iter().filter(|entry| entry.status.receives_releases()) {
+        let (task, state) = (tasks.entry(entry.task).or_default(), &task_states[&entry.task]);
+        task.known_count += 1;
         let mut own_reports = reports.get(&entry.site).into_iter().flatten();
         match own_reports.find(|(key_hash, _)| entry.get_key_hash().is_none_or(|expected| expected == *key_hash)) {
             Some((_, SiteHistory { version, round, release })) => {
                 reported_count += 1;
+                task.reported_count += 1;
                 has_lost_numbers |= *version > state.latest_version || *release > state.last_release;
-                has_lost_rounds |= *round > last_round;
-                reported_release = reported_release.max(*release);
+                has_lost_rounds |= *round > task.last_round;
+                task.reported_release = task.reported_release.max(*release);
             }
             None => awaited_sites.push(entry.site.clone()),
         }
@@ -259,7 +280,11 @@ pub(crate) fn compute_progress(
     let known_count = reported_count + awaited_sites.len();
     let enrolled_count =
         if is_roster_complete { known_count } else { known_count.max(best_head.enrolled_count as usize) };
-    let has_majority = 2 * reported_count > enrolled_count;
+    // Each site that the roster lacks may belong to any task.
+    let has_task_majority = |task: &TaskProgress| {
+        task.known_count == 0 || 2 * task.reported_count > task.known_count + enrolled_count - known_count
+    };
+    let has_majority = reported_count > 0 && tasks.values().all(has_task_majority);
     Ok(RecoveryProgress {
         awaited_sites,
         has_majority,
@@ -268,8 +293,7 @@ pub(crate) fn compute_progress(
         has_lost_rounds,
         is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds,
         wait_ms,
-        reported_release,
         roster,
-        last_round,
+        tasks,
     })
 }

@@ -55,6 +55,10 @@ pub struct Site {
 }
 
 impl Site {
+    pub(crate) fn has_enrolled(&self) -> bool {
+        self.status.receives_releases() || self.certificate.is_some() || self.statistics.last_upload_round.is_some()
+    }
+
     /// Tells whether a certificate with this public key may act as the site.
     pub fn accepts_key(&self, key_hash: Hash) -> bool {
         matches!(self.status, SiteStatus::Active | SiteStatus::Suspended)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::{RECOVERY, Table};
+use crate::tables::{TASK_RECOVERY, Table};
 use crate::{Hash, Queries, ReadStore, Release, SiteId, StoreResult, list_undone_releases};
 
 pub(crate) const SITE_HOLDS: Table<SiteId, SiteHold> = Table::new(70);
@@ -133,7 +133,7 @@ pub trait SiteLeaseQueries: ReadStore {
             versions: list_permitted_versions(self, releases, stored_releases)?,
             hold: self.get_site_hold(site)?,
             judgements: self.list_judgements(site)?,
-            lost_judgement: RECOVERY.get_record(self, &())?.and_then(|recovery| recovery.lost_judgement),
+            lost_judgement: TASK_RECOVERY.get_record(self, &())?.and_then(|recovery| recovery.lost_judgement),
         })
     }
 }

@@ -4,13 +4,20 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::Table;
-use crate::{Blob, ChangeKind, Hash, Queries, ReadStore, StoreResult, Subject};
+use crate::task_view::TASK_PREFIX;
+use crate::{
+    Blob, BlobKind, ChangeKind, Hash, Order, Queries, ReadStore, SiteId, StoreResult, Subject, TaskId, TaskView,
+};
 
 /// Keyed by `TaskRevision::bundle`. A row never changes.
 pub(crate) const TASK_REVISIONS: Table<Hash, TaskRevision> = Table::new(60);
 /// The bundle that is proposed under each name.
 pub(crate) const PROPOSED_TASKS: Table<String, Hash> = Table::new(61);
 pub(crate) const ACTIVE_TASK: Table<(), TaskActivation> = Table::new(62);
+/// Only a further task has it. The first has the name of its active revision.
+pub(crate) const TASK_NAME: Table<(), String> = Table::new(63);
+/// A site without an entry belongs to the first task.
+pub(crate) const SITE_TASKS: Table<SiteId, TaskId> = Table::new(36);
 
 /// One immutable state of a task and its reference files.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +71,14 @@ pub enum TaskCommand {
     Import {
         bundle: Hash,
     },
+    /// Adds a further task, unless one has that name.
+    Create {
+        name: String,
+    },
+    /// Deletes a further task without history.
+    Remove {
+        name: String,
+    },
 }
 
 impl TaskCommand {
@@ -78,12 +93,61 @@ impl TaskCommand {
             Self::Propose { bundle } => Some((ChangeKind::ProposeTask, format!("proposed task {bundle:.12}"))),
             Self::Discard { bundle } => Some((ChangeKind::ProposeTask, format!("discarded task {bundle:.12}"))),
             Self::Activate { bundle } => Some((ChangeKind::ActivateTask, format!("activated task {bundle:.12}"))),
+            Self::Create { name } => Some((ChangeKind::ProposeTask, format!("created task {name}"))),
+            Self::Remove { name } => Some((ChangeKind::ProposeTask, format!("removed task {name}"))),
             Self::Store { .. } | Self::Import { .. } => None,
         }
     }
 }
 
 pub trait TaskQueries: ReadStore {
+    fn select_task(&self, task: TaskId) -> TaskView<&Self> {
+        TaskView { store: self, task }
+    }
+
+    /// Lists the first task, and then the further ones.
+    fn list_task_ids(&self) -> StoreResult<Vec<TaskId>> {
+        let (mut tasks, mut start) = (vec![TaskId::FIRST], vec![TASK_PREFIX]);
+        while let Some((key, _)) = self.scan_stored_range(&start, &[TASK_PREFIX + 1], Order::Ascending, 1)?.pop() {
+            let task = TaskId::split_key(&key).0;
+            tasks.push(task);
+            start = task.compute_end_key();
+        }
+        Ok(tasks)
+    }
+
+    fn has_task(&self, task: TaskId) -> StoreResult<bool> {
+        Ok(task == TaskId::FIRST
+            || !self.scan_stored_range(&task.prepend_id(&[]), &task.compute_end_key(), Order::Ascending, 1)?.is_empty())
+    }
+
+    /// Returns the task that has the name `name`. A name that is only proposed for the first task selects that one.
+    fn find_task(&self, name: &str) -> StoreResult<Option<TaskId>> {
+        for task in self.list_task_ids()?.into_iter().rev() {
+            if task == TaskId::from_name(name) || self.select_task(task).get_task_name()? == name {
+                return Ok(Some(task));
+            }
+        }
+        Ok(PROPOSED_TASKS.get_record(&self.select_task(TaskId::FIRST), &name.into())?.map(|_| TaskId::FIRST))
+    }
+
+    /// Returns the ID as text if a recovery has lost the name, or if the first task has no revision yet.
+    fn get_task_name(&self) -> StoreResult<String> {
+        if let Some(name) = TASK_NAME.get_record(self, &())? {
+            return Ok(name);
+        }
+        Ok(self.get_active_task()?.map_or_else(|| self.get_task_id().to_string(), |revision| revision.name))
+    }
+
+    fn get_site_task(&self, site: &SiteId) -> StoreResult<TaskId> {
+        Ok(SITE_TASKS.get_record(self, site)?.unwrap_or(TaskId::FIRST))
+    }
+
+    /// Lists the live merge states of all tasks.
+    fn list_merge_states(&self) -> StoreResult<Vec<Hash>> {
+        Ok(self.list_blobs(BlobKind::MergeState, None, usize::MAX)?.into_iter().map(|blob| blob.hash).collect())
+    }
+
     fn get_task_revision(&self, bundle: Hash) -> StoreResult<Option<TaskRevision>> {
         TASK_REVISIONS.get_record(self, &bundle)
     }

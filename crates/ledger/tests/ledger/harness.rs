@@ -48,6 +48,7 @@ pub struct Harness<S = MemoryStore> {
     pub store: S,
     pub now_ms: u64,
     pub check_id: &'static str,
+    pub apply: fn(&mut S, Command) -> StoreResult<Response>,
 }
 
 impl Harness {
@@ -73,14 +74,24 @@ impl Harness {
 
 impl<S: Store> Harness<S> {
     pub fn with_store(store: S, site_count: usize) -> Self {
-        let mut ledger = Self { store, now_ms: 1_800_000_000_000, check_id: CHECK_ID };
+        let mut ledger = Self { store, now_ms: 1_800_000_000_000, check_id: CHECK_ID, apply: apply_command };
         ledger.apply_valid(create_voters(&[1, 2, 3]));
         ledger.apply_valid(Command::RegisterSites { sites: (0..site_count).map(get_site_id).collect() });
         ledger
     }
 
+    /// Returns a harness for the further task `name` of the same ledger.
+    pub fn select_task(&mut self, name: &str) -> Harness<TaskView<&mut S>> {
+        Harness {
+            store: TaskView { store: &mut self.store, task: TaskId::from_name(name) },
+            now_ms: self.now_ms,
+            check_id: self.check_id,
+            apply: |view, command| apply_command(view.store, command.with_task(view.task)),
+        }
+    }
+
     pub fn apply_command(&mut self, command: Command) -> Result<Response, CommandError> {
-        let response = apply_command(&mut self.store, command).unwrap();
+        let response = (self.apply)(&mut self.store, command).unwrap();
         decode_value::<Response>(&encode_value(&response)).unwrap().into_result()
     }
 

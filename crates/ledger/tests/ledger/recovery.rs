@@ -1,6 +1,7 @@
 //! The chain of decisions, and recovery from it. The node's verification of signatures is tested with real processes.
 
 mod earlier_releases;
+mod further_tasks;
 mod scenarios;
 
 use pessimist_ledger::*;
