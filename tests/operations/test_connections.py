@@ -26,7 +26,6 @@ def test_connections_leave_descriptors_for_files(cluster):
     cluster.wait_for_nodes(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node closes no idle connection for a new one")
 def test_idle_connections_make_room_for_a_new_client(cluster):
     cluster.command_prefix = ["prlimit", f"--nofile={DESCRIPTOR_LIMIT}"]
     cluster.restart_node("a")

@@ -2,11 +2,15 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use pessimist_ledger::{CommandError, StoreError};
 use pessimist_protocol::wire::{ApiError, ErrorCode};
 
 use crate::blob::BlobError;
+
+/// The request has already waited in a queue, whose timeout bounds the rate of its repetitions.
+const BUSY_RETRY_SECONDS: u16 = 2;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -44,7 +48,8 @@ impl IntoResponse for Error {
             tracing::error!(error = %self, "request failed");
         }
         let status = StatusCode::from_u16(self.get_code().get_http_status()).expect("every code has a valid status");
-        (status, Json(self.0)).into_response()
+        let retry_time = (self.get_code() == ErrorCode::Busy).then_some([(RETRY_AFTER, BUSY_RETRY_SECONDS)]);
+        (status, retry_time, Json(self.0)).into_response()
     }
 }
 
@@ -53,9 +58,10 @@ impl From<BlobError> for Error {
         let code = match error {
             BlobError::NotFound(_) => ErrorCode::NotFound,
             BlobError::TooLong { .. } => ErrorCode::TooLarge,
-            BlobError::HashMismatch { .. } | BlobError::Incomplete { .. } | BlobError::WrongOffset { .. } => {
-                ErrorCode::TransferFailed
-            }
+            BlobError::HashMismatch { .. }
+            | BlobError::Incomplete { .. }
+            | BlobError::WrongOffset { .. }
+            | BlobError::TruncatedSegment => ErrorCode::TransferFailed,
             BlobError::DiskFull => ErrorCode::DiskFull,
             BlobError::Io(_) => ErrorCode::Internal,
         };

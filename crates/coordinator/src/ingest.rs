@@ -1,12 +1,16 @@
 //! The path of an upload: receive, validate, copy to f+1 nodes, commit, and only then acknowledge.
+//!
+//! Concurrent uploads share their copies' requests and files, and their Raft entry.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::Body;
+use bytes::Bytes;
 use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
-    Blob, Command, CommandError, Queries, Rejection, RejectionReason, RunStatus, SiteId, Upload, UploadHeader,
+    Blob, Command, CommandError, NodeId, Queries, ReceivedUpload, Rejection, RejectionReason, RunStatus, SiteId,
+    Upload, UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
@@ -15,15 +19,33 @@ use pessimist_protocol::wire::{ErrorCode, LEARNER_VERSION_KEY, UploadQuery, deco
 use pessimist_round::create_rejection;
 
 use crate::api::find_authorized_site;
-use crate::blob::BlobKey;
+use crate::batcher::Batcher;
+use crate::blob::{BlobKey, SegmentUploads};
 use crate::error::{Error, Result};
+use crate::peers::BlobCopy;
 use crate::run_context::RunContext;
 use crate::state::{Coordinator, propose_for};
+
+/// 3.5 MB of the default size.
+const MAX_COPY_BATCH_COUNT: usize = 64;
+const MAX_COMMIT_BATCH_COUNT: usize = 256;
+
+pub struct IngestBatchers {
+    /// Keyed by the round. The reply is the holders.
+    copies: Batcher<u64, (BlobKey, Bytes), Vec<NodeId>>,
+    commits: Batcher<(), ReceivedUpload, ()>,
+}
+
+impl Default for IngestBatchers {
+    fn default() -> Self {
+        Self { copies: Batcher::new(MAX_COPY_BATCH_COUNT), commits: Batcher::new(MAX_COMMIT_BATCH_COUNT) }
+    }
+}
 
 impl Coordinator {
     /// Takes an upload from the site that holds `certificate`. The caller has passed a read barrier.
     pub async fn ingest_upload(
-        &self,
+        self: &Arc<Self>,
         certificate: &CertificateInfo,
         site: SiteId,
         round: u64,
@@ -65,24 +87,49 @@ impl Coordinator {
         let bytes = loaded.bytes.clone();
         let run = self.read_ledger(|ledger| ledger.get_run(round_record.run))?;
         let is_cancelled = run.is_some_and(|run| run.status == RunStatus::Cancelled);
-        let (header, defect) =
-            run_blocking(move || inspect_upload(&bytes, expected_header, &context, is_cancelled)).await?;
+        let inspect_bytes = move || inspect_upload(&bytes, expected_header, &context, is_cancelled);
+        // A small upload takes less time than the switch to a blocking thread.
+        let (header, defect) = if staged.is_in_memory() { inspect_bytes() } else { run_blocking(inspect_bytes).await }?;
         let start = self.metrics.record_upload_stage("validate", start);
 
         // The ledger rejects every upload for a settled round, so those bytes need no copies.
-        let blob = if defect.is_some() || self.read_ledger(|ledger| ledger.is_round_settled(round))? {
-            Blob { hash, size_bytes, holders: Vec::new() }
+        let holders = if defect.is_some() || self.read_ledger(|ledger| ledger.is_round_settled(round))? {
+            Vec::new()
+        } else if staged.is_in_memory() {
+            let coordinator = self.clone();
+            let copy_batch = move |_, uploads| coordinator.clone().copy_uploads(uploads);
+            self.ingest_batchers.copies.submit_item(round, (key, loaded.bytes.clone()), copy_batch).await?
         } else {
-            self.store_copies(key, loaded.bytes.clone(), staged.persist_blob()).await?
+            self.store_copies(&BlobCopy::from_blob(key, loaded.bytes.clone()), staged.persist_blob()).await?
         };
         drop(loaded);
         let start = self.metrics.record_upload_stage("replicate", start);
 
         // A slow transfer can outlast the replacement of the site's key.
         find_authorized_site(self, certificate)?;
-        let upload = propose_for!(Upload, self, Command::RecordUpload { header, blob, defect, now_ms: get_now_ms() });
+        let (site, coordinator) = (header.site.clone(), self.clone());
+        let upload = ReceivedUpload { header, blob: Blob { hash, size_bytes, holders }, defect };
+        let commit_batch = move |(), uploads| coordinator.clone().commit_uploads(uploads);
+        self.ingest_batchers.commits.submit_item((), upload, commit_batch).await?;
         self.metrics.record_upload_stage("commit", start);
-        Ok(upload)
+        let upload = self.read_ledger(|ledger| ledger.get_upload(&site, round))?;
+        let upload = upload.filter(|upload| upload.receipt.hash == hash);
+        upload.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the node's ledger was replaced during the upload"))
+    }
+
+    async fn copy_uploads(self: Arc<Self>, uploads: SegmentUploads) -> Result<Vec<Result<Vec<NodeId>>>> {
+        let (copy, upload_count) = (BlobCopy::from_uploads(&uploads), uploads.len());
+        Ok(vec![Ok(self.store_copies(&copy, self.blobs.append_to_segment(uploads)).await?); upload_count])
+    }
+
+    async fn commit_uploads(self: Arc<Self>, uploads: Vec<ReceivedUpload>) -> Result<Vec<Result<()>>> {
+        let mut replies = vec![Ok(()); uploads.len()];
+        for (index, error) in
+            propose_for!(RefusedUploads, self, Command::RecordUploads { uploads, now_ms: get_now_ms() })
+        {
+            replies[index] = Err(error.into());
+        }
+        Ok(replies)
     }
 }
 
@@ -95,9 +142,12 @@ fn inspect_upload(
     context: &Arc<RunContext>,
     is_run_cancelled: bool,
 ) -> Result<(UploadHeader, Option<Rejection>)> {
-    let tensors = TensorMap::from_bytes(bytes).map_err(|error| error.to_string());
-    let learner_version = tensors.as_ref().ok().and_then(|tensors| tensors.metadata.get(LEARNER_VERSION_KEY).cloned());
-    let header = match tensors.and_then(|tensors| decode_upload_header(&tensors.metadata)) {
+    let validation = validate_upload(bytes, &context.layout);
+    let parse_metadata =
+        |_| TensorMap::from_bytes(bytes).map(|tensors| tensors.metadata).map_err(|error| error.to_string());
+    let metadata = validation.as_ref().cloned().or_else(parse_metadata);
+    let learner_version = metadata.as_ref().ok().and_then(|metadata| metadata.get(LEARNER_VERSION_KEY).cloned());
+    let header = match metadata.and_then(|metadata| decode_upload_header(&metadata)) {
         Ok(header) => header,
         Err(cause) => {
             return Ok((expected, Some(Rejection { reason: RejectionReason::Malformed, detail: Some(cause) })));
@@ -121,7 +171,7 @@ fn inspect_upload(
     } else if header.task_hash == expected.task_hash {
         // An upgrade cancels the run, whose sites may have been given another layout than this build's.
         let is_layout_known = learner_version.is_some() || !is_run_cancelled;
-        let defect = validate_upload(bytes, &context.layout).err().map(|error| create_rejection(&error));
+        let defect = validation.err().map(|error| create_rejection(&error));
         defect.filter(|defect| is_layout_known || defect.reason != RejectionReason::Malformed)
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);

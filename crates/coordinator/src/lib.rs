@@ -11,6 +11,7 @@
 mod allocator;
 mod api;
 mod backup;
+mod batcher;
 mod blob;
 mod cache;
 mod config;

@@ -18,6 +18,7 @@ use crate::blob::{BlobStore, BufferPool, PartialUploads};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeats;
+use crate::ingest::IngestBatchers;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::run_context::{Reference, RunContext};
@@ -38,6 +39,7 @@ pub struct Coordinator {
     pub blobs: BlobStore,
     pub partial_uploads: PartialUploads,
     pub ingest_buffers: BufferPool,
+    pub ingest_batchers: IngestBatchers,
     pub read_buffers: BufferPool,
     pub version_blobs: RecentCache<Hash, Bytes>,
     /// The models that were served since the last repair pass, which verifies their files.
@@ -101,6 +103,7 @@ impl Coordinator {
             blobs,
             partial_uploads: PartialUploads::default(),
             ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
+            ingest_batchers: IngestBatchers::default(),
             read_buffers: BufferPool::new(READ_BUDGET_BYTES),
             version_blobs: RecentCache::new(6),
             served_models: Mutex::default(),

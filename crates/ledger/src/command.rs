@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
-    RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
+ReceivedUpload,    RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
     RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus,
     TaskCommand, TaskId, Upload, UploadHeader, Version,
 };
@@ -225,6 +225,11 @@ pub enum Command {
         task: TaskId,
         command: Box<Command>,
     },
+    /// Applies each like `RecordUpload`. The refusal of one does not affect the others. Returns `RefusedUploads`.
+    RecordUploads {
+        uploads: Vec<ReceivedUpload>,
+        now_ms: u64,
+    },
 }
 
 impl Command {
@@ -392,6 +397,8 @@ pub enum Response {
     Error(CommandError),
     /// An `OperatorRequest` about a node may be carried out while this is its subject's sequence number.
     Accepted(u64),
+    /// By index in the batch. The other uploads have their records in the ledger.
+    RefusedUploads(Vec<(usize, CommandError)>),
 }
 
 impl Response {

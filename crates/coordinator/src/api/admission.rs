@@ -7,23 +7,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
 
 /// Below the 18 s of silence after which a site abandons a request.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each upload in progress holds a staging file and its write buffer.
-const MAX_UPLOAD_COUNT: usize = 1024;
+/// A large upload in progress holds a staging file and its write buffer, and counts as `MAX_SEGMENT_UPLOAD_BYTES`. A
+/// small one holds only its bytes, so more sites can send over slow links at once.
+const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
+const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
 const REPLY_BUDGET_BYTES: u32 = 32 << 20;
 
 pub struct Admission {
-    upload_slots: Arc<Semaphore>,
-    /// Each open connection holds a clone.
-    connection_token: Arc<()>,
-    descriptor_limit: u64,
+    upload_bytes: Arc<Semaphore>,
     pub site_reads: ReadQueue,
     /// Operators do not wait behind the fleet.
     pub operator_reads: ReadQueue,
@@ -34,30 +33,14 @@ impl Default for Admission {
         // The other cores remain for the rounds.
         let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
         let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
-        let (upload_slots, connection_token) = (Semaphore::new(MAX_UPLOAD_COUNT).into(), Arc::default());
-        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Self { upload_slots, connection_token, descriptor_limit, site_reads, operator_reads }
+        Self { upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(), site_reads, operator_reads }
     }
 }
 
 impl Admission {
-    /// Counts a connection until the result is dropped.
-    pub fn count_connection(&self) -> impl Send + use<> {
-        self.connection_token.clone()
-    }
-
-    /// The remaining descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
-    pub fn get_connection_descriptor_limit(&self) -> u64 {
-        self.descriptor_limit - self.descriptor_limit / 20
-    }
-
-    /// Tells whether idle connections must close, so that the sites' polls still get descriptors.
-    pub fn are_descriptors_scarce(&self) -> bool {
-        Arc::strong_count(&self.connection_token) as u64 > self.descriptor_limit / 3 * 2
-    }
-
-    pub async fn admit_upload(&self) -> Result<OwnedSemaphorePermit> {
-        wait_in_queue(acquire_permits(&self.upload_slots, 1)).await
+    pub async fn admit_upload(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
+        let permit_count = size_bytes.clamp(MIN_UPLOAD_BYTES, MAX_SEGMENT_UPLOAD_BYTES) as u32;
+        wait_in_queue(acquire_permits(&self.upload_bytes, permit_count)).await
     }
 }
 
@@ -118,21 +101,15 @@ mod tests {
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap(), vec![1]);
     }
 
-    #[test]
-    fn descriptors_are_scarce_while_connections_use_two_thirds_of_the_limit() {
-        let admission = Admission { descriptor_limit: 30, ..Admission::default() };
-        let mut connections = Vec::from_iter((0..20).map(|_| admission.count_connection()));
-        assert!(admission.are_descriptors_scarce());
-        connections.pop();
-        assert!(!admission.are_descriptors_scarce());
-    }
-
     #[tokio::test(start_paused = true)]
     async fn upload_beyond_the_limit_waits_for_a_slot() {
-        let admission = Admission::default();
-        let mut slots = futures::future::join_all((0..MAX_UPLOAD_COUNT).map(|_| admission.admit_upload())).await;
-        assert_eq!(admission.admit_upload().await.unwrap_err().get_code(), ErrorCode::Busy);
-        let (slot, ()) = tokio::join!(admission.admit_upload(), async { drop(slots.pop()) });
-        assert!(slot.is_ok());
+        for (size_bytes, upload_count) in [(20 << 20, 1024), (64 << 10, 4096)] {
+            let admission = Admission::default();
+            let admit_upload = || admission.admit_upload(size_bytes);
+            let mut slots = futures::future::try_join_all((0..upload_count).map(|_| admit_upload())).await.unwrap();
+            assert_eq!(admit_upload().await.unwrap_err().get_code(), ErrorCode::Busy);
+            let (slot, ()) = tokio::join!(admit_upload(), async { drop(slots.pop()) });
+            assert!(slot.is_ok());
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! Serves HTTP connections, and closes those of clients that stop sending. `axum::serve` has no such timeouts.
 
 use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -8,16 +10,19 @@ use axum::extract::ConnectInfo;
 use axum::serve::Listener;
 use futures::FutureExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::tls::TlsListener;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_http::add_extension::AddExtension;
 use tower_http::timeout::RequestBodyTimeout;
 
 use super::ApiRouter;
 use super::connection_limits::ConnectionLimits;
+use super::idle_connections::{IdleConnections, IdleState};
 
 /// From the last response to the end of the next request's headers. Clients drop idle connections sooner, after 90 s.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,18 +35,24 @@ const BUFFER_BUDGET_BYTES: usize = 16 << 20;
 const MIN_BUFFER_BYTES: usize = 8 << 10;
 
 pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
-    let mut listener = listener.with_descriptor_limit(coordinator.admission.get_connection_descriptor_limit());
+    // The last 5% of the descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 20 * 19;
+    let idle_connections = IdleConnections::default();
+    let closable_connections = idle_connections.clone();
+    let mut listener =
+        listener.with_descriptor_limit(descriptor_limit, move || closable_connections.close_oldest_connection());
     let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;
         let sharing_count = if peer.certificate.identity.role == Role::Site { limits.count_keys() } else { 1 };
         let buffer_bytes =
             (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        let token = coordinator.admission.count_connection();
-        let connection = serve_connection(stream, router.clone(), peer.clone(), buffer_bytes);
+        // A copy that raced with the closing of its connection would get its node penalized.
+        let idle_state = (peer.certificate.identity.role != Role::Node).then(|| idle_connections.add_connection());
+        let connection = serve_connection(stream, router.clone(), peer.clone(), buffer_bytes, idle_state);
         // The connection is served only after the key's oldest one is aborted, so that no excess one is answered.
         let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
-        let task = tokio::spawn(start_receiver.then(|_| connection).inspect(move |_| drop(token)));
+        let task = tokio::spawn(start_receiver.then(|_| connection));
         limits.add_connection(&coordinator, &peer, task.abort_handle());
         drop(start_sender);
     }
@@ -52,14 +63,29 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     router: Router,
     peer: Peer,
     buffer_bytes: usize,
+    idle_state: Option<IdleState>,
 ) -> hyper::Result<()> {
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
-    http1::Builder::new()
+    let (service, idle_state) = (TowerToHyperService::new(service), idle_state.map(Arc::new));
+    let serve_request = |request| {
+        let idle_state = idle_state.clone().inspect(|state| state.set_idle(false));
+        service.call(request).inspect(move |_| idle_state.into_iter().for_each(|state| state.set_idle(true)))
+    };
+    let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .max_buf_size(buffer_bytes)
         .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service))
-        .await
+        .serve_connection(TokioIo::new(stream), service_fn(serve_request));
+    let mut connection = pin!(connection);
+    if let Some(state) = &idle_state {
+        tokio::select! {
+            biased;
+            result = &mut connection => return result,
+            // A response that is still being sent is completed first.
+            () = state.wait_for_close_signal() => connection.as_mut().graceful_shutdown(),
+        }
+    }
+    connection.await
 }
 
 #[cfg(test)]
@@ -82,7 +108,7 @@ mod tests {
         ] {
             let (mut client, server) = tokio::io::duplex(1024);
             let router = Router::new().route("/", post(async |_: String| sleep(HANDLER_DURATION).await));
-            tokio::spawn(serve_connection(server, router, (), MIN_BUFFER_BYTES));
+            tokio::spawn(serve_connection(server, router, (), MIN_BUFFER_BYTES, None));
             let (start, mut response) = (Instant::now(), String::new());
             client.write_all(request.as_bytes()).await.unwrap();
             timeout(2 * HANDLER_DURATION, client.read_to_string(&mut response)).await.unwrap().unwrap();

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Queries};
+use futures::TryStreamExt;
+use futures::future::join_all;
+use pessimist_ledger::{Hash, Queries, encode_value};
 use pessimist_protocol::wire::ErrorCode;
+use tokio_util::io::StreamReader;
 
 use super::CoordinatorState;
 use super::access::NodeCaller;
@@ -19,7 +20,7 @@ use crate::blob::BlobKey;
 use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
-use crate::scoring::ScoreRequest;
+use crate::scoring::{ScoreBatch, ScoreReply, ScoreRequest};
 use crate::state::Coordinator;
 
 pub fn create_routes() -> Router<Arc<Coordinator>> {
@@ -71,9 +72,14 @@ async fn store_copy(
         }));
     }
     let node_id = coordinator.get_node_id()?;
-    let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
-    writer.append_body(&mut body.into_data_stream(), std::future::pending()).await?;
-    writer.finish_writing().await?.persist_blob().await?;
+    let mut body = body.into_data_stream().map_err(std::io::Error::other);
+    if query.is_segment {
+        coordinator.blobs.receive_segment(key, StreamReader::new(body)).await?;
+    } else {
+        let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
+        writer.append_body(&mut body, std::future::pending()).await?;
+        writer.finish_writing().await?.persist_blob().await?;
+    }
     Ok(Json(CopyReply { node_id }))
 }
 
@@ -99,19 +105,19 @@ async fn offer_replaced_models(State(coordinator): CoordinatorState, _: NodeCall
     coordinator.offer_replaced_models().await
 }
 
-/// Answers 200 with the scores, or 202 with the reason why the upload cannot be merged.
 async fn compute_scores(
     State(coordinator): CoordinatorState,
     _: NodeCaller,
-    Json(request): Json<ScoreRequest>,
-) -> Result<Response> {
-    if coordinator.read_ledger(|ledger| ledger.get_round(request.key.round))?.is_none() {
+    Json(ScoreBatch { key, uploads }): Json<ScoreBatch>,
+) -> Result<Vec<u8>> {
+    if coordinator.read_ledger(|ledger| ledger.get_round(key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
-    Ok(match coordinator.compute_scores(&request).await? {
-        Ok(scores) => scores.into_response(),
-        Err(rejection) => (StatusCode::ACCEPTED, Json(rejection)).into_response(),
-    })
+    let round = coordinator.get_round_scores(&key).await?;
+    let compute_reply = async |request: &ScoreRequest| -> ScoreReply {
+        coordinator.compute_scores(&round, request).await.map_err(|error| error.to_string())
+    };
+    Ok(encode_value(&join_all(uploads.iter().map(compute_reply)).await))
 }
 
 async fn stage_initial_task(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Hash>> {

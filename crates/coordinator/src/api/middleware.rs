@@ -47,16 +47,7 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
             return refusal;
         }
     }
-    let is_upload = identity.role == Role::Site && parts.method == Method::PUT;
-    let upload_slot = if is_upload { Some(coordinator.admission.admit_upload().await) } else { None };
-    if let Some(Err(error)) = upload_slot {
-        return error.into_response();
-    }
     let mut response = next.run(Request::from_parts(parts, body)).await;
-    // A ping's connection stays open, since a site that leaves a paused node sends a series of pings and then uses it.
-    if is_upload && response.status().is_success() && coordinator.admission.are_descriptors_scarce() {
-        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
     // A refusal would starve a site that reaches only this node.
     if coordinator.slow_disk_cause.lock().is_some() {
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));

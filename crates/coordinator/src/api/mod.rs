@@ -8,6 +8,7 @@ mod changes;
 mod cluster;
 mod connection_limits;
 mod connections;
+mod idle_connections;
 mod internal;
 mod middleware;
 mod openapi;

@@ -52,9 +52,10 @@ async fn send_upload(
     caller.require_own_site(&site)?;
     // The wait precedes the test for a conflict, so a request that waited for another file of its round stores nothing.
     let request_slot = coordinator.partial_uploads.acquire_request_slot(&site).await;
+    let upload_slot = coordinator.admission.admit_upload(query.size_bytes).await?;
     // A separate task is not cancelled when the connection breaks, so it keeps a partial body and commits a whole one.
     let task = tokio::spawn(async move {
-        let _request_slot = request_slot;
+        let _slots = (request_slot, upload_slot);
         coordinator.ingest_upload(&caller.certificate, site, round, query, body).await
     });
     task.await?.map(Json)

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A small blob counts as this much, because it also occupies a thread or a connection to another node.
-/// The uploads that fit then fill the connections to two other nodes.
+/// A small buffer counts as this much, because it also occupies a thread or a connection to another node.
 const MIN_LEASE_BYTES: u64 = 1 << 20;
 
 /// Lends buffers up to a total size. Returned buffers are reused, since the page faults of a new 20 MB allocation cost
@@ -47,7 +46,7 @@ impl BufferPool {
     }
 
     async fn acquire_permit(&self, size_bytes: u64) -> OwnedSemaphorePermit {
-        let permit_count = size_bytes.max(MIN_LEASE_BYTES).min(self.budget_bytes.into()) as u32;
+        let permit_count = size_bytes.min(self.budget_bytes.into()) as u32;
         self.available_bytes.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed")
     }
 
@@ -58,7 +57,7 @@ impl BufferPool {
 
     /// Waits until `size_bytes` fit the budget. A size above the budget waits until no other buffer is in use.
     pub async fn acquire_buffer(&self, size_bytes: u64) -> BufferLease {
-        let permit = self.acquire_permit(size_bytes).await;
+        let permit = self.acquire_permit(size_bytes.max(MIN_LEASE_BYTES)).await;
         // Discarding a buffer of another size keeps idle and lent memory together near the budget.
         let is_suitable =
             |bytes: &Vec<u8>| (size_bytes..=size_bytes + size_bytes / 8).contains(&(bytes.capacity() as u64));

@@ -22,6 +22,7 @@ pub use buffers::{BufferPool, LoadedBlob};
 pub use disk::DiskFault;
 pub use partial::PartialUploads;
 use pessimist_ledger::Hash;
+pub use segments::{MAX_SEGMENT_UPLOAD_BYTES, SegmentUploads, encode_header};
 use serde::{Deserialize, Serialize};
 pub use store::BlobStore;
 pub use sweep::RoundUsage;
@@ -57,6 +58,8 @@ pub enum BlobError {
     Incomplete { offset: u64, size_bytes: u64 },
     #[error("the transfer cannot resume at offset {requested}, because this node has {available} bytes")]
     WrongOffset { requested: u64, available: u64 },
+    #[error("the body is not a complete segment of uploads")]
+    TruncatedSegment,
     #[error("the node's disk is full")]
     DiskFull,
     #[error("blob storage failed: {0}")]

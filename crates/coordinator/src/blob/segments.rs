@@ -3,6 +3,7 @@
 //! A segment is staged, fsynced and renamed like any blob, and never changes afterwards. So a crash or a failed fsync
 //! leaves no partial segment. It holds the number of uploads, then each one's hash and size, and then their contents.
 //! Numbers are 8 bytes, little-endian. The index is rebuilt from these headers at each start.
+//! A batch of copies travels between nodes in the same format.
 //! See journal/decisions/cluster/upload-segments.md.
 
 use std::collections::HashMap;
@@ -17,12 +18,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_ledger::Hash;
 use tempfile::NamedTempFile;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{BlobError, BlobKey, BlobStore};
 
 /// A larger upload has its own file, whose fsync costs little beside its bytes.
-pub(super) const MAX_SEGMENT_UPLOAD_BYTES: u64 = 256 << 10;
+pub const MAX_SEGMENT_UPLOAD_BYTES: u64 = 256 << 10;
 /// One segment is written while another one is fsynced. More writers would make the batches smaller.
 pub(super) const WRITER_COUNT: usize = 2;
 const EXTENSION: &str = "segment";
@@ -36,9 +38,11 @@ pub(super) struct Location {
     pub size_bytes: u64,
 }
 
-struct QueuedUpload {
-    key: BlobKey,
-    bytes: Bytes,
+/// At least one small upload. All belong to one round.
+pub type SegmentUploads = Vec<(BlobKey, Bytes)>;
+
+struct QueuedWrite {
+    uploads: SegmentUploads,
     reply: oneshot::Sender<Result<(), BlobError>>,
 }
 
@@ -53,7 +57,7 @@ struct RoundIndex {
 pub(super) struct Segments {
     /// Has only segments whose contents are durable.
     rounds: Mutex<HashMap<u64, RoundIndex>>,
-    queue: Mutex<Vec<QueuedUpload>>,
+    queue: Mutex<Vec<QueuedWrite>>,
     pub writer_slots: Arc<Semaphore>,
 }
 
@@ -125,21 +129,56 @@ fn read_header(path: &Path) -> io::Result<Vec<(Hash, u64)>> {
     (0..entry_count).map(read_entry).collect()
 }
 
+pub fn encode_header(uploads: &[(BlobKey, Bytes)]) -> Vec<u8> {
+    let mut header = (uploads.len() as u64).to_le_bytes().to_vec();
+    for (key, bytes) in uploads {
+        header.extend(key.hash.0.into_iter().chain((bytes.len() as u64).to_le_bytes()));
+    }
+    header
+}
+
 impl BlobStore {
-    /// Returns once `bytes`, which have the hash of the upload `key`, are durable in a segment.
-    pub(super) async fn append_to_segment(&self, key: BlobKey, bytes: Bytes) -> Result<(), BlobError> {
-        let (segments, (reply, mut receiver)) = (&self.0.segments, oneshot::channel());
+    /// Verifies and stores the uploads of a segment from another node. `first_key` is that of its first upload.
+    pub async fn receive_segment(&self, first_key: BlobKey, mut body: impl AsyncRead + Unpin) -> Result<(), BlobError> {
+        let (mut entries, mut uploads) = (Vec::new(), Vec::new());
+        let convert_error = |_| BlobError::TruncatedSegment;
+        for _ in 0..body.read_u64_le().await.map_err(convert_error)? {
+            let mut hash = Hash([0; _]);
+            body.read_exact(&mut hash.0).await.map_err(convert_error)?;
+            entries.push((hash, body.read_u64_le().await.map_err(convert_error)?));
+        }
+        for (expected, size_bytes) in entries {
+            if size_bytes > MAX_SEGMENT_UPLOAD_BYTES {
+                return Err(BlobError::TooLong { size_bytes: MAX_SEGMENT_UPLOAD_BYTES });
+            }
+            let mut bytes = Vec::with_capacity(size_bytes as usize);
+            (&mut body).take(size_bytes).read_to_end(&mut bytes).await.map_err(convert_error)?;
+            let actual = Hash::digest_bytes(&bytes);
+            if actual != expected {
+                return Err(BlobError::HashMismatch { expected, actual });
+            }
+            uploads.push((BlobKey { hash: actual, ..first_key }, bytes.into()));
+        }
+        if uploads.is_empty() || first_key.round.is_none() {
+            return Err(BlobError::TruncatedSegment);
+        }
+        self.append_to_segment(uploads).await
+    }
+
+    /// Returns once `uploads`, whose hashes the caller has verified, are durable in a segment.
+    pub async fn append_to_segment(&self, uploads: SegmentUploads) -> Result<(), BlobError> {
+        let (segments, (reply, mut receiver), key) = (&self.0.segments, oneshot::channel(), uploads[0].0);
         {
             let mut queue = segments.queue.lock();
             // While the disk hangs, other nodes take the copies, and the callers here are cancelled.
-            queue.retain(|upload| !upload.reply.is_closed());
-            queue.push(QueuedUpload { key, bytes, reply });
+            queue.retain(|write| !write.reply.is_closed());
+            queue.push(QueuedWrite { uploads, reply });
         }
         let result = tokio::select! {
             biased;
             result = &mut receiver => result,
             slot = segments.writer_slots.clone().acquire_owned() => {
-                let batch: Vec<_> = segments.queue.lock().extract_if(.., |upload| upload.key.round == key.round).collect();
+                let batch: Vec<_> = segments.queue.lock().extract_if(.., |write| write.uploads[0].0.round == key.round).collect();
                 if !batch.is_empty() {
                     // The task outlives this caller, since it also writes for others.
                     let store = self.clone();
@@ -156,11 +195,10 @@ impl BlobStore {
         result.map_err(io::Error::other)?
     }
 
-    async fn commit_batch(&self, batch: Vec<QueuedUpload>) {
-        let (uploads, replies): (Vec<_>, Vec<_>) =
-            batch.into_iter().map(|upload| ((upload.key, upload.bytes), upload.reply)).unzip();
+    async fn commit_batch(&self, batch: Vec<QueuedWrite>) {
+        let (uploads, replies): (Vec<_>, Vec<_>) = batch.into_iter().map(|write| (write.uploads, write.reply)).unzip();
         let store = self.clone();
-        let result = self.run_file_operation(move || store.write_segment(&uploads)).await;
+        let result = self.run_file_operation(move || store.write_segment(&uploads.concat())).await;
         for reply in replies {
             let own_result = result.as_ref().copied().map_err(|error| match error {
                 BlobError::Io(cause) => BlobError::Io(io::Error::new(cause.kind(), cause.to_string())),
@@ -174,14 +212,10 @@ impl BlobStore {
     fn write_segment(&self, uploads: &[(BlobKey, Bytes)]) -> Result<(), BlobError> {
         let (first_key, _) = uploads[0];
         let entries: Vec<_> = uploads.iter().map(|(key, bytes)| (key.hash, bytes.len() as u64)).collect();
-        let mut header = (entries.len() as u64).to_le_bytes().to_vec();
-        for (hash, size_bytes) in &entries {
-            header.extend(hash.0.into_iter().chain(size_bytes.to_le_bytes()));
-        }
         let size_bytes = entries.iter().map(|(_, size_bytes)| size_bytes).sum();
         self.reserve_space(first_key, size_bytes)?;
         let result = NamedTempFile::new_in(&self.0.staging_directory).and_then(|mut file| {
-            file.write_all(&header)?;
+            file.write_all(&encode_header(uploads))?;
             uploads.iter().try_for_each(|(_, bytes)| file.write_all(bytes)).map(|()| file)
         });
         self.0.unwritten_bytes.fetch_sub(size_bytes, Ordering::Release);
@@ -190,6 +224,18 @@ impl BlobStore {
         self.install_file(first_key, result?, &path)?;
         self.0.segments.add_segment(first_key.round.expect("the key is an upload's"), path, &entries);
         Ok(())
+    }
+
+    pub fn has_segment_location(&self, key: BlobKey) -> bool {
+        !self.0.segments.list_locations(key).is_empty()
+    }
+
+    /// Returns the upload `key` if a segment has a valid copy. It blocks.
+    pub fn read_from_segment(&self, key: BlobKey) -> Option<Vec<u8>> {
+        self.0.segments.list_locations(key).iter().find_map(|location| {
+            let mut bytes = vec![0; location.size_bytes as usize];
+            self.read_location(key, location, &mut bytes).ok().map(|()| bytes)
+        })
     }
 
     /// Fills `buffer` with the upload `key`. A corrupt location is forgotten, so that repair sees it as missing.

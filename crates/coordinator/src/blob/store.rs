@@ -215,7 +215,7 @@ impl BlobStore {
 
     /// Succeeds if this node has a valid, durable copy, which the sweep then leaves alone.
     pub async fn confirm_copy(&self, key: BlobKey) -> Result<(), BlobError> {
-        let has_location = !self.0.segments.list_locations(key).is_empty();
+        let has_location = self.has_segment_location(key);
         if has_location {
             self.read_blob(key, &self.0.confirmation_buffers).await?;
         }

@@ -185,6 +185,11 @@ impl Drop for BlobWriter {
 }
 
 impl StagedBlob {
+    /// Tells whether the blob is a small upload that can share a segment.
+    pub fn is_in_memory(&self) -> bool {
+        matches!(self.content, StagedContent::Memory(_))
+    }
+
     /// Reads the content back, normally from the page cache.
     pub async fn read_bytes(&self, pool: &BufferPool) -> Result<LoadedBlob, BlobError> {
         let file = match &self.content {
@@ -206,7 +211,7 @@ impl StagedBlob {
         let (store, key) = (self.store.clone(), self.key);
         let file = match self.content {
             StagedContent::File(file) => file,
-            StagedContent::Memory(bytes) => return store.append_to_segment(key, bytes).await,
+            StagedContent::Memory(bytes) => return store.append_to_segment(vec![(key, bytes)]).await,
         };
         let _slot = store.0.sync_slots.acquire().await;
         store.run_file_operation(move || self.store.install_file(key, file, &self.store.get_path(key))).await

@@ -4,24 +4,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use pessimist_ledger::{Hash, NodeId};
+use pessimist_ledger::{Hash, NodeId, decode_value};
 use pessimist_protocol::wire::{ApiError, ErrorCode, NodeHealth};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Method, RequestBuilder, StatusCode};
+use reqwest::{Body, Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{ClockReading, Peer, Progress};
-use crate::blob::BlobKey;
+use crate::blob::{BlobKey, SegmentUploads, encode_header};
 use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
-use crate::scoring::{ScoreOutcome, ScoreRequest};
+use crate::scoring::{ScoreBatch, ScoreOutcome, ScoreReply};
 
 /// Hedging bypasses a slow node much sooner. These timeouts only end a request that has no alternative.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const WORK_TIMEOUT: Duration = Duration::from_secs(600);
-/// A copy takes one permit for each byte, up to `MAX_PERMITS_PER_COPY`: 8 large uploads, or 26 of the default size.
+/// A copy takes one permit for each byte of its largest upload, up to `MAX_PERMITS_PER_COPY`: 8 large uploads, or 38
+/// batches of the default size.
 pub(super) const COPY_PERMIT_COUNT: usize = 2 << 20;
 const MAX_PERMITS_PER_COPY: usize = 256 << 10;
 /// The unit in which a copy shows progress.
@@ -52,6 +53,32 @@ pub struct CopyQuery {
     pub size_bytes: u64,
     /// The name of another node that is to store the copy.
     pub relay_to: Option<String>,
+    #[serde(default)]
+    pub is_segment: bool,
+}
+
+/// What one request copies: a blob, or a segment of small uploads under the key of the first.
+#[derive(Clone)]
+pub struct BlobCopy {
+    pub key: BlobKey,
+    parts: Vec<Bytes>,
+    is_segment: bool,
+}
+
+impl BlobCopy {
+    pub fn from_blob(key: BlobKey, bytes: Bytes) -> Self {
+        Self { key, parts: vec![bytes], is_segment: false }
+    }
+
+    pub fn from_uploads(uploads: &SegmentUploads) -> Self {
+        let parts =
+            std::iter::once(encode_header(uploads).into()).chain(uploads.iter().map(|(_, bytes)| bytes.clone()));
+        Self { key: uploads[0].0, parts: parts.collect(), is_segment: true }
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.len() as u64).sum()
+    }
 }
 
 /// Confirms a durable copy.
@@ -66,17 +93,21 @@ impl Peer {
     }
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.
-    pub async fn send_copy(&self, key: BlobKey, bytes: Bytes, relay_to: Option<String>) -> Result<NodeId> {
+    pub async fn send_copy(&self, copy: &BlobCopy, relay_to: Option<String>) -> Result<NodeId> {
+        let BlobCopy { key, parts, is_segment } = copy.clone();
         // A round's publication must not wait behind the next round's uploads.
         let _permits = if key.round.is_some() {
-            let permits = self.copy_permits.acquire_many(bytes.len().min(MAX_PERMITS_PER_COPY) as u32);
+            let largest_bytes = parts.iter().map(Bytes::len).max().unwrap_or(0);
+            let permits = self.copy_permits.acquire_many(largest_bytes.min(MAX_PERMITS_PER_COPY) as u32);
             self.run_until_idle(&self.copy_progress, permits.map(|permits| Ok(permits.ok()))).await?
         } else {
             None
         };
-        let query = CopyQuery { size_bytes: bytes.len() as u64, relay_to };
-        let starts = (0..bytes.len()).step_by(CHUNK_BYTES);
-        let chunks = starts.map(move |start| Ok(bytes.slice(start..bytes.len().min(start + CHUNK_BYTES))));
+        let query = CopyQuery { size_bytes: copy.count_bytes(), relay_to, is_segment };
+        let chunks = parts.into_iter().flat_map(|part| {
+            let starts = (0..part.len()).step_by(CHUNK_BYTES);
+            starts.map(move |start| Ok(part.slice(start..part.len().min(start + CHUNK_BYTES))))
+        });
         self.stream_copy(key, query, futures::stream::iter(chunks)).await
     }
 
@@ -108,7 +139,7 @@ impl Peer {
     /// Returns the node's copy, which the caller must check against the hash.
     pub async fn download_blob(&self, key: BlobKey) -> Result<Bytes> {
         let (request, progress) = (self.build_untimed_request(Method::GET, "blob").query(&key), Progress::default());
-        Ok(self.run_until_idle(&progress, self.fetch_with_progress(request, &progress)).await?.1)
+        self.run_until_idle(&progress, self.fetch_with_progress(request, &progress)).await
     }
 
     /// Makes the node verify and repair its version blobs, and returns those that it could not get.
@@ -133,11 +164,13 @@ impl Peer {
         }
     }
 
-    pub async fn request_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        match self.fetch_response(self.build_request(Method::POST, "scores", WORK_TIMEOUT).json(request)).await? {
-            (StatusCode::OK, scores) => Ok(Ok(scores)),
-            (_, rejection) => self.parse_json(&rejection).map(Err),
-        }
+    /// Returns one result for each of `batch.uploads`.
+    pub async fn request_scores(&self, batch: &ScoreBatch) -> Result<Vec<Result<ScoreOutcome>>> {
+        let body = self.fetch_response(self.build_request(Method::POST, "scores", WORK_TIMEOUT).json(batch)).await?;
+        let replies: Vec<ScoreReply> =
+            decode_value(&body).map_err(|error| self.create_error(ErrorCode::Unavailable, error))?;
+        let convert_reply = |reply: ScoreReply| reply.map_err(|cause| self.create_error(ErrorCode::Unavailable, cause));
+        Ok(replies.into_iter().map(convert_reply).collect())
     }
 
     /// Makes the node serve its `initial_task` as a version blob, and returns the hash.
@@ -189,11 +222,11 @@ impl Peer {
         self.create_error(ErrorCode::Unavailable, format!("no progress for {} s", TRANSFER_IDLE_TIMEOUT.as_secs()))
     }
 
-    async fn fetch_response(&self, request: RequestBuilder) -> Result<(StatusCode, Bytes)> {
+    async fn fetch_response(&self, request: RequestBuilder) -> Result<Bytes> {
         self.fetch_with_progress(request, &Progress::default()).await
     }
 
-    async fn fetch_with_progress(&self, request: RequestBuilder, progress: &Progress) -> Result<(StatusCode, Bytes)> {
+    async fn fetch_with_progress(&self, request: RequestBuilder, progress: &Progress) -> Result<Bytes> {
         let exchange = async {
             let response = request.send().await?;
             let status = response.status();
@@ -204,14 +237,14 @@ impl Peer {
             .await
             .map_err(|error| self.create_error(ErrorCode::Unavailable, anyhow::Error::new(error).root_cause()))?;
         if status.is_success() {
-            return Ok((status, body));
+            return Ok(body);
         }
         let error: ApiError = self.parse_json(&body)?;
         Err(self.create_error(error.code, error.message))
     }
 
     async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        self.parse_json(&self.fetch_response(request).await?.1)
+        self.parse_json(&self.fetch_response(request).await?)
     }
 
     fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T> {

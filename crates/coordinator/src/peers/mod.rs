@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-pub use calls::{CopyQuery, CopyReply, PingQuery, PingReply};
+pub use calls::{BlobCopy, CopyQuery, CopyReply, PingQuery, PingReply};
 pub use clock::{CLOCK_TOLERANCE_MS, ClockReading, maintain_cluster_time};
 pub use health::{Health, collect_successes};
 pub use monitor::monitor_peers;
@@ -31,8 +31,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(8);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Requests beyond a peer's thread count, which keep its threads busy during a round trip.
 const SPARE_SCORING_SLOT_COUNT: usize = 2;
-/// A small upload is scored in less than a round trip, so this many of them share a slot.
-pub const PERMITS_PER_SCORING_SLOT: usize = 4;
+/// A small upload is scored in less than a round trip, so up to this many of them share a slot.
+pub const PERMITS_PER_SCORING_SLOT: usize = 64;
 
 /// Every node that this one has heard of, itself included.
 pub struct Peers {
@@ -63,6 +63,12 @@ pub struct AnsweredPing {
     pub health: NodeHealth,
     pub clock: Option<ClockReading>,
     pub reachable_names: Vec<String>,
+}
+
+impl PartialEq for Peer {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, &self.address) == (&other.name, &other.address)
+    }
 }
 
 impl Peer {

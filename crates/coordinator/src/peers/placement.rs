@@ -14,7 +14,7 @@ use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_requir
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{BLOB_FETCH_FAILURE, ErrorCode};
 
-use super::{Peer, collect_successes};
+use super::{BlobCopy, Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
@@ -81,27 +81,25 @@ impl Coordinator {
         peer.name == self.config.name
     }
 
-    /// Makes `bytes` durable on f+1 voters. This node gets a copy if `write_own_copy` succeeds.
+    /// Makes `copy` durable on f+1 voters, and returns the holders. This node is one if `write_own_copy` succeeds.
     pub async fn store_copies(
         &self,
-        key: BlobKey,
-        bytes: Bytes,
+        copy: &BlobCopy,
         write_own_copy: impl Future<Output = Result<(), BlobError>>,
-    ) -> Result<Blob> {
+    ) -> Result<Vec<NodeId>> {
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
-        let (own_id, size_bytes) = (self.get_node_id()?, bytes.len() as u64);
+        let (own_id, key, size_bytes) = (self.get_node_id()?, copy.key, copy.count_bytes());
         nodes.retain(|node| node.role == NodeRole::Voter || node.id == own_id);
         // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f voters.
         let has_extra_copy = nodes.iter().any(|node| node.role != NodeRole::Voter);
         let required_count = count_required_copies(&nodes) + usize::from(has_extra_copy);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 
-        let (nodes, bytes) = (&nodes, &bytes);
+        let nodes = &nodes;
         let store_copy = move |peer: Arc<Peer>| async move {
             let own_copy = write_own_copy.lock().take_if(|_| self.is_own_peer(&peer));
-            let copy =
-                own_copy.map_or_else(|| Either::Right(self.deliver_copy(&peer, key, bytes.clone())), Either::Left);
-            let node_id = copy.await.inspect_err(|_| peer.health.add_penalty())?;
+            let transfer = own_copy.map_or_else(|| Either::Right(self.deliver_copy(&peer, copy)), Either::Left);
+            let node_id = transfer.await.inspect_err(|_| peer.health.add_penalty())?;
             // Comparing the name too keeps two names that lead to one node from counting as two copies.
             let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
             is_member.then_some(node_id).ok_or_else(|| peer.create_error(ErrorCode::Unavailable, "it is rejoining"))
@@ -114,7 +112,7 @@ impl Coordinator {
         let transfers =
             Box::pin(collect_successes(attempts.collect(), required_count, compute_hedge_delay(size_bytes)));
         match self.run_while_in_quorum(transfers).await? {
-            Ok(holders) => Ok(Blob { hash: key.hash, size_bytes, holders }),
+            Ok(holders) => Ok(holders),
             Err(causes) => {
                 let is_disk_full = causes.iter().any(|cause| cause.get_code() == ErrorCode::DiskFull);
                 let code = if is_disk_full { ErrorCode::DiskFull } else { ErrorCode::Unavailable };
@@ -133,12 +131,12 @@ impl Coordinator {
     }
 
     /// Sends a copy to `peer`, and also through a relay if the direct link fails its pings.
-    async fn deliver_copy(&self, peer: &Peer, key: BlobKey, bytes: Bytes) -> Result<NodeId> {
+    async fn deliver_copy(&self, peer: &Peer, copy: &BlobCopy) -> Result<NodeId> {
         let relayed_copy = async {
             peer.health.wait_until_unreachable().await;
-            self.find_relay(peer)?.send_copy(key, bytes.clone(), Some(peer.name.clone())).await.ok()
+            self.find_relay(peer)?.send_copy(copy, Some(peer.name.clone())).await.ok()
         };
-        let direct_copy = peer.send_copy(key, bytes.clone(), None);
+        let direct_copy = peer.send_copy(copy, None);
         match select(pin!(relayed_copy), pin!(direct_copy)).await {
             Either::Left((Some(node_id), _)) => Ok(node_id),
             Either::Left((None, direct_copy)) => direct_copy.await,
@@ -151,12 +149,13 @@ impl Coordinator {
     pub async fn store_version_blob(&self, bytes: Bytes) -> Result<Blob> {
         let key = BlobKey::for_version(Hash::digest_bytes(&bytes));
         self.version_blobs.get_or_load(key.hash, async { Ok::<_, Error>(bytes.clone()) }).await?;
-        let result = self.store_copies(key, bytes.clone(), self.blobs.write_blob(key, bytes)).await;
+        let copy = BlobCopy::from_blob(key, bytes.clone());
+        let result = self.store_copies(&copy, self.blobs.write_blob(key, bytes)).await;
         // Full disks are no cause for another leader.
         if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Unavailable) {
             self.failed_store_count.fetch_add(1, Ordering::Relaxed);
         }
-        result
+        result.map(|holders| Blob { hash: key.hash, size_bytes: copy.count_bytes(), holders })
     }
 
     /// Returns a model or a merge state from memory, from the disk or from another node.

@@ -14,7 +14,8 @@ use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::ScoredUpload;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{EvaluationKey, RoundScores, ScoreRequest, get_software_version};
+use super::{EvaluationKey, RoundScores, ScoreBatch, ScoreOutcome, ScoreRequest, get_software_version};
+use crate::batcher::Batcher;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::peers::{PERMITS_PER_SCORING_SLOT, Peer, collect_successes};
@@ -26,21 +27,26 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// After this time the driver plans again, so that a run can end at its finish-by time. The tasks continue meanwhile.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_SMALL_UPLOAD_BYTES: u64 = 1 << 20;
+const MAX_BATCH_UPLOAD_COUNT: usize = 128;
+/// A larger fleet's uploads are evaluated at fewer states each, so more of them share a scoring slot.
+const SITES_PER_SHARED_UPLOAD: u32 = 250;
+const MIN_UPLOADS_PER_SLOT: u32 = 4;
 
 type Outcome = Result<Arc<ScoredUpload>, Rejection>;
 
 /// Gathers the scores for one round. Dropping it cancels the outstanding requests.
 pub struct ScoreCollector {
-    coordinator: Arc<Coordinator>,
-    key: EvaluationKey,
     pub round_scores: Arc<RoundScores>,
     tasks: Mutex<HashMap<Hash, Shared<BoxFuture<'static, Outcome>>>>,
-    progress: Arc<Progress>,
+    collection: Arc<Collection>,
 }
 
-/// What the driver and the tasks tell each other.
-#[derive(Default)]
-struct Progress {
+/// What the driver and the tasks share.
+struct Collection {
+    coordinator: Arc<Coordinator>,
+    key: EvaluationKey,
+    round_scores: Arc<RoundScores>,
+    batcher: Batcher<Arc<Peer>, ScoreRequest, ScoreOutcome>,
     /// Until the driver waits for the scores, no upload is given up.
     is_awaited: AtomicBool,
     last_error: Mutex<Option<Error>>,
@@ -74,18 +80,18 @@ impl ScoreCollector {
             software_version: get_software_version(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;
-        Ok(Self { coordinator, key, round_scores, tasks: Mutex::default(), progress: Arc::default() })
+        let (batcher, (is_awaited, last_error)) = (Batcher::new(MAX_BATCH_UPLOAD_COUNT), Default::default());
+        let collection =
+            Collection { coordinator, key, round_scores: round_scores.clone(), batcher, is_awaited, last_error };
+        Ok(Self { round_scores, tasks: Mutex::default(), collection: Arc::new(collection) })
     }
 
     /// Starts scoring `receipt`, unless that has begun.
     pub fn request_scores(&self, receipt: &Receipt) -> Shared<BoxFuture<'static, Outcome>> {
         let spawn_task = || {
-            let request = ScoreRequest {
-                key: self.key.clone(),
-                site: receipt.site.clone(),
-                upload: BlobKey::for_upload(receipt.round, receipt.hash),
-            };
-            let task = tokio::spawn(obtain_scores(self.coordinator.clone(), request, self.progress.clone()));
+            let request =
+                ScoreRequest { site: receipt.site.clone(), upload: BlobKey::for_upload(receipt.round, receipt.hash) };
+            let task = tokio::spawn(obtain_scores(self.collection.clone(), request));
             let reject_panic = |error: tokio::task::JoinError| {
                 Err(Rejection { reason: RejectionReason::Malformed, detail: Some(error.to_string()) })
             };
@@ -111,39 +117,61 @@ impl ScoreCollector {
     }
 
     async fn wait_for_outcomes<T>(&self, outcomes: impl Future<Output = T>) -> Result<T> {
-        self.progress.is_awaited.store(true, Ordering::Relaxed);
+        self.collection.is_awaited.store(true, Ordering::Relaxed);
         tokio::time::timeout(STEP_TIMEOUT, outcomes).await.map_err(|_| {
-            let summary = format!("round {} still waits for the scores of an upload", self.key.round);
-            Error::from_causes(ErrorCode::Unavailable, &summary, self.progress.last_error.lock().take().as_slice())
+            let summary = format!("round {} still waits for the scores of an upload", self.collection.key.round);
+            Error::from_causes(ErrorCode::Unavailable, &summary, self.collection.last_error.lock().take().as_slice())
         })
     }
 }
 
 /// An upload is lost only if its holders say so. No silence, however long, shows that a disk has lost it.
-async fn obtain_scores(coordinator: Arc<Coordinator>, request: ScoreRequest, progress: Arc<Progress>) -> Outcome {
+async fn obtain_scores(collection: Arc<Collection>, request: ScoreRequest) -> Outcome {
     loop {
-        let error = match ask_holders(&coordinator, &request).await {
+        let error = match ask_holders(&collection, &request).await {
             Ok(outcome) => return outcome,
             Err(error) => error,
         };
-        if error.get_code() == ErrorCode::NotFound && progress.is_awaited.load(Ordering::Relaxed) {
+        if error.get_code() == ErrorCode::NotFound && collection.is_awaited.load(Ordering::Relaxed) {
             tracing::error!(hash = %request.upload.hash, %error, "an acknowledged upload is lost");
             return Err(Rejection { reason: RejectionReason::BytesLost, detail: Some(error.to_string()) });
         }
         tracing::debug!(hash = %request.upload.hash, %error, "cannot score an upload yet");
-        *progress.last_error.lock() = Some(error);
+        *collection.last_error.lock() = Some(error);
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
+/// A large upload has its own request, whose reply does not wait for other uploads.
+async fn request_scores(
+    collection: &Collection,
+    peer: &Arc<Peer>,
+    request: &ScoreRequest,
+    is_small: bool,
+) -> Result<ScoreOutcome> {
+    let key = collection.key.clone();
+    let send_batch = move |peer: Arc<Peer>, uploads| {
+        let batch = ScoreBatch { key: key.clone(), uploads };
+        async move { peer.request_scores(&batch).await }
+    };
+    if is_small {
+        return collection.batcher.submit_item(peer.clone(), request.clone(), send_batch).await;
+    }
+    let reply = send_batch(peer.clone(), vec![request.clone()]).await?.pop();
+    reply.unwrap_or_else(|| Err(peer.create_error(ErrorCode::Unavailable, "its reply has no scores")))
+}
+
 /// Asks the first holder that has a free slot, then the other holders, and at last the nodes that can fetch the upload:
 /// this one, and a relay for each unreachable holder.
-async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Result<Outcome> {
-    let hash = request.upload.hash;
-    let task = &coordinator.get_run_context(request.key.run).await?.task;
+async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Result<Outcome> {
+    let Collection { coordinator, key, round_scores, .. } = &**collection;
+    let (hash, task) = (request.upload.hash, &round_scores.context.task);
     let (mut nodes, blob) = coordinator.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
     let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
-    let permit_count = if size_bytes > MAX_SMALL_UPLOAD_BYTES { PERMITS_PER_SCORING_SLOT as u32 } else { 1 };
+    let is_small = size_bytes <= MAX_SMALL_UPLOAD_BYTES;
+    let uploads_per_slot =
+        if is_small { MIN_UPLOADS_PER_SLOT.max(key.roster_size / SITES_PER_SHARED_UPLOAD) } else { 1 };
+    let permit_count = (PERMITS_PER_SCORING_SLOT as u32).div_ceil(uploads_per_slot);
     nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
     // Every upload has copies on replicas, but workers exist to take the scoring off the replicas.
     let is_worker = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Worker);
@@ -169,9 +197,9 @@ async fn ask_holders(coordinator: &Coordinator, request: &ScoreRequest) -> Resul
         (peer.health.clone(), move || async move {
             let is_own = coordinator.is_own_peer(peer);
             let call = if is_own {
-                Either::Left(coordinator.take_scores(request))
+                Either::Left(coordinator.take_scores(round_scores, request))
             } else {
-                Either::Right(peer.request_scores(request))
+                Either::Right(request_scores(collection, peer, request, is_small))
             };
             match call.await {
                 Ok(Ok(bytes)) => match ScoredUpload::from_bytes(&bytes, task) {

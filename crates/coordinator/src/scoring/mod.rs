@@ -48,14 +48,21 @@ pub struct EvaluationKey {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ScoreRequest {
+pub struct ScoreBatch {
     pub key: EvaluationKey,
+    pub uploads: Vec<ScoreRequest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScoreRequest {
     pub site: SiteId,
     pub upload: BlobKey,
 }
 
 /// An encoded `ScoredUpload`, or why the upload cannot be merged.
 pub type ScoreOutcome = Result<Bytes, Rejection>;
+/// The outcome, or why the answering node has none.
+pub type ScoreReply = Result<ScoreOutcome, String>;
 
 pub struct Scorer {
     threads: rayon::ThreadPool,
@@ -128,10 +135,9 @@ impl Coordinator {
     }
 
     /// Scores an upload on this node, and fetches it first if this node has no valid copy.
-    pub async fn compute_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        let round = self.get_round_scores(&request.key).await?;
+    pub async fn compute_scores(&self, round: &Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
         let outcome = round.outcomes.lock().entry(request.upload.hash).or_default().clone();
-        let outcome = outcome.get_or_try_init(|| self.run_scoring_job(round.clone(), request)).await?.clone();
+        let outcome = outcome.get_or_try_init(|| self.run_scoring_job(round, request)).await?.clone();
         let mut outcomes = round.outcomes.lock();
         if outcome.as_ref().is_ok_and(|bytes| outcomes.len() * bytes.len() > RESULT_BUDGET_BYTES) {
             outcomes.remove(&request.upload.hash);
@@ -140,29 +146,47 @@ impl Coordinator {
     }
 
     /// [`Self::compute_scores`] for the leader's own collector, which keeps the result, so that the cache need not.
-    async fn take_scores(&self, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        let round = self.get_round_scores(&request.key).await?;
+    async fn take_scores(&self, round: &Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
         let cached_outcome = round.outcomes.lock().remove(&request.upload.hash).unwrap_or_default();
         cached_outcome.get_or_try_init(|| self.run_scoring_job(round, request)).await.cloned()
     }
 
-    async fn run_scoring_job(&self, round: Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
-        let (key, site) = (request.upload, request.site.clone());
+    async fn run_scoring_job(&self, round: &Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
+        // The scoring thread reads a small upload itself, and so works through a batch without a context switch.
+        let (key, blobs) = (request.upload, self.blobs.clone());
+        if blobs.has_segment_location(key)
+            && let Some(outcome) =
+                self.score_on_thread(round, request, move || Some((blobs.read_from_segment(key)?.into(), ()))).await
+        {
+            return Ok(outcome);
+        }
         let slot = self.scorer.slots.clone().acquire_owned().await;
         let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.buffers).await {
             Ok(blob) => (blob.bytes.clone(), Some(blob)),
             Err(error) => (self.fetch_blob(key, error).await?, None),
         };
-        let (sender, receiver) = oneshot::channel();
+        let outcome = self.score_on_thread(round, request, || Some((bytes, (own_copy, slot)))).await;
+        outcome.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
+    }
+
+    /// `load_upload` runs on the scoring thread, and also returns what must be held until the upload is scored.
+    async fn score_on_thread<Guard>(
+        &self,
+        round: &Arc<RoundScores>,
+        request: &ScoreRequest,
+        load_upload: impl FnOnce() -> Option<(Bytes, Guard)> + Send + 'static,
+    ) -> Option<ScoreOutcome> {
+        let (round, site, (sender, receiver)) = (round.clone(), request.site.clone(), oneshot::channel());
         let duration_histogram = self.metrics.scoring_seconds.clone();
         self.scorer.threads.spawn(move || {
+            let Some(upload) = (!sender.is_closed()).then(load_upload).flatten() else { return };
             let start = Instant::now();
-            let result = score_upload(&bytes, &site, &round.evaluation_states, &round.context.task);
+            let result = score_upload(&upload.0, &site, &round.evaluation_states, &round.context.task);
             duration_histogram.observe(start.elapsed().as_secs_f64());
-            drop((bytes, own_copy, slot));
+            drop(upload);
             // The copy drops the encoder's spare capacity, which would nearly double the memory of the cached results.
             sender.send(result.map(|upload| upload.to_bytes().into())).ok();
         });
-        receiver.await.map_err(|_| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
+        receiver.await.ok()
     }
 }

@@ -167,6 +167,9 @@ impl Ledger<'_> {
             Command::RecordUpload { header, blob, defect, now_ms } => {
                 return self.record_upload(header, blob, defect, now_ms).map(Response::Upload);
             }
+            Command::RecordUploads { uploads, now_ms } => {
+                return self.record_uploads(uploads, now_ms).map(Response::RefusedUploads);
+            }
             Command::SealRound { round, now_ms } => return self.seal_round(round, now_ms).map(Response::Round),
             Command::Publish(publication) => return self.publish_version(publication).map(Response::Version),
             Command::RefuseRound { round, expected_status, reason, detail, candidate_score, rejected, now_ms } => {

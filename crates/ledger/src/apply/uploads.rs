@@ -3,11 +3,11 @@
 //! An upload is pending exactly while it is in `WAITING`, `SEALED` or `INTERRUPTED`, and leaves them only when
 //! it is resolved.
 
-use super::{Ledger, Outcome, truncate_detail};
+use super::{Failure, Ledger, Outcome, truncate_detail};
 use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
 use crate::{
-    Blob, BlobKind, CommandError, Evidence, Queries, Receipt, Rejection, RejectionReason, Round, RoundStatus, Site,
-    SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
+    Blob, BlobKind, CommandError, Evidence, Queries, Receipt, ReceivedUpload, Rejection, RejectionReason, Round,
+    RoundStatus, Site, SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
 };
 
 pub(super) enum Resolution {
@@ -31,6 +31,22 @@ pub(super) fn find_status_rejection(status: SiteStatus) -> Option<RejectionReaso
 }
 
 impl Ledger<'_> {
+    /// `record_upload` finishes its checks before its first write, so a refused upload leaves no trace.
+    pub(super) fn record_uploads(
+        &mut self,
+        uploads: Vec<ReceivedUpload>,
+        now_ms: u64,
+    ) -> Outcome<Vec<(usize, CommandError)>> {
+        let mut refusals = Vec::new();
+        for (index, ReceivedUpload { header, blob, defect }) in uploads.into_iter().enumerate() {
+            match self.record_upload(header, blob, defect, now_ms) {
+                Err(Failure::Command(error)) => refusals.push((index, error)),
+                result => drop(result?),
+            }
+        }
+        Ok(refusals)
+    }
+
     pub(super) fn record_upload(
         &mut self,
         header: UploadHeader,

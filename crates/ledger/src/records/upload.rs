@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, SiteId};
+use crate::{Blob, Hash, SiteId};
 
 /// The identity fields inside an upload's hashed bytes.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -15,6 +15,14 @@ pub struct UploadHeader {
     /// The hash of the base version's manifest.
     pub base_hash: Hash,
     pub task_hash: Hash,
+}
+
+/// An upload that a node has validated. With a `defect`, it is recorded as rejected and needs no holders.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ReceivedUpload {
+    pub header: UploadHeader,
+    pub blob: Blob,
+    pub defect: Option<Rejection>,
 }
 
 /// The acknowledgement of an upload. It never changes.

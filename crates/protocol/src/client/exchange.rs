@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream;
+use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -226,6 +227,7 @@ impl Client {
 
 async fn read_error(response: Response) -> Failure {
     let status = response.status();
+    let retry_seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse::<u8>().ok());
     let body = match response.bytes().await {
         Ok(body) => body,
         Err(_) => return Failure::Transient(format!("the connection closed during an HTTP {status} reply")),
@@ -235,7 +237,7 @@ async fn read_error(response: Response) -> Failure {
         ApiError::new(code, format!("HTTP {status} {}", String::from_utf8_lossy(&body)))
     });
     match error.code {
-        ErrorCode::Busy => Failure::Busy(error.message),
+        ErrorCode::Busy => Failure::Busy(error.message, Duration::from_secs(retry_seconds.unwrap_or(0).into())),
         code if code.is_retryable() => Failure::Transient(error.message),
         _ => Failure::Refused(error),
     }

@@ -20,6 +20,8 @@ use crate::pki::{Credentials, PkiError};
 use crate::wire::{ApiError, ErrorCode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// To each node: one for a site's poll and one for its transfers.
+const MAX_IDLE_CONNECTION_COUNT: usize = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a node that failed is tried last. Afterwards its clients return, which restores the balance of load.
@@ -71,8 +73,8 @@ enum Failure {
     Refused(ApiError),
     /// Another node, or a later attempt, may succeed.
     Transient(String),
-    /// The node is serving other clients, so the retry timeout starts again.
-    Busy(String),
+    /// The node is serving other clients, so the retry timeout starts again. It asks for this pause.
+    Busy(String, Duration),
     /// This node will fail again until a person acts, as with an expired certificate.
     Persistent(String),
 }
@@ -158,7 +160,7 @@ impl Client {
         let mut first_failure_time = None;
         let mut backoff = MIN_BACKOFF;
         loop {
-            let (mut may_recover, mut is_busy) = (false, false);
+            let (mut may_recover, mut retry_after) = (false, None);
             let mut tried = BTreeSet::new();
             // The pings of one attempt can demote other nodes.
             let list_addresses =
@@ -174,8 +176,8 @@ impl Client {
                     }
                     Err(Failure::Refused(error)) => return Err(error.into()),
                     Err(Failure::Persistent(cause)) => cause,
-                    Err(Failure::Busy(cause)) => {
-                        (may_recover, is_busy) = (true, true);
+                    Err(Failure::Busy(cause, pause)) => {
+                        (may_recover, retry_after) = (true, retry_after.max(Some(pause)));
                         cause
                     }
                     Err(Failure::Transient(cause)) => {
@@ -190,12 +192,13 @@ impl Client {
             if !may_recover {
                 return Err(ClientError::Misconfigured(causes));
             }
-            if is_busy {
+            if retry_after.is_some() {
                 first_failure_time = None;
             } else if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
                 return Err(ClientError::Unavailable(causes));
             }
-            tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            let pause = backoff.max(2 * retry_after.unwrap_or_default());
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
@@ -204,6 +207,7 @@ impl Client {
 fn create_http_client(credentials: &Credentials, proxy_url: Option<&Url>) -> reqwest::Client {
     let mut builder = crate::tls::create_http_client_builder(credentials)
         .connect_timeout(CONNECT_TIMEOUT)
+        .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
         .redirect(reqwest::redirect::Policy::none());
     if let Some(url) = proxy_url {
         builder = builder.proxy(reqwest::Proxy::all(url.clone()).expect("an HTTP URL is a valid proxy"));

@@ -1,0 +1,142 @@
+//! Lets concurrent callers share one request to another node, or one Raft entry.
+//!
+//! A batch does not wait for the previous one's reply, so a long round trip or a silent node does not limit the
+//! throughput. See journal/decisions/cluster/batched-admission.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pessimist_protocol::wire::ErrorCode;
+use tokio::sync::oneshot;
+
+use crate::error::{Error, Result};
+
+/// The pause after a batch grows with its size. So below 500 items a second nothing waits, and above that batches grow.
+const PAUSE_PER_ITEM: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(20);
+
+type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);
+
+/// Only items with equal keys share a batch.
+pub struct Batcher<Key, Item, Reply> {
+    max_item_count: usize,
+    /// `None` while no task dispatches batches.
+    #[expect(clippy::type_complexity, reason = "the type is used once")]
+    queue: Arc<Mutex<Option<Vec<(Key, Batch<Item, Reply>)>>>>,
+}
+
+impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'static> Batcher<Key, Item, Reply> {
+    pub fn new(max_item_count: usize) -> Self {
+        Self { max_item_count, queue: Arc::default() }
+    }
+
+    /// Returns the reply for `item`. All callers must pass the same `process_batch`, which returns one reply for each
+    /// item, and is cancelled when all callers of its batch are.
+    pub async fn submit_item<F: Future<Output = Result<Vec<Result<Reply>>>> + Send + 'static>(
+        &self,
+        key: Key,
+        item: Item,
+        process_batch: impl Fn(Key, Vec<Item>) -> F + Send + 'static,
+    ) -> Result<Reply> {
+        let (sender, receiver) = oneshot::channel();
+        let was_idle = {
+            let mut queue = self.queue.lock();
+            let was_idle = queue.is_none();
+            let batches = queue.get_or_insert_default();
+            match batches.iter_mut().find(|(other, (items, _))| items.len() < self.max_item_count && *other == key) {
+                Some((_, (items, senders))) => _ = (items.push(item), senders.push(sender)),
+                None => batches.push((key, (vec![item], vec![sender]))),
+            }
+            was_idle
+        };
+        if was_idle {
+            let queue = self.queue.clone();
+            tokio::spawn(async move {
+                loop {
+                    let batches = {
+                        let mut queue = queue.lock();
+                        queue.take_if(|batches| batches.is_empty());
+                        let Some(batches) = queue.as_mut() else { return };
+                        std::mem::take(batches)
+                    };
+                    let mut item_count = 0;
+                    for (key, (items, senders)) in batches {
+                        item_count += items.len() as u32;
+                        tokio::spawn(deliver_replies(process_batch(key, items), senders));
+                    }
+                    tokio::time::sleep(MAX_PAUSE.min(PAUSE_PER_ITEM * item_count)).await;
+                }
+            });
+        }
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::new(ErrorCode::Unavailable, "the batch has no reply for this item")))
+    }
+}
+
+async fn deliver_replies<Reply>(
+    replies: impl Future<Output = Result<Vec<Result<Reply>>>>,
+    mut senders: Vec<oneshot::Sender<Result<Reply>>>,
+) {
+    let wait_for_cancellation = async {
+        for sender in &mut senders {
+            sender.closed().await;
+        }
+    };
+    let replies = tokio::select! {
+        replies = replies => replies,
+        () = wait_for_cancellation => return,
+    };
+    match replies {
+        Ok(replies) => senders.into_iter().zip(replies).for_each(|(sender, reply)| drop(sender.send(reply))),
+        Err(error) => senders.into_iter().for_each(|sender| drop(sender.send(Err(error.clone())))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep, timeout};
+
+    use super::*;
+
+    const PROCESSING_TIME: Duration = Duration::from_secs(1);
+
+    /// Replies with the whole batch. The key 0 fails.
+    async fn echo_batch(key: u8, items: Vec<u8>) -> Result<Vec<Result<Vec<u8>>>> {
+        sleep(PROCESSING_TIME).await;
+        if key == 0 { Err(Error::from_invalid_input("planted")) } else { Ok(vec![Ok(items.clone()); items.len()]) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_items_share_a_batch_within_their_key_and_the_size_limit() {
+        let (batcher, start) = (Batcher::new(2), Instant::now());
+        let items = [(1, 10), (2, 20), (1, 11), (1, 12), (0, 1), (0, 2)];
+        let replies = join_all(items.map(|(key, item)| batcher.submit_item(key, item, echo_batch))).await;
+        let replies = Vec::from_iter(replies.into_iter().map(Result::ok));
+        assert_eq!(replies, [Some(vec![10, 11]), Some(vec![20]), Some(vec![10, 11]), Some(vec![12]), None, None]);
+        assert_eq!(start.elapsed(), PROCESSING_TIME);
+        assert_eq!(batcher.submit_item(1, 13, echo_batch).await.unwrap(), [13]);
+        assert_eq!(start.elapsed(), 2 * PROCESSING_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn batch_is_cancelled_only_with_its_last_caller() {
+        let (batcher, token) = (Batcher::new(2), Arc::new(()));
+        let submit_item = |timeout_seconds| {
+            let token = token.clone();
+            let process_batch = move |(), _| {
+                let token = token.clone();
+                async move { std::future::pending::<Result<Vec<Result<()>>>>().await.inspect(|_| drop(token)) }
+            };
+            timeout(Duration::from_secs(timeout_seconds), batcher.submit_item((), (), process_batch))
+        };
+        let count_batches = async |delay_seconds| {
+            sleep(Duration::from_secs(delay_seconds)).await;
+            Arc::strong_count(&token) - 1
+        };
+        let (_, _, earlier, later) = tokio::join!(submit_item(1), submit_item(3), count_batches(2), count_batches(4));
+        assert_eq!((earlier, later), (1, 0));
+    }
+}
