@@ -7,6 +7,8 @@
         --nodes a=0-7 b=8-15 c=16-23 --generators 0=24 1=25 2=26 3=27 4=28 5=29 6=30 7=31
     python3 -m benchmarks.scaling.city report results
 
+Shards come from `cluster create-node NAME=ADDRESS --shard`, and are listed in `--nodes` too. The operator adds them.
+
 For separate machines, give `cluster create` their addresses, and copy its directory and the trace to each. Start `run`
 on all of them, with the same options except the roles, and copy their results into one directory. One machine must be
 the operator. Their clocks must be synchronized.
@@ -17,6 +19,7 @@ import resource
 import signal
 from pathlib import Path
 
+from .faults import ACTIONS, Fault
 from .record import record_trace
 from .report import print_report
 from .run import run_roles
@@ -54,7 +57,14 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--generator-count", type=int, default=8, help="on all machines; a site needs 6 descriptors")
     run.add_argument("--site-count", type=int, default=15_000)
     run.add_argument("--timeout-seconds", type=float, default=1800, help="the run is cancelled after this time")
-    run.add_argument("--pause-round", type=int, help="stop the leader for 30 s when this round has half its quorum")
+    run.add_argument(
+        "--faults",
+        nargs="*",
+        type=Fault.parse_text,
+        default=[],
+        metavar="ROUND:ACTION:TARGET",
+        help=f"at half the round's quorum; one of {', '.join(ACTIONS)}; on leader, follower, a node or a generator",
+    )
     run.add_argument("--profile", action="store_true", help="divide the nodes' CPU time with `perf`")
     run.set_defaults(run_command=run_roles)
 

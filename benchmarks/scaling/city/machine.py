@@ -36,7 +36,7 @@ class Machine:
         self, command: Sequence[object], directory: str, cores: Iterable[int], output_path: Path
     ) -> subprocess.Popen[bytes]:
         pinned_command = ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
-        with output_path.open("w") as output:
+        with output_path.open("a") as output:
             process = subprocess.Popen(pinned_command, cwd=self.root / directory, stdout=output, stderr=output)
         self.processes.append(process)
         return process
@@ -45,10 +45,17 @@ class Machine:
         nodes = tomllib.loads((self.root / "cluster/nodes" / name / "coordinator.toml").read_text())["nodes"]
         return next(node for node in nodes if node["name"] == name)
 
+    def list_shards(self) -> list[str]:
+        names = sorted(path.name for path in (self.root / "cluster/nodes").iterdir())
+        return [name for name in names if self.read_node_config(name).get("worker")]
+
+    def add_shard(self, name: str) -> None:
+        self.run_command("nodes", "add", f"{name}={self.read_node_config(name)['api_address']}", "--shard")
+
     def start_node(self, name: str, cores: Iterable[int], log_path: Path) -> subprocess.Popen[bytes]:
         raft_address = self.read_node_config(name)["raft_address"]
         self.runtime_records.append(Path(f"/dev/shm/pessimist-{os.geteuid()}", raft_address))
-        shutil.copytree(self.root / "cluster/nodes" / name, self.root / name)
+        shutil.copytree(self.root / "cluster/nodes" / name, self.root / name, dirs_exist_ok=True)
         path = self.root / name / "coordinator.toml"
         # Each generator has its own loopback address for a node.
         path.write_text(path.read_text().replace('api_listen_address = "127.0.0.1:', 'api_listen_address = "0.0.0.0:'))

@@ -98,9 +98,18 @@ class Night:
             "Sites merged in a version, %": [100 * statistics.mean(merged_counts or [0]) / len(self.sites)],
             "Uploads; rejected": [upload_count, dict(collections.Counter(o for o in outcomes if isinstance(o, str)))],
             "Upload and model, bytes": [self.ledger["upload_bytes"], max(site["model_bytes"] for site in self.sites)],
-            "Replicas' CPU for an upload, ms": [1000 * cpu_seconds / max(upload_count, 1)],
+            "Nodes' CPU for an upload, ms": [1000 * cpu_seconds / max(upload_count, 1)],
+            "Of that, on each node": [
+                1000 * sum(measure_increase(node, key, window) for key in ("user", "system")) / max(upload_count, 1)
+                for node in self.nodes
+            ],
             "Polls for an upload": [sum(site["poll_count"] for site in self.sites) / max(upload_count, 1)],
             "Calls that no replica answered": [sum(site["failure_count"] for site in self.sites)],
+            "Faults: round, action, process": [
+                f"{fault['round']} {fault['action']} {fault['name']} ({fault['target']})"
+                for process in self.nodes + self.generators
+                for fault in process["faults"]
+            ],
             "Raft term": [max(self.ledger["terms"])],
             "Peak memory, MB": [round(max(s["resident_mb"] for s in node["samples"])) for node in self.nodes],
             "Peak descriptors": [max(s["descriptor_count"] for s in node["samples"]) for node in self.nodes],

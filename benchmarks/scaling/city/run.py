@@ -10,53 +10,35 @@ from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 
 from tools.harness.https import send_request
 
+from .faults import Target
 from .machine import Machine, open_machine
-from .sampling import create_profile_command, read_sample, summarize_profile
+from .sampling import Sampler, create_profile_command, summarize_profile
 
 SAMPLE_INTERVAL_SECONDS = 0.1
-PAUSE_SECONDS = 30
 # The other machines must see the last barrier before the cluster loses its quorum.
 EXIT_DELAY_SECONDS = 3
 
 
-def pause_if_leader(machine: Machine, name: str, process: subprocess.Popen[bytes], round_number: int) -> float | None:
-    """Returns the Unix time of the pause in milliseconds."""
-
-    def fetch_peak_status() -> object:
-        status = machine.fetch_json("/v1/status")
-        record = status["round"]
-        is_peak = record and (record["round"], 2 * record["reported_count"]) >= (round_number, record["quorum_size"])
-        return is_peak and status
-
-    machine.wait_until(lambda: machine.fetch_json("/v1/status")["state"]["last_round"] >= round_number - 1)
-    leader = machine.fetch_json("/v1/status")["leader"]
-    if leader != name:
-        return None
-    machine.wait_until(fetch_peak_status, 0.05)
-    paused_at_ms = time.time() * 1000
-    process.send_signal(signal.SIGSTOP)
-    machine.exit_event.wait(PAUSE_SECONDS)
-    process.send_signal(signal.SIGCONT)
-    return paused_at_ms
-
-
 def run_node(machine: Machine, arguments: argparse.Namespace, name: str, cores: range) -> None:
     results, profile_path = arguments.results_directory, machine.root / f"{name}.perf"
-    process, samples = machine.start_node(name, cores, results / f"node-{name}.log"), []
-    command = create_profile_command(process.pid, profile_path)
+    target, sampler = (
+        Target(machine, name, lambda: machine.start_node(name, cores, results / f"node-{name}.log")),
+        Sampler(cores),
+    )
+    command = create_profile_command(target.process.pid, profile_path)
     profiler = machine.start_process(command, ".", cores, results / f"perf-{name}.log") if arguments.profile else None
     with ThreadPoolExecutor() as pool:
         end = pool.submit(machine.wait_for_barriers, ["end"])
-        pause = arguments.pause_round and pool.submit(pause_if_leader, machine, name, process, arguments.pause_round)
+        faults = pool.submit(target.inject_faults, arguments.faults)
         while not wait([end], SAMPLE_INTERVAL_SECONDS).done:
-            samples.append(read_sample(process.pid, cores))
+            sampler.record_sample(target.process.pid)
     address = machine.read_node_config(name)["api_address"]
     metrics = send_request(address, machine.root / "cluster/operator", "GET", "/metrics").body.decode()
     result = {
         "name": name,
         "core_count": len(cores),
-        "samples": samples,
-        "paused_at_ms": pause and pause.result(),
+        "samples": sampler.samples,
+        "faults": faults.result(),
         "metrics": dict(line.rsplit(" ", 1) for line in metrics.splitlines() if "_sum" in line or "_count" in line),
     }
     if profiler:
@@ -73,22 +55,32 @@ def run_generator(machine: Machine, arguments: argparse.Namespace, index: str, c
     command += [f"--generator-count={arguments.generator_count}", f"--generator-index={index}"]
     machine.fetch_json("/v1/status")
     # Beyond 14,000 connections to one address, Linux spends most of a generator's time on finding a free port.
-    command += [
-        "--addresses",
-        *(address.replace("127.0.0.1", f"127.0.0.{int(index) + 1}") for address in machine.addresses),
-    ]
-    output_path, samples = arguments.results_directory / f"sites-{index}.jsonl", []
-    process = machine.start_process(command, ".", cores, output_path)
-    while process.poll() is None:
-        samples.append(read_sample(process.pid, cores))
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
-    assert process.returncode == 0, f"generator {index} failed; see {output_path}"
-    result = {"name": f"generator {index}", "core_count": len(cores), "samples": samples}
+    if not machine.list_shards():
+        aliases = [address.replace("127.0.0.1", f"127.0.0.{int(index) + 1}") for address in machine.addresses]
+        command += ["--addresses", *aliases]
+    output_path, sampler = arguments.results_directory / f"sites-{index}.jsonl", Sampler(cores)
+    target = Target(machine, index, lambda: machine.start_process(command, ".", cores, output_path))
+    with ThreadPoolExecutor() as pool:
+        faults = pool.submit(target.inject_faults, [fault for fault in arguments.faults if fault.target == index])
+        while target.process.poll() is None:
+            sampler.record_sample(target.process.pid)
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+        assert target.process.returncode == 0, f"generator {index} failed; see {output_path}"
+    result = {
+        "name": f"generator {index}",
+        "core_count": len(cores),
+        "samples": sampler.samples,
+        "faults": faults.result(),
+    }
     (arguments.results_directory / f"generator-{index}.json").write_text(json.dumps(result))
     machine.enter_barrier(f"generator-{index}")
 
 
 def run_operator(machine: Machine, arguments: argparse.Namespace) -> None:
+    machine.fetch_json("/v1/status")
+    for name in machine.list_shards():
+        if not any((fault.action, fault.target) == ("join", name) for fault in arguments.faults):
+            machine.add_shard(name)
     machine.start_run(arguments.site_count, arguments.round_count, {})
     deadline = time.monotonic() + arguments.timeout_seconds
     machine.wait_until(lambda: machine.fetch_json("/v1/runs/1")["finished_at_ms"] or time.monotonic() > deadline, 1)

@@ -1,6 +1,7 @@
 """Samples what a process and its cores do."""
 
 import collections
+import contextlib
 import os
 import re
 import subprocess
@@ -35,6 +36,23 @@ def read_sample(process_id: int, cores: range) -> dict[str, float]:
     }
 
 
+class Sampler:
+    """Continues the cumulative values across the restarts of a process."""
+
+    def __init__(self, cores: range) -> None:
+        self.cores, self.process_id = cores, 0
+        self.samples: list[dict[str, float]] = []
+        self.offsets: dict[str, float] = {}
+
+    def record_sample(self, process_id: int) -> None:
+        if self.samples and process_id != self.process_id:
+            self.offsets = {key: self.samples[-1][key] for key in ("user", "system", "written_mb")}
+        self.process_id = process_id
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            sample = read_sample(process_id, self.cores)
+            self.samples.append({key: value + self.offsets.get(key, 0) for key, value in sample.items()})
+
+
 def create_profile_command(process_id: int, path: Path) -> list[object]:
     options = ["-q", "-g", "-e", "cpu-clock", "-F", PROFILE_HERTZ, "-k", "CLOCK_REALTIME"]
     return ["perf", "record", *options, "-p", process_id, "-o", path]
@@ -53,4 +71,4 @@ def summarize_profile(path: Path) -> dict[str, Any]:
         )
         intervals[int(float(seconds) * 10) * 100][category] += 1 / PROFILE_HERTZ
         functions[frames.strip().partition("\n")[0].partition(" ")[2]] += 1
-    return {"intervals": intervals, "functions": {name: n / PROFILE_HERTZ for name, n in functions.most_common(100)}}
+    return {"intervals": intervals, "functions": {name: n / PROFILE_HERTZ for name, n in functions.most_common(300)}}

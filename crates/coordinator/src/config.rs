@@ -17,6 +17,9 @@ pub struct CoordinatorConfig {
     /// Shared by the nodes that can fail together, such as those of one data centre.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// Makes a worker a shard: sites prefer it to other nodes, and its uploads are copied to shards instead of replicas.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shard: bool,
     /// Holds the Raft log, the ledger and the blobs.
     pub data_directory: PathBuf,
     /// Holds the CA certificate, the node's certificate and key, and the issuing key.
@@ -130,7 +133,9 @@ impl CoordinatorConfig {
         for path in paths.chain(&mut config.initial_task).chain(allowed_paths).chain(denied_paths) {
             *path = base_directory.join(&*path);
         }
-        config.get_own_node()?;
+        if !config.get_own_node()?.worker && config.shard {
+            bail!("`shard = true` needs `worker = true` in the entry of `nodes` for {:?}", config.name);
+        }
         for (index, node) in config.nodes.iter().enumerate() {
             if config.nodes[..index].iter().any(|earlier| earlier.name == node.name) {
                 bail!("`nodes` lists the name {:?} twice", node.name);

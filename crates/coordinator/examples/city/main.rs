@@ -36,7 +36,7 @@ struct Arguments {
     generator_count: usize,
     #[arg(long, default_value_t = 0)]
     generator_index: usize,
-    /// The replicas' API addresses, instead of those in the cluster directory
+    /// The nodes' API addresses, instead of those that the cluster announces
     #[arg(long, num_args = 1..)]
     addresses: Option<Vec<String>>,
     /// Determines which sites are slow or busy
@@ -50,14 +50,15 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let traces: &[Trace] = Trace::read_directories(&arguments.uploads_directory)?.leak();
     let credentials = Credentials::load_directory(&arguments.cluster_directory.join("operator"))?;
-    let addresses = arguments.addresses.clone().unwrap_or_else(|| credentials.get_replica_addresses());
+    let addresses = credentials.get_replica_addresses();
     let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
     let directory = tempfile::tempdir()?;
     let create_site = |index: usize| {
         let name = format!("site-{index:06}");
         let (credentials_directory, identity) = (directory.path().join(&name), Identity::new(Role::Site, &name));
         authority.issue_credentials(&credentials_directory, &identity, &addresses, Duration::from_hours(24))?;
-        let client = create_client(&SiteConfig { credentials_directory, ..SiteConfig::default() })?;
+        let replica_addresses = arguments.addresses.clone();
+        let client = create_client(&SiteConfig { credentials_directory, replica_addresses, ..SiteConfig::default() })?;
         Ok(Site::new(name.parse()?, client, Profile::draw_profile(arguments.seed, index, traces)))
     };
     let indices = (arguments.generator_index..arguments.site_count).into_par_iter().step_by(arguments.generator_count);

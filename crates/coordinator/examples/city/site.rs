@@ -173,6 +173,7 @@ impl Site {
             }
             let mut view = self.retry_call(|| self.client.poll_cluster(&request)).await?;
             self.shared.lock().poll_count += 1;
+            self.client.get_credentials().set_replica_addresses(&view.node_addresses)?;
             if request.revision.replace(view.revision.clone()).as_ref() == Some(&view.revision) {
                 let delay_ms = (start.elapsed().as_millis() as u64).saturating_sub(request.wait_ms);
                 self.shared.lock().poll_delays_ms.push(delay_ms);

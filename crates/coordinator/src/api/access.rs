@@ -180,6 +180,9 @@ impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         let roles: &[_] = if parts.method == Method::GET { &[Role::Operator, Role::Viewer] } else { &[Role::Operator] };
         let name = require_role(parts, roles)?.identity.name.clone();
+        if coordinator.config.shard {
+            return Err(Error::new(ErrorCode::Unavailable, "a shard knows only its own sites; ask a replica"));
+        }
         coordinator.wait_for_read_barrier().await?;
         coordinator.copy_revocations()?;
         check_revocation(parts, coordinator)?;

@@ -49,6 +49,7 @@ async fn answer_ping(
         scoring_thread_count: coordinator.scorer.get_thread_count(),
         clock: Some(ClockReading::read_own_clocks()),
         reachable_names: coordinator.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
+        is_shard: coordinator.config.shard,
     })
 }
 

@@ -93,10 +93,17 @@ async fn poll_cluster(
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
-    let read_view = || read_site_view(&coordinator, &caller, &stored_releases);
-    let mut view = read_view()?;
-    let addresses = view.node_addresses.clone();
-    while revision.as_ref() == Some(&view.revision) && view.node_addresses == addresses && Instant::now() < deadline {
+    // The whole view is read only once, for the reply.
+    let read_wait_key = || {
+        coordinator.require_no_lost_decision()?;
+        let site_status = find_authorized_site(&coordinator, &caller.certificate)?.status;
+        coordinator.read_ledger(|ledger| {
+            Ok((SiteView::compute_revision(&ledger.get_state()?, site_status), list_addresses(ledger)?))
+        })
+    };
+    let wait_key = read_wait_key()?;
+    let mut is_unchanged = revision.as_ref() == Some(&wait_key.0);
+    while is_unchanged && Instant::now() < deadline {
         let is_refused = tokio::select! {
             _ = timeout_at(deadline, wait_for_change(&mut signal)) => false,
             () = coordinator.refusal_signal.notified() => true,
@@ -107,8 +114,10 @@ async fn poll_cluster(
                 "this node was removed from the cluster, or its certificate is refused",
             ));
         }
-        view = read_view()?;
+        is_unchanged = read_wait_key()? == wait_key;
     }
+    let mut view = read_site_view(&coordinator, &caller, &stored_releases)?;
+    view.shard_addresses = coordinator.list_shard_addresses()?;
     if view.is_restoring {
         (view.latest_version, view.latest_hash) = (None, None);
     }
@@ -217,6 +226,7 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_release
             proposed_tasks: ledger.list_proposed_bundles()?,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
             node_addresses: list_addresses(ledger)?,
+            shard_addresses: Vec::new(),
         })
     })
 }

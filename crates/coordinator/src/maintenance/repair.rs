@@ -1,4 +1,4 @@
-//! Keeps every version on every replica, and every pending upload on f+1 replicas.
+//! Keeps every version on every replica, and every pending upload on f+1 replicas or shards.
 //!
 //! Each node repairs its own files, since only it can see that they are missing. The leader replaces the copies of
 //! nodes that have left or stopped answering.
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Hash, Node, NodeRole, Queries, Receipt, count_required_copies};
+use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
@@ -77,10 +77,10 @@ impl Coordinator {
         })
     }
 
-    /// Gives each of `receipts` f+1 verified copies on the voters among `nodes`, and records the holders.
+    /// Gives each of `receipts` f+1 verified copies on the voters and shards among `nodes`, and records the holders.
     pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
-        let replicas: Vec<_> = nodes.iter().filter(|node| node.role == NodeRole::Voter).cloned().collect();
-        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &replicas));
+        let holders: Vec<_> = nodes.iter().filter(|node| self.can_hold_uploads(node)).cloned().collect();
+        let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &holders));
         repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
 
@@ -212,11 +212,11 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Returns the pending uploads that fewer than f+1 reachable voters hold, and the voters.
+/// Returns the pending uploads that fewer than f+1 reachable voters and shards hold, and those nodes.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
         let mut nodes = ledger.list_nodes()?;
-        nodes.retain(|node| node.role == NodeRole::Voter);
+        nodes.retain(|node| coordinator.can_hold_uploads(node));
         let reachable: Vec<_> =
             nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
         let mut receipts = Vec::new();

@@ -46,6 +46,7 @@ pub struct PingReply {
     /// The nodes to which this one can relay a copy.
     #[serde(default)]
     pub reachable_names: Vec<String>,
+    pub is_shard: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod health;
 mod monitor;
 mod placement;
 mod progress;
+mod shards;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Once};
@@ -63,6 +64,7 @@ pub struct AnsweredPing {
     pub health: NodeHealth,
     pub clock: Option<ClockReading>,
     pub reachable_names: Vec<String>,
+    pub is_shard: bool,
 }
 
 impl PartialEq for Peer {

@@ -54,6 +54,8 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
         let timeout = coordinator.consensus.scale_timeout(PING_TIMEOUT);
         // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
+        // A shard never plans a round or answers an operator, and its work must not grow with the other shards' sites.
+        let max_age_ms = if coordinator.config.shard { 0 } else { max_age_ms };
         let result = tokio::select! {
             result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,
             () = wait_for_replacement(&coordinator, &peer) => {
@@ -82,6 +84,7 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
                 health: reply.health,
                 clock: reply.clock,
                 reachable_names: reply.reachable_names,
+                is_shard: reply.is_shard,
             });
             coordinator.update_cluster_time();
             for heartbeat in reply.heartbeats {

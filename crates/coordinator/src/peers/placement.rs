@@ -41,14 +41,15 @@ fn span_zones<T, R: PartialEq, Z: PartialEq>(
 }
 
 impl Coordinator {
-    /// Orders `nodes` for the blob `hash`: responsive ones first, then `preferred_ids`, then by rendezvous hashing.
+    /// Orders `nodes` for the blob `hash`: responsive ones first, then `preferred_ids`, then shards, then by rendezvous hashing.
     ///
     /// A node that is rejoining is a member under two IDs, and is returned once.
     pub fn rank_peers(&self, nodes: &[Node], hash: Hash, preferred_ids: &[NodeId]) -> Vec<Arc<Peer>> {
         let mut candidates: Vec<_> = nodes.iter().map(|node| (node, self.peers.get_node_peer(node))).collect();
         candidates.sort_by_cached_key(|(node, peer)| {
             let weight = Hash::from(blake3::keyed_hash(&hash.0, node.name.as_bytes()));
-            (peer.health.get_sort_key(), !preferred_ids.contains(&node.id), node.role == NodeRole::Learner, weight)
+            let role_rank = (node.role == NodeRole::Learner, !self.is_shard(node));
+            (peer.health.get_sort_key(), !preferred_ids.contains(&node.id), role_rank, weight)
         });
         let mut names = HashSet::new();
         candidates.into_iter().filter(|(node, _)| names.insert(&node.name)).map(|(_, peer)| peer).collect()
@@ -82,6 +83,8 @@ impl Coordinator {
     }
 
     /// Makes `copy` durable on f+1 voters, and returns the holders. This node is one if `write_own_copy` succeeds.
+    ///
+    /// A shard's uploads go to shards, and to voters only in place of shards that do not respond.
     pub async fn store_copies(
         &self,
         copy: &BlobCopy,
@@ -89,9 +92,12 @@ impl Coordinator {
     ) -> Result<Vec<NodeId>> {
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
         let (own_id, key, size_bytes) = (self.get_node_id()?, copy.key, copy.count_bytes());
-        nodes.retain(|node| node.role == NodeRole::Voter || node.id == own_id);
+        let is_sharded = self.config.shard && key.round.is_some();
+        let is_counted =
+            |node: &Node| if is_sharded { self.can_hold_uploads(node) } else { node.role == NodeRole::Voter };
+        nodes.retain(|node| is_counted(node) || node.id == own_id);
         // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f voters.
-        let has_extra_copy = nodes.iter().any(|node| node.role != NodeRole::Voter);
+        let has_extra_copy = !nodes.iter().all(is_counted);
         let required_count = count_required_copies(&nodes) + usize::from(has_extra_copy);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 

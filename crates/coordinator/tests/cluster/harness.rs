@@ -124,6 +124,7 @@ impl Cluster {
                 initial_archive: None,
                 name: node.name.clone(),
                 zone: None,
+                shard: false,
                 data_directory: directory.path().join(&node.name).join("data"),
                 credentials_directory: directory.path().join(&node.name).join("credentials"),
                 initial_task: Some(directory.path().join("task")),

@@ -8,5 +8,6 @@ mod reference_commands;
 mod releases;
 mod repair;
 mod rounds;
+mod shards;
 mod unreachable;
 mod uploads;

@@ -7,7 +7,7 @@ use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, Tra
 
 use crate::harness::{Cluster, get_site_id};
 
-fn format_upload_path(site_index: usize, round: u64, bytes: &[u8]) -> String {
+pub fn format_upload_path(site_index: usize, round: u64, bytes: &[u8]) -> String {
     format!(
         "/v1/sites/{}/uploads/{round}?hash={}&size_bytes={}",
         get_site_id(site_index),
@@ -16,7 +16,7 @@ fn format_upload_path(site_index: usize, round: u64, bytes: &[u8]) -> String {
     )
 }
 
-async fn put_upload(
+pub async fn put_upload(
     cluster: &Cluster,
     node_index: usize,
     site_index: usize,

@@ -120,6 +120,7 @@ impl LayoutWriter<'_> {
             exclusion_delay_seconds: None,
             is_sole_replica: false,
             zone: None,
+            shard: false,
             replacement_delay_seconds: None,
             has_unique_names: false,
             storage: StorageConfig::default(),

@@ -21,8 +21,8 @@ pub enum Command {
     Add {
         #[arg(value_name = "NAME=HOST:PORT")]
         node: NodeAddress,
-        /// Add it as a worker, which stores and scores uploads and never votes
-        #[arg(long)]
+        /// Add it as a worker or a shard, which stores and scores uploads and never votes
+        #[arg(long, visible_alias = "shard")]
         worker: bool,
         /// Add it as a standby, which votes only after it has replaced a dead replica
         #[arg(long, conflicts_with = "worker")]

@@ -68,6 +68,9 @@ enum Command {
         /// A worker stores and scores uploads, never votes, and does not get the authority's key
         #[arg(long)]
         worker: bool,
+        /// A shard is a worker that takes its share of the sites and their uploads off the replicas
+        #[arg(long)]
+        shard: bool,
     },
     /// Issue credentials to another operator, a viewer or a monitor, or to a holder whose certificate has expired
     Issue {
@@ -136,7 +139,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = ClusterDirectory { path, authority, certificate_lifetime };
     print_directories(match command {
         Command::Create { .. } => unreachable!("it has returned above"),
-        Command::CreateNode { node, task, worker } => {
+        Command::CreateNode { node, task, worker, shard } => {
             let task_archive = read_task_archive(task)?;
             let mut nodes = find_members(&cluster.path, &cluster.authority)?.nodes;
             // With --bootstrap, a node that lists no other replica would create a second cluster.
@@ -146,9 +149,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 cluster.path.join("nodes").display()
             );
             nodes.retain(|other| other.name != node.name);
-            nodes.push(node.to_config(worker));
+            nodes.push(node.to_config(worker || shard));
             check_distinct(&nodes)?;
-            vec![cluster.create_node(&node, &nodes, task_archive.as_deref(), None)?]
+            let directory = cluster.create_node(&node, &nodes, task_archive.as_deref(), None)?;
+            if shard {
+                let path = directory.join("coordinator.toml");
+                fs::write(&path, format!("shard = true\n{}", fs::read_to_string(&path)?))?;
+            }
+            vec![directory]
         }
         Command::RotateAuthority => cluster.rotate_authority()?,
         Command::Issue { name, credentials, role, node, monitor } => {

@@ -27,6 +27,7 @@ impl Client {
                 let request = self.build_request(Method::POST, &address, "/v1/poll").json(&request);
                 let view: SiteView = self.fetch_json(&address, request, &activity).await?;
                 self.roster_size.store(view.roster_size, Ordering::Relaxed);
+                self.shard_addresses.lock().expect("lock is not poisoned").clone_from(&view.shard_addresses);
                 Ok(view)
             }
         })

@@ -92,8 +92,9 @@ pub struct Client {
     stalled_at: Arc<Mutex<BTreeMap<String, Instant>>>,
     /// The address of each node that is abandoned for its silence.
     stall_events: broadcast::Sender<String>,
-    /// From the last poll.
+    /// These two are from the last poll.
     roster_size: Arc<AtomicU32>,
+    shard_addresses: Arc<Mutex<Vec<String>>>,
     pinned_address: Option<String>,
     /// See `begin_change`.
     revision: Option<String>,
@@ -115,6 +116,7 @@ impl Client {
             stall_events: broadcast::Sender::new(4),
             login_refusal: Arc::default(),
             roster_size: Arc::default(),
+            shard_addresses: Arc::default(),
             pinned_address: None,
             revision: None,
         })
@@ -135,14 +137,16 @@ impl Client {
         Self { retry_timeout: Duration::ZERO, pinned_address: Some(address.to_owned()), ..self.clone() }
     }
 
-    /// Nodes that have not failed lately come first, in an order that spreads clients evenly (rendezvous hashing).
+    /// Nodes that have not failed lately come first, and among them shards, in an order that spreads clients evenly (rendezvous hashing).
     fn rank_addresses(&self) -> Vec<String> {
         let name = self.credentials.get_identity().name;
         let mut addresses = self.credentials.get_replica_addresses();
         let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
         failed_at.retain(|_, time| time.elapsed() < DEMOTION_DURATION);
+        let shard_addresses = self.shard_addresses.lock().expect("lock is not poisoned");
         addresses.sort_by_cached_key(|address| {
-            (failed_at.get(address).copied(), *blake3::hash(format!("{name}@{address}").as_bytes()).as_bytes())
+            let weight = *blake3::hash(format!("{name}@{address}").as_bytes()).as_bytes();
+            (failed_at.get(address).copied(), !shard_addresses.contains(address), weight)
         });
         addresses
     }

@@ -106,6 +106,9 @@ pub struct SiteView {
     pub last_upload: Option<Upload>,
     /// The API addresses of all replicas and workers, sorted.
     pub node_addresses: Vec<String>,
+    /// Those of `node_addresses` that the site should prefer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shard_addresses: Vec<String>,
 }
 
 impl SiteView {

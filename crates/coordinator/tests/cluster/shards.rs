@@ -1,0 +1,70 @@
+//! Shards take the sites and their uploads off the replicas.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pessimist_ledger::{RoundStatus, UploadStatus};
+use pessimist_protocol::wire::{ErrorCode, PollRequest, SiteView};
+
+use crate::harness::{Cluster, get_site_id, wait_until};
+use crate::uploads::{format_upload_path, put_upload};
+
+const REPLICA_COUNT: usize = 3;
+
+async fn start_cluster(shard_count: usize, site_count: usize) -> Cluster {
+    let cluster = Cluster::start_with(REPLICA_COUNT, shard_count, site_count, |config| {
+        config.shard = config.get_own_node().unwrap().worker;
+    })
+    .await;
+    for index in 0..cluster.configs.len() {
+        wait_until("the node knows every shard", async || {
+            let reply = cluster.call_node(&cluster.sites[0], index, "POST", "/v1/poll", "{}".into()).await.ok()?;
+            (serde_json::from_slice::<SiteView>(&reply).unwrap().shard_addresses.len() == shard_count).then_some(())
+        })
+        .await;
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn sites_and_their_uploads_move_to_the_shards_and_operators_do_not() {
+    let cluster = start_cluster(2, 160).await;
+    let status = cluster.call_node(&cluster.operator, REPLICA_COUNT, "GET", "/v1/status", Bytes::new()).await;
+    assert_eq!(status.unwrap_err().code, ErrorCode::Unavailable);
+
+    cluster.start_run(1).await;
+    let (round, mut site_indexes) = (cluster.wait_until_opened(1).await, 0..);
+    // After a missed ping on a busy machine, copies go to a replica for some seconds.
+    wait_until("an upload is only on the shards", async || {
+        let site_index = site_indexes.next().unwrap();
+        tokio::time::sleep(Duration::from_secs(2 * site_index.min(1) as u64)).await;
+        cluster.sites[site_index].poll_cluster(&PollRequest::default()).await.unwrap();
+        let holders = cluster.list_holders(&cluster.send_upload(site_index, &round).await);
+        (holders == [REPLICA_COUNT, REPLICA_COUNT + 1]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn uploads_of_a_lost_shard_are_merged_and_its_sites_continue() {
+    let mut cluster = start_cluster(2, 10).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let send_upload = async |cluster: &Cluster, site_index, node_index| {
+        let bytes = cluster.create_tensors(site_index, &round).await.to_bytes();
+        put_upload(cluster, node_index, site_index, &format_upload_path(site_index, 1, &bytes), &bytes).await.unwrap()
+    };
+    for upload in join_all((0..5).map(|site_index| send_upload(&cluster, site_index, REPLICA_COUNT))).await {
+        assert!(cluster.list_holders(&upload).len() >= 2);
+    }
+
+    cluster.stop_node(REPLICA_COUNT);
+    // The remaining shard puts its second copy on a replica.
+    assert!(cluster.list_holders(&send_upload(&cluster, 5, REPLICA_COUNT + 1).await)[0] < REPLICA_COUNT);
+    assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
+    for site_index in 0..6 {
+        let upload = cluster.sites[site_index].get_upload(&get_site_id(site_index), 1).await.unwrap();
+        assert_eq!(upload.status, UploadStatus::Merged);
+    }
+}
