@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 
 use crate::error::{Error, Result};
 
-/// The pause after a batch grows with its size. So below 500 items a second nothing waits, and above that batches grow.
-const PAUSE_PER_ITEM: Duration = Duration::from_millis(2);
+/// The pause after a batch grows with its size. So below 1,000 items a second nothing waits, and above that batches grow.
+const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(20);
 
 type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);
@@ -50,7 +50,7 @@ impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'stati
             }
             was_idle
         };
-        if was_idle {
+        if let Some(process_batch) = was_idle.then_some(process_batch) {
             let queue = self.queue.clone();
             tokio::spawn(async move {
                 loop {
