@@ -6,9 +6,9 @@ use utoipa::ToSchema;
 use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
-ReceivedUpload,    RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
-    RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand, SiteStatus,
-    TaskCommand, TaskId, Upload, UploadHeader, Version,
+    ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec,
+    RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand,
+    SiteStatus, TaskCommand, TaskId, Upload, UploadHeader, Version,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).

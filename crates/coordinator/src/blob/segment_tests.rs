@@ -163,6 +163,23 @@ async fn failed_segment_fails_all_its_uploads_and_leaves_no_copy() {
 }
 
 #[tokio::test]
+async fn segment_from_another_node_is_stored_whole_or_not_at_all() {
+    let (fixture, uploads) = (Fixture::new(), [0, 1, 2].map(create_upload));
+    let mut segment = super::encode_header(&uploads);
+    uploads.iter().for_each(|(_, bytes)| segment.extend(bytes));
+    for index in 0..segment.len() {
+        let mut damaged = segment.clone();
+        damaged[index] ^= 0x80;
+        for body in [&segment[..index], &damaged] {
+            fixture.store.receive_segment(uploads[0].0, body).await.unwrap_err();
+        }
+    }
+    assert_eq!(fixture.list_readable_uploads(3).await, [0; 0]);
+    fixture.store.receive_segment(uploads[0].0, &segment[..]).await.unwrap();
+    assert_eq!(fixture.list_readable_uploads(3).await, [0, 1, 2]);
+}
+
+#[tokio::test]
 async fn cancelled_caller_blocks_no_other_upload() {
     let fixture = Fixture::new();
     let slots = fixture.store.0.segments.writer_slots.acquire_many(WRITER_COUNT as u32).await;

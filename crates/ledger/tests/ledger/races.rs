@@ -33,6 +33,21 @@ fn other_bytes_under_the_same_key_get_a_conflict_with_the_first_receipt() {
 }
 
 #[test]
+fn batch_checks_each_upload_by_itself_and_counts_a_duplicate_once() {
+    let mut ledger = Harness::with_open_round(5);
+    let create_upload =
+        |site, name| ReceivedUpload { header: ledger.create_header(site, 1), blob: create_blob(name), defect: None };
+    let mut uploads = [(0, "a"), (0, "a"), (0, "b"), (1, "c"), (2, "d")].map(|(site, name)| create_upload(site, name));
+    uploads[3].blob.holders.truncate(1);
+    let response = ledger.apply_valid(Command::RecordUploads { uploads: uploads.into(), now_ms: ledger.now_ms });
+    let conflict = CommandError::UploadConflict(ledger.store.get_upload(&get_site_id(0), 1).unwrap().unwrap().into());
+    let too_few_copies = CommandError::TooFewCopies { actual: 1, required: 2 };
+    assert_eq!(response, Response::RefusedUploads(vec![(2, conflict), (3, too_few_copies)]));
+    assert_eq!(ledger.get_last_round().reported_count, 2);
+    assert_eq!(ledger.store.get_upload(&get_site_id(1), 1), Ok(None));
+}
+
+#[test]
 fn rejection_after_scoring_leaves_the_quorum_only_before_the_seal() {
     let create_rejection =
         |site, round| Command::RejectUpload { site: get_site_id(site), round, rejection: NonFinite.into() };
