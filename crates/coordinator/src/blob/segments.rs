@@ -153,6 +153,9 @@ impl BlobStore {
             }
             let mut bytes = Vec::with_capacity(size_bytes as usize);
             (&mut body).take(size_bytes).read_to_end(&mut bytes).await.map_err(convert_error)?;
+            if bytes.len() as u64 != size_bytes {
+                return Err(BlobError::TruncatedSegment);
+            }
             let actual = Hash::digest_bytes(&bytes);
             if actual != expected {
                 return Err(BlobError::HashMismatch { expected, actual });
