@@ -7,6 +7,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [admission](decisions/cluster/admission.md): 10,000 sites: admission control and connections
 - [archive](decisions/cluster/archive.md): An archive decides what the history is
+- [batched-admission](decisions/cluster/batched-admission.md): Batched admission
 - [blob-durability](decisions/cluster/blob-durability.md): Copies, hedging and deletion of blobs
 - [certificates](decisions/cluster/certificates.md): Enrolment, renewal and revocation
 - [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica
@@ -32,6 +33,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
+- [shards](decisions/cluster/shards.md): Shards
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones
@@ -134,7 +136,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [gate-misses-harm-among-equal-plants](bugs/open/bug-gate-misses-harm-among-equal-plants.md): The fleet check misses harm at a large minority of equal plants
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can lose over 8% in a fortnight (open)
-- [idle-connections-starve-sites](bugs/open/bug-idle-connections-starve-sites.md): Idle connections can keep sites out
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [outdated-root-refuses-sites](bugs/open/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refuses the sites (open)
@@ -213,6 +214,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [hung-disk-goes-unreported](bugs/fixed/cluster/bug-hung-disk-goes-unreported.md): A leader with a hung disk kept its term (leader-on-hung-network-volume, low-space-hides-hung-leader-disk)
 - [hung-follower-check-stalls-run](bugs/fixed/cluster/bug-hung-follower-check-stalls-run.md): A command that hung on one follower delayed every run
 - [hung-task-directory](bugs/fixed/cluster/bug-hung-task-directory.md): A leader whose task directory hung kept leading
+- [idle-connections-starve-sites](bugs/fixed/cluster/bug-idle-connections-starve-sites.md): Idle connections kept sites out
 - [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)

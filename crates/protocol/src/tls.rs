@@ -207,7 +207,7 @@ pub struct TlsListener {
     /// Handshakes run concurrently, so that a slow client delays no other.
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, Peer)>>,
     descriptor_limit: u64,
-    free_descriptor: Box<dyn Fn() + Send + Sync>,
+    observe_accept: Box<dyn Fn(usize) + Send + Sync>,
 }
 
 impl TlsListener {
@@ -221,18 +221,18 @@ impl TlsListener {
             own_certificate: Arc::new(credentials.get_certificate_info()),
             handshakes: JoinSet::new(),
             descriptor_limit: u64::MAX,
-            free_descriptor: Box::new(|| ()),
+            observe_accept: Box::new(|_| ()),
         }
     }
 
-    /// Closes new connections at once while the process has `descriptor_limit` open descriptors. From 90% of that on,
-    /// each new connection calls `free_descriptor`.
+    /// Closes new connections at once while the process has `descriptor_limit` open descriptors. Each new connection
+    /// calls `observe_accept` with the number of handshakes in progress, so that the caller can free a descriptor.
     pub fn with_descriptor_limit(
         self,
         descriptor_limit: u64,
-        free_descriptor: impl Fn() + Send + Sync + 'static,
+        observe_accept: impl Fn(usize) + Send + Sync + 'static,
     ) -> Self {
-        Self { descriptor_limit, free_descriptor: Box::new(free_descriptor), ..self }
+        Self { descriptor_limit, observe_accept: Box::new(observe_accept), ..self }
     }
 }
 
@@ -244,12 +244,9 @@ impl Listener for TlsListener {
         loop {
             tokio::select! {
                 (stream, address) = Listener::accept(&mut self.listener) => {
+                    (self.observe_accept)(self.handshakes.len());
                     // POSIX assigns the lowest unused number.
-                    let descriptor_count = stream.as_raw_fd() as u64;
-                    if descriptor_count >= self.descriptor_limit / 10 * 9 {
-                        (self.free_descriptor)();
-                    }
-                    if descriptor_count >= self.descriptor_limit {
+                    if stream.as_raw_fd() as u64 >= self.descriptor_limit {
                         if is_refusal_warning_due() {
                             tracing::warn!(%address, "refused a connection; raise the limit on open files");
                         }

@@ -36,11 +36,14 @@ const MIN_BUFFER_BYTES: usize = 8 << 10;
 
 pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
     // The last 5% of the descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 20 * 19;
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let idle_connections = IdleConnections::default();
-    let closable_connections = idle_connections.clone();
-    let mut listener =
-        listener.with_descriptor_limit(descriptor_limit, move || closable_connections.close_oldest_connection());
+    let connections = idle_connections.clone();
+    let mut listener = listener.with_descriptor_limit(descriptor_limit / 20 * 19, move |handshake_count| {
+        if (connections.count_connections() + handshake_count) as u64 >= descriptor_limit / 20 * 17 {
+            connections.close_oldest_connection();
+        }
+    });
     let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;

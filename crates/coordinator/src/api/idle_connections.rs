@@ -12,6 +12,7 @@ pub struct IdleConnections(Arc<Mutex<CloseSignals>>);
 
 #[derive(Default)]
 struct CloseSignals {
+    connection_count: usize,
     next_sequence_number: u64,
     by_sequence_number: BTreeMap<u64, Arc<Notify>>,
 }
@@ -27,8 +28,14 @@ impl IdleConnections {
     pub fn add_connection(&self) -> IdleState {
         let state =
             IdleState { connections: self.clone(), close_signal: Arc::default(), sequence_number: Mutex::default() };
+        self.0.lock().connection_count += 1;
         state.set_idle(true);
         state
+    }
+
+    /// Counts the busy ones too.
+    pub fn count_connections(&self) -> usize {
+        self.0.lock().connection_count
     }
 
     pub fn close_oldest_connection(&self) {
@@ -57,6 +64,7 @@ impl IdleState {
 impl Drop for IdleState {
     fn drop(&mut self) {
         self.set_idle(false);
+        self.connections.0.lock().connection_count -= 1;
     }
 }
 
