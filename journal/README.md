@@ -154,7 +154,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [uncommitted-record-wins-recovery](bugs/open/bug-uncommitted-record-wins-recovery.md): An uncommitted record can displace a confirmed one in a recovery
 - [unlogged-harm-within-allowance](bugs/open/bug-unlogged-harm-within-allowance.md): A cost without a reading is charged only as time (open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants save less over a year than with release 0.3.0 (open)
@@ -344,6 +343,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [test-restarts-node-on-open-port](bugs/fixed/cluster/bug-test-restarts-node-on-open-port.md): A cluster test restarted a node whose port was still open
 - [tests-under-overload](bugs/fixed/cluster/bug-tests-under-overload.md): Three tests failed on an overloaded machine
 - [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
+- [uncommitted-record-wins-recovery](bugs/fixed/cluster/bug-uncommitted-record-wins-recovery.md): An uncommitted record displaced a confirmed one in a recovery
 - [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests
 - [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced

@@ -108,6 +108,43 @@ def test_longer_fork_on_a_disk_adds_only_its_revocations_and_none_after_a_rotati
     assert cluster.run_command("runs", "list") == []
 
 
+def get_term(cluster):
+    return max(node["health"]["term"] for node in cluster.run_command("nodes", "list") if node["health"])
+
+
+def test_log_of_a_later_term_replaces_the_longer_tail_of_the_source(cluster):
+    """To a recovery, the fork is the same as the uncommitted tail of a deposed leader."""
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    for name in REPLICAS:
+        shutil.copytree(cluster.root / name, cluster.root / f"fork-{name}")
+        cluster.start_node(f"fork-{name}")
+    cluster.wait_for_nodes(3)
+    for number in range(5):
+        cluster.run_command("keys", "revoke", "monitor", f"fork-{number}")
+    cluster.stop_process("fork-a")
+    cluster.wait_for_nodes(2)
+    fork_term = get_term(cluster)
+    for name in ("b", "c"):
+        cluster.stop_process(f"fork-{name}")
+    for name in REPLICAS:
+        cluster.lose_power(name)
+    for name in REPLICAS:
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    while get_term(cluster) <= fork_term:
+        for name in REPLICAS:
+            cluster.restart_node(name)
+        cluster.wait_for_nodes(3)
+    cluster.start_run(1)
+    for name in ("b", "c"):
+        cluster.stop_process(name)
+    destroy_replicas(cluster, "a")
+    restore_cluster(cluster, "fork-a/data")
+    cluster.run_command("recover", "--force")
+    assert [run["run"] for run in cluster.run_command("runs", "list")] == [1]
+
+
 def test_replaced_state_of_another_cluster_adds_nothing(cluster):
     cluster.run_command("keys", "revoke", "monitor", "foreign")
     for name in REPLICAS:

@@ -3,9 +3,9 @@
 //! The backup and each site's last poll are at random indexes of the seed's log. Some sites report late, and some never.
 
 use pessimist_ledger::{
-    Blob, ChainHead, Command, DecisionQueries, DecisionRecord, Hash, MemoryStore, Queries, RecoveryCommand,
-    RecoveryQueries, SiteHistory, SiteId, SiteStatus, StoreResult, apply_command, decode_value, encode_value,
-    list_ledger_violations,
+    Blob, ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Hash, MemoryStore, Queries, RecoveryCommand,
+    RecoveryQueries, SiteHistory, SiteId, SiteStatus, SourceKind, StoreResult, apply_command, decode_value,
+    encode_value, list_ledger_violations,
 };
 
 use crate::checker::{Violation, verify};
@@ -44,8 +44,10 @@ impl Recovery {
         while (records.len() as u64) < mark.count {
             records.extend(ledger.list_decision_records(records.len() as u64)?);
         }
-        let rank =
-            (decode_value::<DecisionRecord>(records.last().expect("the chain has begun"))?.generation, mark.count);
+        let rank = ChainRank::Signed(
+            decode_value::<DecisionRecord>(records.last().expect("the chain has begun"))?.generation,
+            mark.count,
+        );
         let page_size = world.draw_number(1..=100) as usize;
         for page in records.chunks(page_size).filter(|_| !world.has_bug(PlantedBug::UnreturnedChain)) {
             self.apply_recovery(RecoveryCommand::OfferRecords { records: page.into(), rank, now_ms })?;
@@ -110,7 +112,8 @@ fn try_recovery(world: &World, sites: &[SiteId]) -> StoreResult<Result<Recovery,
     let (backup, copies) = replay_log(world, sites, backup_count)?;
     let log = world.cluster.borrow().log[..backup_count].to_vec();
     let mut recovery = Recovery { log, ledger: backup.clone(), outcome: "" };
-    recovery.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: 0, is_complete, now_ms: 0 })?;
+    let source = if is_complete { SourceKind::SealedArchive } else { SourceKind::Backup };
+    recovery.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: 0, source, now_ms: 0 })?;
 
     let early_count = world.draw_index(2 * copies.len()).min(copies.len());
     let returned_count = world.draw_number(early_count as u64..=copies.len() as u64) as usize;

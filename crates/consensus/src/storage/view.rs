@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pessimist_ledger::{Order, ReadStore, Store, StoreError, StoreResult};
+use pessimist_ledger::{LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
 
 use super::fault::{FaultLatch, StorageResult};
 use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
@@ -34,9 +34,12 @@ impl LedgerView {
         self.faults.record_failure(read_applied_state(&self.table))
     }
 
-    /// Orders the ledgers of one epoch as Raft orders their logs.
-    pub fn get_log_position(&self) -> Result<impl Ord + use<>, crate::Error> {
-        Ok(self.get_applied_state()?.last_log_id)
+    /// Returns the position of the last applied entry. `epoch` is that of this ledger's state.
+    pub fn get_log_position(&self, epoch: u64) -> Result<LogPosition, crate::Error> {
+        let last_log_id = self.get_applied_state()?.last_log_id;
+        let (leader, index) =
+            last_log_id.map(|id| ((id.leader_id.term, id.leader_id.node_id), id.index)).unwrap_or_default();
+        Ok(LogPosition { epoch, leader, index })
     }
 
     pub(crate) fn get_archive_state(&self) -> StorageResult<Option<ArchiveState>> {

@@ -32,7 +32,12 @@ fn recover_nodes(cluster: &mut TestCluster, indexes: &[usize], path: &Path, epoc
     for &index in indexes {
         cluster.configs[index].peers = replicas.iter().map(|(peer, _)| peer.clone()).collect();
     }
-    let command = Command::Recovery(RecoveryCommand::Start { epoch, wait_ms: 0, is_complete: false, now_ms: 0 });
+    let command = Command::Recovery(RecoveryCommand::Start {
+        epoch,
+        wait_ms: 0,
+        source: pessimist_ledger::SourceKind::Backup,
+        now_ms: 0,
+    });
     create_epoch(&open_ledger_file(path).unwrap(), epoch, &command, &replicas).unwrap();
 }
 

@@ -5,9 +5,9 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{
-    ChainHead, Command, DecisionQueries, DecisionRecord, Generation, Hash, LedgerState, LostDecision, Queries,
-    RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, SiteId, Statement, StoreResult,
-    UploadStatus, decode_value,
+    ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, Hash, LedgerState, LostDecision,
+    Queries, RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, SiteId, Statement,
+    StoreResult, UploadStatus, decode_value,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
@@ -115,7 +115,7 @@ impl Coordinator {
         &self,
         statement: &Statement,
         records: Vec<OpaqueBytes>,
-        mut rank: Option<(Generation, u64)>,
+        mut rank: Option<ChainRank>,
     ) -> Result<()> {
         // Most sites return the same records, which only the first needs to propose.
         let _guard = self.record_offers.lock().await;
@@ -130,7 +130,7 @@ impl Coordinator {
             if record.compute_mark(&bytes) != mark || record.generation > generation {
                 return Err(Error::from_invalid_input(format!("record {} does not match the statement", mark.count)));
             }
-            rank.get_or_insert((record.generation, mark.count));
+            rank.get_or_insert(ChainRank::Signed(record.generation, mark.count));
             (mark, generation) = (record.parent, record.generation);
             match offers.last_mut() {
                 Some(offer) if offer.iter().map(Vec::len).sum::<usize>() < OFFER_BYTES => offer.push(bytes),

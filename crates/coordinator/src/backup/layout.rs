@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 pub const LEDGER_FILE: &str = "ledger.redb";
+const LOG_FILE: &str = "log.redb";
 pub const AUTHORITY_DIRECTORY: &str = "authority";
 /// The second holds the task if a backup was interrupted.
 pub const TASK_DIRECTORIES: [&str; 2] = ["task", "task.previous"];
@@ -65,6 +66,11 @@ impl BackupDirectory {
 
     pub fn is_encrypted(&self) -> bool {
         self.path.join(ENCRYPTED_LEDGER_FILE).exists()
+    }
+
+    /// Tells whether this is a replica's state, whose log can end with uncommitted entries.
+    pub fn has_log(&self) -> bool {
+        [self.path.join("consensus"), self.path.clone()].iter().any(|directory| directory.join(LOG_FILE).is_file())
     }
 
     fn get_encrypted_path(&self, hash: Hash, checksum: Hash) -> PathBuf {

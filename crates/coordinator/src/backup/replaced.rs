@@ -1,15 +1,15 @@
 //! Offers a replica's replaced states to a recovery, whose source may have been an older disk.
 //!
-//! No node has signed such a chain, and it can end with entries that Raft never committed. So it can extend the
-//! recovery's chain, but never replaces a record of it: after a fork, only its restrictions count.
+//! No node has signed such a chain, and it can end with entries that Raft never committed. So it replaces only the
+//! records of a disk with an earlier log position. After any other fork, only its restrictions count.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use pessimist_consensus::{LedgerView, list_replaced_states, open_ledger_file};
 use pessimist_ledger::{
-    Command, DecisionQueries, DecisionRecord, Generation, LedgerState, Queries, ReadStore, RecoveryCommand,
-    RecoveryQueries, Restrictions, RosterEntry, Statement, StoreResult, decode_value,
+    ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState, LogPosition, Queries, ReadStore,
+    RecoveryCommand, RecoveryQueries, Restrictions, RosterEntry, Statement, StoreResult, decode_value,
 };
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, OpaqueBytes};
@@ -25,6 +25,7 @@ const ROSTER_PAGE_SIZE: usize = 1_000;
 /// What a site could have kept of a replaced state, with the entries of all sites.
 struct ReplacedChain {
     state: LedgerState,
+    position: LogPosition,
     records: Vec<Vec<u8>>,
     entries: Vec<RosterEntry>,
     restrictions: Option<Restrictions>,
@@ -41,13 +42,19 @@ impl ReplacedChain {
         Ok(Some(Self::read_ledger(&open_ledger_file(file.path())?)?))
     }
 
-    fn read_ledger(ledger: &LedgerView) -> StoreResult<Self> {
+    fn read_ledger(ledger: &LedgerView) -> anyhow::Result<Self> {
         let (state, entries, mut records) = (ledger.get_state()?, ledger.list_roster_entries()?, Vec::new());
         while (records.len() as u64) < state.chain.records.count {
             records.extend(ledger.list_decision_records(records.len() as u64)?);
         }
         let restrictions = state.restore.as_ref().map(|_| ledger.select_restrictions(entries.clone())).transpose()?;
-        Ok(Self { state, records, entries, restrictions: restrictions.flatten() })
+        Ok(Self {
+            position: ledger.get_log_position(state.epoch)?,
+            state,
+            records,
+            entries,
+            restrictions: restrictions.flatten(),
+        })
     }
 
     /// Tells whether this chain shares a record of the latest generation of `ledger`.
@@ -98,7 +105,7 @@ impl Coordinator {
         }
         let statement = Statement { head, records: head.records, roster: None };
         let records = chain.records.into_iter().map(OpaqueBytes).collect();
-        match self.offer_records(&statement, records, Some(Default::default())).await {
+        match self.offer_records(&statement, records, Some(ChainRank::Disk(chain.position))).await {
             Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
                 tracing::error!(%error, "the recovery refuses the chain of a replaced state");
                 return Ok(());

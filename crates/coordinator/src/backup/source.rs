@@ -12,7 +12,9 @@ use pessimist_consensus::{
     ArchiveError, ArchiveSource, LedgerView, Peer, create_epoch, list_replaced_states, open_ledger_file,
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
-use pessimist_ledger::{Command, Hash, NodeRole, Queries, RecoveryCommand, TaskQueries, list_ledger_violations};
+use pessimist_ledger::{
+    Command, Hash, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
+};
 use pessimist_protocol::pki::{Authority, BackupKey};
 use pessimist_protocol::runtime::get_now_ms;
 use tempfile::{NamedTempFile, TempDir};
@@ -149,7 +151,7 @@ impl RecoverySource {
     pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
-        create_epoch(&self.ledger, epoch + 1, &create_start(epoch + 1, 0, false), &replicas)?;
+        create_epoch(&self.ledger, epoch + 1, &self.create_start(epoch + 1, 0, false)?, &replicas)?;
         let summary = copy_blobs(&self.ledger, async |hash| Ok(self.read_blob(hash).await?.is_some()));
         Ok((
             BackupSummary { is_encrypted: self.key.is_some(), ..summary.await? },
@@ -159,7 +161,7 @@ impl RecoverySource {
 
     /// Writes the ledger and the blobs for `epoch` into the data directory of each replica.
     ///
-    /// The caller makes the blobs durable. `is_complete` is that of `RecoveryCommand::Start`.
+    /// The caller makes the blobs durable. `is_complete` is the result of `seal_archive`.
     pub async fn write_data_directories(
         &self,
         replicas: &[(NodeConfig, PathBuf)],
@@ -172,7 +174,7 @@ impl RecoverySource {
         create_epoch(
             &self.ledger,
             epoch,
-            &create_start(epoch, wait_ms, is_complete).with_operator(operator, get_now_ms()),
+            &self.create_start(epoch, wait_ms, is_complete)?.with_operator(operator, get_now_ms()),
             &peers,
         )?;
         let directories: Vec<_> = replicas.iter().map(|(_, path)| path.join(BLOB_DIRECTORY)).collect();
@@ -200,8 +202,15 @@ impl RecoverySource {
         };
         Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..copy_blobs(&self.ledger, copy_blob).await? })
     }
-}
 
-fn create_start(epoch: u64, wait_ms: u64, is_complete: bool) -> Command {
-    Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, is_complete, now_ms: get_now_ms() })
+    fn create_start(&self, epoch: u64, wait_ms: u64, is_complete: bool) -> anyhow::Result<Command> {
+        let source = if is_complete {
+            SourceKind::SealedArchive
+        } else if self.directory.has_log() {
+            SourceKind::Disk(self.ledger.get_log_position(self.ledger.get_state()?.epoch)?)
+        } else {
+            SourceKind::Backup
+        };
+        Ok(Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, source, now_ms: get_now_ms() }))
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! 1. The root key signs an authority for a new epoch. Each site moves to it, and so refuses every earlier cluster.
 //! 2. The site then returns its chain. The one with the latest generation wins, and among those the longest.
+//!    A record that only disks have may be uncommitted, and gives way to a signed chain or to a later log.
 //! 3. A chain that loses contributes only its revocations and withdrawals, as does one that arrives after the end.
 //! 4. The recovery ends with over half of each task's sites. Numbers continue only if every site has reported, and has seen no
 //!    later one.
@@ -22,10 +23,11 @@ use crate::tables::{
     is_restriction_key,
 };
 use crate::{
-    Blob, BlobKind, ChainHead, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation, Hash,
-    HoldReason, Judgement, LedgerState, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery, RecoveryCommand,
-    RecoveryQueries, Release, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, Store,
-    Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value, encode_value,
+    Blob, BlobKind, ChainHead, ChainRank, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation,
+    Hash, HoldReason, Judgement, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery,
+    RecoveryCommand, RecoveryQueries, Release, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site,
+    SiteStatus, SourceKind, Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value,
+    encode_value,
 };
 
 const CANCELLATION_DETAIL: &str = "the cluster was restored";
@@ -48,8 +50,8 @@ impl Ledger<'_> {
                 self.state.lost_decision.get_or_insert(decision);
                 Ok(())
             }
-            RecoveryCommand::Start { epoch, wait_ms, is_complete, now_ms } => {
-                self.start_recovery(epoch, wait_ms, is_complete, now_ms)
+            RecoveryCommand::Start { epoch, wait_ms, source, now_ms } => {
+                self.start_recovery(epoch, wait_ms, source, now_ms)
             }
             RecoveryCommand::Reopen { head, now_ms } => self.reopen_recovery(head, now_ms),
             RecoveryCommand::OfferRecords { records, rank, now_ms } => self.offer_records(records, rank, now_ms),
@@ -76,7 +78,7 @@ impl Ledger<'_> {
         }
     }
 
-    fn start_recovery(&mut self, epoch: u64, wait_ms: u64, is_complete: bool, now_ms: u64) -> Outcome<()> {
+    fn start_recovery(&mut self, epoch: u64, wait_ms: u64, source: SourceKind, now_ms: u64) -> Outcome<()> {
         require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
         require!(epoch <= MAX_EPOCH, InvalidArgument, "epoch {epoch} is greater than {MAX_EPOCH}");
         self.run_in_each_task(|ledger| ledger.interrupt_task(now_ms))?;
@@ -84,9 +86,19 @@ impl Ledger<'_> {
         REPORTS.take_all(self.store)?;
         // An unfinished recovery passes on what it has learned.
         let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
-        let recovery = unfinished.unwrap_or(Recovery { best_head: self.state.chain, ..Recovery::default() });
+        let (committed_count, disk_position) = match source {
+            SourceKind::Disk(position) => (0, position),
+            _ => (self.state.chain.records.count, LogPosition::default()),
+        };
+        let recovery = unfinished.unwrap_or(Recovery {
+            best_head: self.state.chain,
+            committed_count,
+            disk_position,
+            ..Recovery::default()
+        });
         // An epoch in between may have continued the same source.
-        let is_complete = is_complete && epoch == self.state.epoch + 1 && self.state.restore.is_none();
+        let is_complete =
+            source == SourceKind::SealedArchive && epoch == self.state.epoch + 1 && self.state.restore.is_none();
         RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
         (self.state.epoch, self.state.lost_decision) = (epoch, None);
         self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
@@ -146,7 +158,7 @@ impl Ledger<'_> {
         Ok(TASK_RECOVERY.put_record(self.store, &(), &recovery)?)
     }
 
-    fn offer_records(&mut self, records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64) -> Outcome<()> {
+    fn offer_records(&mut self, records: Vec<Vec<u8>>, rank: ChainRank, now_ms: u64) -> Outcome<()> {
         let mut unknown_records = Vec::new();
         for bytes in records {
             let record: DecisionRecord =
@@ -158,9 +170,23 @@ impl Ledger<'_> {
         }
         let Some(parent) = unknown_records.first().map(|(record, _)| record.parent) else { return Ok(()) };
         let own = self.state.chain;
-        if self.state.restore.is_some() && (parent == own.records || rank > (own.generation, own.records.count)) {
+        let Recovery { committed_count, disk_position, .. } = RECOVERY.get_record(self.store, &())?.unwrap_or_default();
+        let keeps_committed = parent.count >= committed_count;
+        let is_preferred = match rank {
+            ChainRank::Signed(generation, count) => {
+                (generation, count) > (own.generation, own.records.count)
+                    || (keeps_committed && generation == own.generation)
+            }
+            ChainRank::Disk(position) => keeps_committed && position > disk_position,
+        };
+        if self.state.restore.is_some() && (parent == own.records || is_preferred) {
             require!(self.store.has_records(parent)?, Outdated, "record {} is not in the chain", parent.count);
-            return self.adopt_records(parent.count, unknown_records);
+            self.adopt_records(parent.count, unknown_records)?;
+            let count = self.state.chain.records.count;
+            return self.update_recovery(|recovery| match rank {
+                ChainRank::Signed(..) => recovery.committed_count = count,
+                ChainRank::Disk(position) => recovery.disk_position = disk_position.max(position),
+            });
         }
         unknown_records.into_iter().try_for_each(|(record, _)| self.abandon_record(record))?;
         if self.state.restore.is_some() {

@@ -18,19 +18,47 @@ pub const EPOCH_STRIDE: u64 = 1_000_000;
 /// Keeps the numbers below `Manifest::MAX_NUMBER`. Earlier releases used the Unix time as the epoch.
 pub const MAX_EPOCH: u64 = 1 << 32;
 
+/// The end of a replica's log. A log with a later position has every committed entry of one with an earlier position.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub epoch: u64,
+    /// The term and the node ID of the leader that appended the last entry.
+    pub leader: (u64, u64),
+    pub index: u64,
+}
+
+/// What a recovery starts from.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SourceKind {
+    /// It has only committed entries.
+    Backup,
+    /// It has every commit of its epoch.
+    SealedArchive,
+    /// Its log can end with entries that were never committed.
+    Disk(LogPosition),
+}
+
+/// Decides whether an offered chain replaces the records that it contradicts.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum ChainRank {
+    /// The generation of a signed chain's last record, and its length.
+    Signed(Generation, u64),
+    /// The chain of a replica's replaced state, which replaces only records that may be uncommitted.
+    Disk(LogPosition),
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RecoveryCommand {
     /// Records that the nodes have an authority of `generation`, unless the chain has that or a later one.
     RecordGeneration(Generation),
     /// Stops the cluster. The caller has verified the decision's signature, and that the ledger lacks it.
     RecordLostDecision(LostDecision),
-    /// Begins a recovery in `epoch`, and cancels the active run. `is_complete` states that the ledger has every commit of
-    /// its epoch, as a sealed archive does.
-    Start { epoch: u64, wait_ms: u64, is_complete: bool, now_ms: u64 },
+    /// Begins a recovery in `epoch`, and cancels the active run.
+    Start { epoch: u64, wait_ms: u64, source: SourceKind, now_ms: u64 },
     /// Begins the last recovery again, if `RecoveryQueries::can_reopen_recovery` holds for the verified `head`.
     Reopen { head: ChainHead, now_ms: u64 },
-    /// Offers consecutive records of a signed chain. `rank` is its last record's generation, and its length.
-    OfferRecords { records: Vec<Vec<u8>>, rank: (Generation, u64), now_ms: u64 },
+    /// Offers consecutive records of a chain.
+    OfferRecords { records: Vec<Vec<u8>>, rank: ChainRank, now_ms: u64 },
     /// Offers the contents of a verified `Statement`.
     OfferRoster { head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64 },
     /// Offers what an operator has decided during an earlier recovery, which may never have ended.
@@ -90,6 +118,10 @@ pub(crate) struct Recovery {
     pub wait_ms: u64,
     /// The latest head that the backup or any site has.
     pub best_head: ChainHead,
+    /// The number of records that are known to be committed. The later ones are from disks.
+    pub committed_count: u64,
+    /// The latest position of those disks.
+    pub disk_position: LogPosition,
     /// Two chains have contradicted each other, so they may have used one number twice.
     pub has_fork: bool,
     /// The source has every commit, and no site has returned a decision that contradicts that.

@@ -86,9 +86,12 @@ fn create_command(ledger: &Harness, operation: Operation, history: &[Command]) -
         Operation::SetStatus { site, status } => Command::SetSiteStatus { site: get_site_id(site), status },
         Operation::Start { task_text } => ledger.create_start(create_spec(task_text, 8)),
         Operation::Finish(status) => Command::FinishRun { run: state.last_run, status, detail: None, now_ms },
-        Operation::StartRecovery => {
-            Command::Recovery(RecoveryCommand::Start { epoch: state.epoch + 1, wait_ms: 0, is_complete: false, now_ms })
-        }
+        Operation::StartRecovery => Command::Recovery(RecoveryCommand::Start {
+            epoch: state.epoch + 1,
+            wait_ms: 0,
+            source: SourceKind::Backup,
+            now_ms,
+        }),
         Operation::FinishRecovery => Command::Recovery(RecoveryCommand::Finish { force: true, now_ms }),
         Operation::Replay(index) => index.get(history).clone(),
     })

@@ -1,5 +1,6 @@
 //! The chain of decisions, and recovery from it. The node's verification of signatures is tested with real processes.
 
+mod disks;
 mod earlier_releases;
 mod further_tasks;
 mod scenarios;
@@ -61,7 +62,7 @@ impl Harness {
         ledger.apply_recovery(RecoveryCommand::Start {
             epoch,
             wait_ms: WAIT_MS,
-            is_complete: false,
+            source: SourceKind::Backup,
             now_ms: self.now_ms,
         });
         ledger
@@ -69,7 +70,7 @@ impl Harness {
 
     fn offer_records(&mut self, copy: &SiteCopy) -> Result<Response, CommandError> {
         let generation = decode_value::<DecisionRecord>(copy.records.last().unwrap()).unwrap().generation;
-        let (rank, now_ms) = ((generation, copy.records.len() as u64), self.now_ms);
+        let (rank, now_ms) = (ChainRank::Signed(generation, copy.records.len() as u64), self.now_ms);
         let mut offer_page = |page: &[Vec<u8>]| {
             self.apply_command(Command::Recovery(RecoveryCommand::OfferRecords {
                 records: page.to_vec(),
@@ -82,7 +83,7 @@ impl Harness {
 
     pub fn return_records(&mut self, lost: &Self) {
         let (records, chain) = (list_records(lost), lost.get_state().chain);
-        let rank = (chain.generation, chain.records.count);
+        let rank = ChainRank::Signed(chain.generation, chain.records.count);
         self.apply_recovery(RecoveryCommand::OfferRecords { records, rank, now_ms: self.now_ms });
     }
 
@@ -515,7 +516,7 @@ fn recovery_invalidates_unused_tokens_and_refuses_an_earlier_epoch() {
     ledger.assert_outdated(Command::Recovery(RecoveryCommand::Start {
         epoch: 2,
         wait_ms: 0,
-        is_complete: false,
+        source: SourceKind::Backup,
         now_ms: 0,
     }));
 }

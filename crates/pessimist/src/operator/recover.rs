@@ -93,7 +93,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             Source::Directory(path) => RecoverySource::open_path(path, &root_directory)?,
         };
         let rank_source = |RecoverySource { ledger, .. }: &RecoverySource| {
-            anyhow::Ok((ledger.get_state()?.epoch, ledger.get_log_position()?))
+            anyhow::Ok(ledger.get_log_position(ledger.get_state()?.epoch)?)
         };
         for path in &arguments.other_disks {
             let other = RecoverySource::open_path(path, &root_directory)?;

@@ -11,13 +11,12 @@
 | The replaced state | Effect | Reason |
 |---|---|---|
 | Extends the chain that the source and the sites gave | Adopted | |
-| Forks from it | Only restrictions | A deposed leader's longer, uncommitted log would undo a confirmed release. |
+| Forks from a backup or a signed chain | Only restrictions | A deposed leader's longer, uncommitted log would undo a confirmed release. |
 | Shares no record of the latest generation | None | A thief who poses as the leader can write any generation into a log. |
 | Is another cluster's | None | The first records of two clusters can be equal, so the node labels such a state when it starts. |
 
 **Cost.** A silent replica delays the end until it starts or is removed. Only its disk can tell whether it has a later decision.
 
-**Limit.** If SOURCE, or a replica that is asked earlier, ends with an uncommitted decision, the committed log is the fork, and keeps only its restrictions. The
-chain has no Raft terms to order the two. `--other-disk` compares the terms, and also keeps upload records and task files, so it stays.
+**Two disks** that contradict each other are [ordered by their log positions](bug-uncommitted-record-wins-recovery.md). `--other-disk` also keeps upload records and task files, so it stays.
 
 **Tests.** `tests/operations/test_surviving_disks.py`.

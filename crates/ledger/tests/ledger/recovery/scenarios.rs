@@ -33,7 +33,12 @@ fn complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more(
         [(1, &backup, true), (2, &backup, false), (1, &revoked, false), (1, &released, false)]
     {
         let mut ledger = backup.clone();
-        ledger.apply_recovery(RecoveryCommand::Start { epoch, wait_ms: WAIT_MS, is_complete: true, now_ms: 0 });
+        ledger.apply_recovery(RecoveryCommand::Start {
+            epoch,
+            wait_ms: WAIT_MS,
+            source: SourceKind::SealedArchive,
+            now_ms: 0,
+        });
         ledger.return_copies(&poll_sites(seen, [0]), true);
         assert!(matches!(ledger.plan_recovery(&mut Planner::default(), 0), Action::Wait { .. }));
         ledger.return_copies(&poll_sites(seen, [1]), true);
