@@ -2,8 +2,8 @@
 
 use std::fmt::Debug;
 use std::path::Path;
-use std::time::Duration;
 
+pub use pessimist_opc_ua::SessionError;
 use serde::de::DeserializeOwned;
 
 use crate::number::BoundedValue;
@@ -67,13 +67,4 @@ pub trait Connection: Sized {
 
 pub fn require_finite(value: f64) -> Reading {
     if value.is_finite() { Ok(value) } else { Err(format!("the value is {value}")) }
-}
-
-/// A failure to connect that is retried with backoff, because frequent attempts can lock the account or use up the
-/// server's sessions.
-#[derive(Debug, thiserror::Error)]
-#[error("{cause}")]
-pub struct SessionError {
-    pub cause: String,
-    pub max_retry_delay: Duration,
 }

@@ -166,11 +166,12 @@ fn find_file_entry(path: &Path, config_path: &Path) -> Option<PathBuf> {
     is_inside.then(|| Path::new(FILES_ENTRY).join(relative_path))
 }
 
-/// Returns `logs`, and the task of `control` and the strings in `[control]` that `is_file` accepts, such as a
+/// Returns `logs`, and the task of `control` and the strings in `[control]` and `[source]` that `is_file` accepts, such as a
 /// certificate. It omits paths inside another.
 fn list_named_paths(config: &SiteConfig, base_directory: &Path, is_file: impl Fn(&Path) -> bool) -> Vec<PathBuf> {
     let mut paths = config.logs.clone();
     paths.extend(Some(base_directory.join(TASK_FILE)).filter(|path| is_file(path)));
+    paths.extend(config.source.iter().flat_map(|source| source.list_named_paths()).filter(|path| is_file(path)));
     let mut values: Vec<&toml::Value> = config.control.values().collect();
     while let Some(value) = values.pop() {
         values.extend(value.as_table().into_iter().flat_map(|table| table.values()));

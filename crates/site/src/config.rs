@@ -8,6 +8,7 @@ use pessimist_advice::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, 
 use pessimist_files::resolve_config_path;
 use pessimist_protocol::pki::Credentials;
 use pessimist_safety::SiteModel;
+use pessimist_source::SourceConfig;
 use pessimist_task::{Limits, LocalTime, Log, LogFormat, PlantConfig, Signals, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub struct SiteConfig {
     /// The logs beside the config that have its name, as `sites/ID.csv` has in a task directory.
     #[serde(skip)]
     pub adjacent_logs: Vec<PathBuf>,
+    /// Where the agent fetches more rows.
+    #[serde(skip_serializing)]
+    pub source: Option<SourceConfig>,
     /// `http://[user:password@]host:port`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proxy: Option<String>,
@@ -65,7 +69,8 @@ pub struct SiteConfig {
 impl SiteConfig {
     pub fn get_plant(&self) -> PlantConfig {
         let Self { format, constants, limits, shared_columns, equipment_changed, logs, trial, .. } = self.clone();
-        let logs = if logs.is_empty() { self.adjacent_logs.clone() } else { logs };
+        let mut logs = if logs.is_empty() { self.adjacent_logs.clone() } else { logs };
+        logs.extend(self.get_fetched_directory().filter(|_| self.has_fetched_rows()));
         let live_series = self.control.get("series").and_then(toml::Value::as_str).map(String::from);
         let (has_trial, other_tasks) = (trial.is_some(), crate::known_tasks::list_tasks(&self.data_directory));
         PlantConfig {
@@ -141,12 +146,22 @@ impl SiteConfig {
         self.data_directory.join("recorded")
     }
 
-    /// Returns `logs`, and the recorded directory if it has a CSV file or is the only source.
+    fn get_fetched_directory(&self) -> Option<PathBuf> {
+        self.source.as_ref().map(|source| source.get_row_directory(&self.data_directory))
+    }
+
+    pub fn has_fetched_rows(&self) -> bool {
+        self.get_fetched_directory().is_some_and(|directory| has_csv_file(&directory))
+    }
+
+    /// Returns `logs`, and the fetched and the recorded directory if they have a CSV file. Without any of these, it
+    /// returns the directory that is expected to get rows.
     pub fn list_log_paths(&self) -> Vec<PathBuf> {
-        let directory = self.get_recorded_directory();
-        let mut entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
-        let has_files = entries.any(|entry| entry.path().extension().is_some_and(|extension| extension == "csv"));
-        self.logs.iter().cloned().chain((has_files || self.logs.is_empty()).then_some(directory)).collect()
+        let directories: Vec<_> =
+            self.get_fetched_directory().into_iter().chain([self.get_recorded_directory()]).collect();
+        let paths: Vec<_> =
+            self.logs.iter().chain(directories.iter().filter(|path| has_csv_file(path))).cloned().collect();
+        if paths.is_empty() { directories[..1].into() } else { paths }
     }
 
     /// Reads `path`, and requires the keys that the agent needs.
@@ -155,7 +170,7 @@ impl SiteConfig {
         for (key, is_empty) in [
             ("credentials_directory", config.credentials_directory.as_os_str().is_empty()),
             ("data_directory", config.data_directory.as_os_str().is_empty()),
-            ("logs", config.logs.is_empty() && config.control.is_empty()),
+            ("logs", config.logs.is_empty() && config.control.is_empty() && config.source.is_none()),
         ] {
             ensure!(!is_empty, "`{key}` in {} is missing or empty", path.display());
         }
@@ -170,7 +185,7 @@ impl SiteConfig {
     /// Reads `path`, and resolves relative paths against its directory. An absent directory stays an empty path.
     pub fn load_partial(path: &Path) -> anyhow::Result<Self> {
         let text = read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+        let mut config: Self = parse_config(&text).with_context(|| format!("invalid {}", path.display()))?;
         let path = resolve_config_path(path, &text)?;
         for directory in [&mut config.credentials_directory, &mut config.data_directory] {
             if let Some(copy) = find_copied_directory(&path, directory) {
@@ -178,6 +193,7 @@ impl SiteConfig {
             }
         }
         let base_directory = path.parent().unwrap_or(Path::new(""));
+        config.source.iter_mut().for_each(|source| source.base_directory = base_directory.into());
         let paths = config.logs.iter_mut().chain([&mut config.credentials_directory, &mut config.data_directory]);
         for path in paths.filter(|path| !path.as_os_str().is_empty()) {
             *path = base_directory.join(&*path);
@@ -190,6 +206,20 @@ impl SiteConfig {
         }
         Ok(config)
     }
+}
+
+fn has_csv_file(directory: &Path) -> bool {
+    let mut entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.any(|entry| entry.path().extension().is_some_and(|extension| extension == "csv"))
+}
+
+/// The error has the line's number but not its text, since `proxy` and `[source]` may hold a password.
+fn parse_config(text: &str) -> anyhow::Result<SiteConfig> {
+    toml::from_str(text).map_err(|mut error| {
+        let line_number = text[..error.span().unwrap_or_default().start].matches('\n').count() + 1;
+        error.set_input(None);
+        anyhow::anyhow!("line {line_number}: {}", error.to_string().trim_end().replace('\n', " "))
+    })
 }
 
 /// Earlier releases of `local` wrote absolute paths to OUT/state/sites/<site>/site.toml. If `config_path` is in a

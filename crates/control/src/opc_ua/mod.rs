@@ -1,40 +1,21 @@
 //! OPC UA, always signed and encrypted.
 
-mod certificates;
-mod namespaces;
 mod node;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use certificates::{
-    APPLICATION_NAME, APPLICATION_URI, create_client_certificate, read_server_certificate, trust_server_certificate,
-};
-use namespaces::check_namespaces;
-use node::{Node, ServerClock, TICKS_PER_SECOND, check_measurement, decode_value, encode_value};
-use opcua::client::{ClientBuilder, IdentityToken, Session};
-use opcua::crypto::{SecurityPolicy, X509};
+use anyhow::{Context, bail, ensure};
+use node::{ServerClock, check_measurement, decode_value, encode_value};
 use opcua::types::{
-    AttributeId, DataValue, EndpointDescription, MessageSecurityMode, NamespaceMap, NodeId, ReadValueId, ServerState,
-    StatusCode, TimestampsToReturn, VariableId, Variant, VariantScalarTypeId, WriteValue,
+    AttributeId, DataValue, NodeId, ReadValueId, ServerState, StatusCode, TimestampsToReturn, VariableId, Variant,
+    VariantScalarTypeId, WriteValue,
 };
+use pessimist_opc_ua::{Node, OpenSession, SessionOptions, TICKS_PER_SECOND};
 use serde::Deserialize;
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{Connection, ConnectionContext, Reading, SessionError, WriteResponse};
+use crate::connection::{Connection, ConnectionContext, Reading, WriteResponse};
 use crate::number::BoundedValue;
-
-/// In order of preference. The others use SHA-1 and are deprecated.
-const SECURITY_POLICIES: [SecurityPolicy; 3] =
-    [SecurityPolicy::Aes256Sha256RsaPss, SecurityPolicy::Basic256Sha256, SecurityPolicy::Aes128Sha256RsaOaep];
-/// A controller allows few sessions, and keeps that of a lost connection for this long.
-const SESSION_TIMEOUT_MS: u32 = 30_000;
-const MAX_LOGIN_RETRY_DELAY: Duration = Duration::from_secs(900);
-/// A failed attempt can leave a session on the server, so attempts are one session timeout apart.
-const MAX_SESSION_RETRY_DELAY: Duration = Duration::from_millis(SESSION_TIMEOUT_MS as u64);
 
 /// The `[control.opc_ua]` table.
 #[derive(Clone, Deserialize)]
@@ -54,59 +35,16 @@ struct Login {
 }
 
 pub struct OpcUaConnection {
-    session: Arc<Session>,
-    _event_loop: AbortOnDropHandle<StatusCode>,
-    namespaces: NamespaceMap,
+    server: OpenSession,
     data_types: HashMap<NodeId, VariantScalarTypeId>,
     max_age_seconds: f64,
     max_nodes_per_read: usize,
 }
 
-fn select_endpoint(
-    endpoints: &[EndpointDescription],
-    settings: &Settings,
-    pinned_certificate: &X509,
-) -> anyhow::Result<EndpointDescription> {
-    let find_endpoint = |policy: &SecurityPolicy| {
-        endpoints.iter().find(|endpoint| {
-            endpoint.security_mode == MessageSecurityMode::SignAndEncrypt
-                && endpoint.security_policy_uri.as_ref() == policy.to_uri()
-        })
-    };
-    let endpoint = (SECURITY_POLICIES.iter().find_map(find_endpoint))
-        .with_context(|| format!("the server has no SignAndEncrypt endpoint with one of {SECURITY_POLICIES:?}"))?;
-    let certificate = X509::from_byte_string(&endpoint.server_certificate).context(
-        "the server must send one certificate and no certificate chain; disable the chain or use a self-signed one",
-    )?;
-    ensure!(
-        certificate.to_der()? == pinned_certificate.to_der()?,
-        "the server's certificate, with thumbprint {}, is not the one in control.opc_ua.server_certificate",
-        certificate.thumbprint().as_hex_string()
-    );
-    // A server often announces a host name that its clients cannot resolve.
-    Ok(EndpointDescription { endpoint_url: settings.url.as_str().into(), ..endpoint.clone() })
-}
-
-fn load_identity(settings: &Settings, config_directory: &Path) -> anyhow::Result<IdentityToken> {
-    let Some(Login { user, password_file }) = &settings.login else { return Ok(IdentityToken::Anonymous) };
+fn load_login(Login { user, password_file }: &Login, config_directory: &Path) -> anyhow::Result<(String, String)> {
     let path = config_directory.join(password_file);
     let password = pessimist_task::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(IdentityToken::new_user_name(user, password.trim_end_matches(['\r', '\n'])))
-}
-
-fn explain_refusal(status: StatusCode, certificate_path: &Path) -> anyhow::Error {
-    let refusal = format!("the server refused the session with {status}");
-    let (remedy, max_retry_delay) = match status {
-        StatusCode::BadTooManySessions | StatusCode::BadMaxConnectionsReached | StatusCode::BadTcpServerTooBusy => {
-            return anyhow!("{refusal}; it has reached its session limit, so another client must disconnect");
-        }
-        StatusCode::BadUserAccessDenied
-        | StatusCode::BadUserSignatureInvalid
-        | StatusCode::BadIdentityTokenInvalid
-        | StatusCode::BadIdentityTokenRejected => ("it must accept control.opc_ua.login".into(), MAX_LOGIN_RETRY_DELAY),
-        _ => (format!("check that it is running and trusts {}", certificate_path.display()), MAX_SESSION_RETRY_DELAY),
-    };
-    SessionError { cause: format!("{refusal}; {remedy}"), max_retry_delay }.into()
+    Ok((user.clone(), password.trim_end_matches(['\r', '\n']).into()))
 }
 
 /// A server in any other state than Running may serve its last values with a good status.
@@ -124,7 +62,7 @@ impl OpcUaConnection {
         let mut values = Vec::new();
         while let Some(chunk) = requests[values.len()..].chunks(self.max_nodes_per_read).next() {
             let node_count = chunk.len();
-            match self.session.read(chunk, TimestampsToReturn::Both, 0.0).await {
+            match self.server.session.read(chunk, TimestampsToReturn::Both, 0.0).await {
                 Err(error) if error.status() == StatusCode::BadTooManyOperations && node_count > 1 => {
                     self.max_nodes_per_read = node_count.div_ceil(2);
                 }
@@ -140,7 +78,7 @@ impl OpcUaConnection {
 
     fn decode_clock(&self, current_time: &DataValue) -> anyhow::Result<ServerClock> {
         let Some(Variant::DateTime(now)) = &current_time.value else { bail!("the server's CurrentTime is unreadable") };
-        let offset = self.session.encoding_context().read().options().client_offset;
+        let offset = self.server.session.encoding_context().read().options().client_offset;
         Ok(ServerClock { now: **now, offset_ticks: offset.num_milliseconds() * (TICKS_PER_SECOND / 1000) })
     }
 
@@ -170,54 +108,25 @@ impl Connection for OpcUaConnection {
     type Point = Node;
 
     async fn open_connection(settings: &Settings, context: &ConnectionContext<'_, Node>) -> anyhow::Result<Self> {
-        let pki_directory = context.state_directory.join("opc-ua");
-        let certificate_path = create_client_certificate(&pki_directory)?;
-        let pinned_certificate = read_server_certificate(&context.config_directory.join(&settings.server_certificate))?;
-        trust_server_certificate(&pki_directory, &pinned_certificate)?;
-        // `select_endpoint` pins the certificate, and the library verifies that the server holds its key.
-        let mut client = ClientBuilder::new()
-            .application_name(APPLICATION_NAME)
-            .application_uri(APPLICATION_URI)
-            .session_name(APPLICATION_NAME)
-            .pki_dir(&pki_directory)
-            .verify_server_certs(false)
-            // Otherwise the library times the renewal of the channel's token by comparing the two clocks.
-            .ignore_clock_skew(true)
-            .session_retry_limit(0)
-            .session_timeout(SESSION_TIMEOUT_MS)
-            .client()
-            .map_err(|causes| anyhow!(causes.join("; ")))?;
-        let endpoints = (client.get_server_endpoints_from_url(settings.url.as_str()).await)
-            .with_context(|| format!("cannot connect to {}", settings.url))?;
-        let endpoint = select_endpoint(&endpoints, settings, &pinned_certificate)?;
-        let (session, event_loop) =
-            client.connect_to_endpoint_directly(endpoint, load_identity(settings, context.config_directory)?)?;
-        // A silent reconnection would skip the deactivation that starts each connection.
-        session.disable_reconnects();
-        let mut event_loop = AbortOnDropHandle::new(event_loop.spawn());
-        tokio::select! {
-            status = &mut event_loop => return Err(explain_refusal(status?, &certificate_path)),
-            true = session.wait_for_connection() => {}
-        }
-        let connection = Self {
-            namespaces: session.read_namespace_array().await?,
-            session,
-            _event_loop: event_loop,
+        let options = SessionOptions {
+            url: settings.url.clone(),
+            server_certificate: Some(context.config_directory.join(&settings.server_certificate)),
+            login: settings.login.as_ref().map(|login| load_login(login, context.config_directory)).transpose()?,
+            pki_directory: context.state_directory.join("opc-ua"),
+            table_name: "control.opc_ua",
+        };
+        let namespaces_path = options.pki_directory.join("namespaces.json");
+        Ok(Self {
+            server: OpenSession::open_session(&options, &context.points, Some(&namespaces_path)).await?,
             data_types: HashMap::new(),
             max_age_seconds: context.max_age_seconds,
             max_nodes_per_read: usize::MAX,
-        };
-        let namespaces_path = pki_directory.join("namespaces.json");
-        if let Err(error) = check_namespaces(&namespaces_path, &context.points, &connection.namespaces) {
-            connection.close_connection().await;
-            bail!(SessionError { cause: format!("{error:#}"), max_retry_delay: MAX_SESSION_RETRY_DELAY });
-        }
-        Ok(connection)
+        })
     }
 
     async fn read_points(&mut self, points: &[&Node], are_sensors: bool) -> anyhow::Result<Vec<Reading>> {
         let mut ids =
-            points.iter().map(|point| point.resolve_id(&self.namespaces)).collect::<anyhow::Result<Vec<_>>>()?;
+            points.iter().map(|point| point.resolve_id(&self.server.namespaces)).collect::<anyhow::Result<Vec<_>>>()?;
         if are_sensors || points.iter().any(|point| point.max_age_seconds.is_some()) {
             ids.extend(
                 [VariableId::Server_ServerStatus_CurrentTime, VariableId::Server_ServerStatus_State].map(NodeId::from),
@@ -247,7 +156,7 @@ impl Connection for OpcUaConnection {
         point: &Node,
         value: BoundedValue,
     ) -> anyhow::Result<Result<(f64, WriteResponse), String>> {
-        let node_id = point.resolve_id(&self.namespaces)?;
+        let node_id = point.resolve_id(&self.server.namespaces)?;
         // Many servers reject a write that carries a status or timestamps.
         let value = match self.find_data_type(&node_id).await?.and_then(|data_type| encode_value(value, data_type)) {
             Ok(variant) => DataValue::value_only(variant),
@@ -255,7 +164,7 @@ impl Connection for OpcUaConnection {
         };
         let written = decode_value(&value);
         let request = WriteValue { node_id, attribute_id: AttributeId::Value as u32, value, ..WriteValue::default() };
-        let response = match self.session.write(&[request]).await.context("OPC UA write failed")?[..] {
+        let response = match self.server.session.write(&[request]).await.context("OPC UA write failed")?[..] {
             [StatusCode::GoodClamped] => WriteResponse::Clamped,
             [status] if status.is_good() => WriteResponse::Accepted,
             [status] => WriteResponse::Rejected(format!("the status is {status}")),
@@ -273,8 +182,6 @@ impl Connection for OpcUaConnection {
     }
 
     async fn close_connection(self) {
-        if let Err(error) = self.session.disconnect().await {
-            tracing::debug!(%error, "cannot close the OPC UA session");
-        }
+        self.server.close_session().await;
     }
 }

@@ -4,6 +4,8 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use pessimist_safety::{Variation, measure_variation};
+use pessimist_site::SiteConfig;
+use pessimist_source::{FetchSummary, fetch_history};
 use pessimist_task::{ImportReport, SignalKind, Signals, Task, import_log, insert_signals};
 use serde::Serialize;
 
@@ -15,7 +17,7 @@ pub struct Arguments {
     /// The task file
     #[arg(value_name = "TASK.toml")]
     task: PathBuf,
-    /// Log files, or directories of them [default: the config's logs]
+    /// Log files, or directories of them [default: the config's logs and source]
     #[arg(value_name = "LOG", required_unless_present = "config")]
     logs: Vec<PathBuf>,
     /// The site's config, whose [format] table describes the files
@@ -33,6 +35,9 @@ pub struct Arguments {
 
 #[derive(Serialize)]
 struct LogCheck<'a> {
+    /// Absent unless a fetch from `[source]` succeeded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fetch: Option<FetchSummary>,
     #[serde(flatten)]
     report: &'a ImportReport,
     /// The contracts in force: the site's, else the task's, else those that the log proposes.
@@ -43,11 +48,44 @@ struct LogCheck<'a> {
     variation_error: Option<String>,
 }
 
-/// A log that was read but cannot be used gets both its report and an error.
+/// Fetches from the config's source, and checks the stored rows also if that fails.
 pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     let task = Task::load_file(&arguments.task)?;
+    let site = load_site_config(arguments.config.as_deref())?;
+    let Some(source) = site.source.as_ref().filter(|_| arguments.logs.is_empty()) else {
+        return check_files(arguments, &task, &arguments.logs, None);
+    };
+    // A config without a data directory keeps no rows.
+    let temporary_directory = site.data_directory.as_os_str().is_empty().then(tempfile::tempdir).transpose()?;
+    let data_directory = temporary_directory.as_ref().map_or(site.data_directory.clone(), |path| path.path().into());
+    let result = fetch_history(source, &data_directory);
+    let site = SiteConfig { data_directory, ..site };
+    match result {
+        Ok(summary) => {
+            summary.list_warnings(&site.logs).iter().for_each(|warning| eprintln!("warning: {warning}"));
+            if !site.has_fetched_rows() {
+                eprintln!("warning: [source] returns no rows");
+            }
+            check_files(arguments, &task, &site.list_log_paths(), Some(summary))
+        }
+        Err(error) if site.has_fetched_rows() => {
+            let result = check_files(arguments, &task, &site.list_log_paths(), None);
+            result.unwrap_or_else(|error| eprintln!("error: {error:#}"));
+            Err(error)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// A log that was read but cannot be used gets both its report and an error.
+fn check_files(
+    arguments: &Arguments,
+    task: &Task,
+    logs: &[PathBuf],
+    fetch: Option<FetchSummary>,
+) -> anyhow::Result<()> {
     if let Some(path) = arguments.config.as_ref().filter(|_| arguments.write_constants) {
-        write_estimated_constants(&task, path, &arguments.logs)?;
+        write_estimated_constants(task, path, logs)?;
     }
     let site = load_site_config(arguments.config.as_deref())?;
     // The config's entries for this task must not make it invalid for the installed one.
@@ -56,13 +94,13 @@ pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
     }
     // An enrolled site's agent would refuse a column that the site does not share.
     let plant =
-        if site.is_enrolled() { pessimist_site::create_training_config(&site, &task)? } else { site.get_plant() };
-    let mut result = import_log(&task, &select_log_paths(&arguments.logs, &site), &plant);
+        if site.is_enrolled() { pessimist_site::create_training_config(&site, task)? } else { site.get_plant() };
+    let mut result = import_log(task, &select_log_paths(logs, &site), &plant);
     if let Ok((_, report)) = &mut result {
-        plant.report_ignored_entries(&task, report);
+        plant.report_ignored_entries(task, report);
     }
     let (report, variation) = match &result {
-        Ok((log, report)) => (Some(report), measure_variation(&task, log)),
+        Ok((log, report)) => (Some(report), measure_variation(task, log)),
         Err(error) => (error.report.as_deref(), Ok(Vec::new())),
     };
     if let Some(report) = report {
@@ -79,16 +117,19 @@ pub fn check_log(arguments: &Arguments) -> anyhow::Result<()> {
             });
             update_config(path, |text| Ok(insert_signals(text, &signals)?))?;
         }
-        let check = LogCheck { report, signals, variation: variation.unwrap_or_default(), variation_error };
+        let check = LogCheck { fetch, report, signals, variation: variation.unwrap_or_default(), variation_error };
         arguments.output.print_result(&check, || format_check(&check).expect("writing to a string succeeds"))?;
     }
     Ok(result.map(drop)?)
 }
 
 fn format_check(
-    LogCheck { report, signals, variation, variation_error }: &LogCheck,
+    LogCheck { fetch, report, signals, variation, variation_error }: &LogCheck,
 ) -> Result<String, std::fmt::Error> {
     let mut output = String::new();
+    if let Some(FetchSummary { new_row_count, request_count, .. }) = fetch {
+        writeln!(output, "Fetched {new_row_count} new rows in {request_count} requests.")?;
+    }
     let ImportReport { transition_count, terminal_count, row_count, series_count, .. } = report;
     write!(output, "{transition_count} transitions ({terminal_count} terminal) from {row_count} rows")?;
     if let (Some(first), Some(last)) = (report.first_timestamp, report.last_timestamp) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use pessimist_source::{SourceConfig, SourceOptions, draft_source, fetch_history, is_source_url};
 use pessimist_task::{
     DraftFile, DraftOptions, Task, copy_site_config, draft_files, read_text_file, strip_log_extensions,
 };
@@ -30,7 +31,7 @@ impl Template {
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A historian's export: files, or directories of them
+    /// A historian's export: files, or directories of them. Or its postgresql:// or opc.tcp:// URL
     #[arg(value_name = "EXPORT", required_unless_present = "template")]
     exports: Vec<PathBuf>,
     /// The alliance's task; only the site's config is drafted
@@ -51,6 +52,28 @@ pub struct Arguments {
     /// The encoding of text without a byte-order mark, such as windows-1252 [default: utf-8]
     #[arg(long)]
     encoding: Option<String>,
+    /// For a PostgreSQL URL, selects the rows from the time $1 until $2 [default: those of the only table]
+    #[arg(long, value_name = "SQL")]
+    query: Option<String>,
+    /// A file that holds the password for a URL
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+}
+
+/// Fetches the history at `url`. Returns the directory of its rows, and the text of the `[source]` table.
+fn fetch_from_url(arguments: &Arguments, url: &str) -> anyhow::Result<(PathBuf, String)> {
+    let (base_directory, data_directory) = (arguments.output.clone(), arguments.output.join("data"));
+    fs::create_dir_all(&base_directory).with_context(|| format!("cannot create {}", base_directory.display()))?;
+    let (query, password_file) = (arguments.query.clone(), arguments.password_file.clone());
+    let options = SourceOptions { url: url.into(), query, password_file, base_directory, data_directory };
+    let (table, notes) = draft_source(&options)?;
+    notes.iter().for_each(|note| eprintln!("{note}"));
+    let mut source: SourceConfig = table.clone().try_into()?;
+    source.base_directory = options.base_directory;
+    let summary = fetch_history(&source, &options.data_directory)?;
+    ensure!(summary.received_row_count > 0, "the source returns no rows");
+    let text = toml::to_string(&toml::Table::from_iter([("source".into(), table.into())]))?;
+    Ok((source.get_row_directory(&options.data_directory), text))
 }
 
 fn select_config_path(arguments: &Arguments) -> anyhow::Result<PathBuf> {
@@ -106,6 +129,16 @@ fn has_estimates(task: &Task) -> bool {
 }
 
 pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
+    let url = arguments.exports.iter().filter_map(|export| export.to_str()).find(|text| is_source_url(text));
+    match url {
+        Some(_) => {
+            ensure!(arguments.exports.len() == 1 && arguments.like.is_none(), "a URL excludes other exports and --like")
+        }
+        None => ensure!(
+            arguments.query.is_none() && arguments.password_file.is_none(),
+            "--query and --password-file need a URL"
+        ),
+    }
     if let Some((source_path, task_path)) = arguments.like.as_ref().zip(arguments.task.as_ref()) {
         return copy_configuration(&Task::load_file(task_path)?, source_path, &arguments.exports);
     }
@@ -123,13 +156,17 @@ pub fn draft_configuration(arguments: &Arguments) -> anyhow::Result<()> {
     let mut site_file = None;
     if !arguments.exports.is_empty() {
         ensure!(!config_path.exists(), "{} exists; remove it, or pass another --output", config_path.display());
-        let options = DraftOptions {
-            exports: arguments.exports.clone(),
-            logs: arguments.exports.iter().map(|path| format_log_path(path, &config_path)).collect::<Result<_, _>>()?,
-            time_zone: arguments.time_zone.clone(),
-            encoding: arguments.encoding.clone(),
-        };
-        let draft = draft_files(task.as_ref(), &options)?;
+        let (time_zone, encoding) = (arguments.time_zone.clone(), arguments.encoding.clone());
+        let mut options = DraftOptions { exports: arguments.exports.clone(), logs: Vec::new(), time_zone, encoding };
+        let source = url.map(|url| fetch_from_url(arguments, url)).transpose()?;
+        if let Some((directory, _)) = &source {
+            options.exports = vec![directory.clone()];
+        } else {
+            let logs = arguments.exports.iter().map(|path| format_log_path(path, &config_path));
+            options.logs = logs.collect::<Result<_, _>>()?;
+        }
+        let mut draft = draft_files(task.as_ref(), &options)?;
+        draft.site.text.extend(source.map(|(_, text)| format!("\n{text}")));
         draft.skipped_files.iter().for_each(|message| eprintln!("warning: {message}"));
         (task_file, site_file) = (task_file.or(draft.task), Some(draft.site));
     }

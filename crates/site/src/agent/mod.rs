@@ -1,5 +1,6 @@
 //! The main loop, which carries out the steps that [`AgentState`] decides.
 
+mod fetch;
 mod log_check;
 mod model_download;
 mod policy_updates;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures::FutureExt;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus};
 use pessimist_protocol::pki::{Credentials, Role};
@@ -24,6 +26,7 @@ use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
 use tokio::sync::watch;
 
+use self::fetch::Fetcher;
 use self::log_check::run_log_checks;
 use self::model_download::Prefetch;
 use self::policy_updates::PolicyUpdater;
@@ -87,7 +90,9 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let (release_sender, releases) = watch::channel(release);
     let source = Arc::new(LogSource::new(credentials.get_identity().name.parse()?, config));
     let updater = PolicyUpdater { source: source.clone(), store: store.clone(), report: &report };
+    let fetcher = Fetcher::new(source.clone(), &report);
     let agent = Agent {
+        fetcher: &fetcher,
         source: source.clone(),
         client: &client,
         report: &report,
@@ -119,7 +124,8 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,
         result = updater.report_live_problem() => result,
-        result = run_log_checks(&client, &source, &report, views) => result,
+        result = fetcher.run_fetches() => result,
+        result = fetcher.wait_for_first_rows().then(|()| run_log_checks(&client, &source, &report, views)) => result,
         result = run_renewal(&client, &report) => result,
     };
     match result {
@@ -147,6 +153,7 @@ pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
 }
 
 struct Agent<'a> {
+    fetcher: &'a Fetcher<'a>,
     source: Arc<LogSource>,
     client: &'a Client,
     report: &'a RefCell<Report>,

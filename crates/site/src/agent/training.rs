@@ -101,6 +101,7 @@ impl Agent<'_> {
         self.storage.write_task(&spec.task_text)?;
         record_task(&self.source.config.data_directory, &spec.task_text, Some(round.base_version));
         self.report.borrow_mut().timing = spec.timing;
+        self.fetcher.fetch_before_run(run).await;
         let (source, storage) = (self.source.clone(), self.storage.clone());
         let result = match self.take_prepared_trainer(&spec).await? {
             Some(trainer) => {

@@ -10,7 +10,7 @@ use crate::read::text::TextEncoding;
 use crate::{LogFormat, Task};
 
 /// These describe one plant's equipment, or state its consent.
-const UNCOPIED_KEYS: [&str; 4] = ["control", "trial", "equipment_changed", "signals"];
+const UNCOPIED_KEYS: [&str; 5] = ["control", "source", "trial", "equipment_changed", "signals"];
 
 fn rename_tags(value: &mut Value, names: &BTreeMap<&str, String>) {
     match value {

@@ -26,7 +26,9 @@ pub(super) fn draft_site(
     file.push_comment("How this plant's log differs from the task, drafted from an export.");
     file.push_text_key("credentials_directory", "credentials");
     file.push_text_key("data_directory", "data");
-    file.push_line(format!("logs = {}", quote_list(&options.logs)));
+    if !options.logs.is_empty() {
+        file.push_line(format!("logs = {}", quote_list(&options.logs)));
+    }
     file.push_comment("No task can train on other columns than these.");
     let key_names =
         [&keys.timestamp].into_iter().chain(&keys.series).filter(|&name| name != "timestamp" && name != "series");

@@ -9,7 +9,7 @@ use opcua::types::NamespaceMap;
 use pessimist_files::{read_versioned, write_versioned};
 use serde::{Deserialize, Serialize};
 
-use super::node::Node;
+use crate::Node;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -33,7 +33,7 @@ pub fn check_namespaces(path: &Path, nodes: &[&Node], namespaces: &NamespaceMap)
         match pinned.uris.get(&prefix) {
             Some(expected) if actual != Some(expected) => bail!(
                 "the server's namespace {prefix} was {expected} and is now {}; replace {prefix} with nsu={expected} in \
-                 [control], or delete {} to accept the change",
+                 site.toml, or delete {} to accept the change",
                 actual.map_or("absent", String::as_str),
                 path.display()
             ),

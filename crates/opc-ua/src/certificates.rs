@@ -51,7 +51,5 @@ pub fn trust_server_certificate(pki_directory: &Path, certificate: &X509) -> any
 }
 
 pub fn read_server_certificate(path: &Path) -> anyhow::Result<X509> {
-    CertificateStore::read_cert(path)
-        .map_err(|cause| anyhow!(cause))
-        .context("control.opc_ua.server_certificate must be a readable .der or .pem file")
+    CertificateStore::read_cert(path).map_err(|cause| anyhow!(cause))
 }

@@ -1,0 +1,136 @@
+//! A command that prints rows.
+
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::process::{Child, Command};
+
+use crate::config::SourceConfig;
+use crate::fetch::{Source, apply_timeout};
+use crate::period::Period;
+use crate::row_file::LineCounter;
+
+pub(crate) const PERIOD_PLACEHOLDERS: [&str; 2] = ["{from}", "{to}"];
+const PASSWORD_VARIABLE: &str = "PESSIMIST_PASSWORD";
+const BUFFER_BYTES: usize = 1 << 16;
+const MAX_ERROR_BYTES: usize = 2000;
+/// Shorter parts of the arguments are left in error output, since they occur in ordinary words.
+const MIN_SECRET_LENGTH: usize = 4;
+
+pub(crate) struct CommandSource<'a> {
+    pub config: &'a SourceConfig,
+    pub arguments: &'a [String],
+    pub password: Option<String>,
+}
+
+/// Kills the command and its children, unless it has exited.
+struct ProcessGroup(Child);
+
+impl Drop for ProcessGroup {
+    fn drop(&mut self) {
+        if let Some(pid) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process_group(pid, Signal::KILL).ok();
+        }
+    }
+}
+
+/// Keeps the last whole lines of `input` in `tail`. A cut line could hold part of a password, which is not recognized.
+async fn read_tail(mut input: impl AsyncRead + Unpin, tail: &mut Vec<u8>) {
+    while input.read_buf(tail).await.is_ok_and(|byte_count| byte_count > 0) {
+        if let Some(excess) = tail.len().checked_sub(MAX_ERROR_BYTES) {
+            let line_end = tail[excess..].iter().position(|&byte| byte == b'\n');
+            tail.drain(..line_end.map_or(tail.len().saturating_sub(BUFFER_BYTES), |index| excess + index + 1));
+        }
+    }
+}
+
+impl CommandSource<'_> {
+    pub fn takes_period(&self) -> bool {
+        self.arguments.iter().any(|argument| argument.contains(PERIOD_PLACEHOLDERS[0]))
+    }
+
+    fn spawn_command(&self, period: Period) -> Result<ProcessGroup> {
+        let [start, end] = period.to_timestamps().map(|timestamp| timestamp.to_string());
+        let insert_period =
+            |text: &String| text.replace(PERIOD_PLACEHOLDERS[0], &start).replace(PERIOD_PLACEHOLDERS[1], &end);
+        let (program, directory) =
+            (&self.arguments[0], std::path::absolute(Path::new(".").join(&self.config.base_directory))?);
+        let mut command = Command::new(if program.contains('/') { directory.join(program) } else { program.into() });
+        command.args(self.arguments[1..].iter().map(insert_period)).current_dir(directory).process_group(0);
+        command.envs(self.password.iter().map(|password| (PASSWORD_VARIABLE, password)));
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        #[cfg(target_os = "linux")]
+        // SAFETY: the closure makes only a system call, which is safe between fork and exec.
+        unsafe {
+            command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
+        }
+        let name = program.split_whitespace().next().unwrap_or_default();
+        command
+            .spawn()
+            .map(ProcessGroup)
+            .with_context(|| format!("cannot start {name:?}; each argument is a list item"))
+    }
+
+    /// Replaces the password and each word of the arguments, any of which may be one. A script's path stays.
+    fn hide_secrets(&self, text: &str) -> String {
+        let arguments = self.arguments[1..].iter().filter(|text| !self.config.base_directory.join(text).is_file());
+        let words = arguments
+            .flat_map(|text| text.split(|character: char| character.is_whitespace() || ":=@&'\"".contains(character)));
+        let mut secrets: Vec<_> = words.filter(|word| word.len() >= MIN_SECRET_LENGTH).collect();
+        secrets.extend(self.password.as_deref().filter(|password| !password.is_empty()));
+        secrets.sort_by_key(|secret| std::cmp::Reverse(secret.len()));
+        secrets.iter().fold(text.trim().into(), |text, secret| text.replace(secret, "***"))
+    }
+
+    /// Ends the command as soon as `handle_output` returns false.
+    async fn run_command(&self, period: Period, mut handle_output: impl FnMut(&[u8]) -> Result<bool>) -> Result<()> {
+        let (mut group, timeout) = (self.spawn_command(period)?, self.config.timeout);
+        let (mut stdout, stderr) = group.0.stdout.take().zip(group.0.stderr.take()).expect("both are piped");
+        let copy_output = async {
+            let mut buffer = vec![0; BUFFER_BYTES];
+            while let byte_count @ 1.. = apply_timeout(timeout, stdout.read(&mut buffer)).await?? {
+                if !handle_output(&buffer[..byte_count])? {
+                    return Ok(None);
+                }
+            }
+            anyhow::Ok(Some(apply_timeout(timeout, group.0.wait()).await??))
+        };
+        let mut error_output = Vec::new();
+        // A daemon that the command started may keep stderr open.
+        let drain_errors = async {
+            read_tail(stderr, &mut error_output).await;
+            std::future::pending().await
+        };
+        let status = tokio::select! { biased; () = drain_errors => unreachable!(), result = copy_output => result? };
+        let Some(status) = status else { return Ok(()) };
+        let error_text = self.hide_secrets(&String::from_utf8_lossy(&error_output));
+        ensure!(status.success(), "source.command ended with {status}: {error_text}");
+        Ok(())
+    }
+}
+
+impl Source for CommandSource<'_> {
+    async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
+        let mut last_byte = b'\n';
+        let write_output = |bytes: &[u8]| {
+            last_byte = bytes[bytes.len() - 1];
+            Ok(output.write_all(bytes).map(|()| true)?)
+        };
+        self.run_command(period, write_output).await?;
+        // Import could take a last line without an end for a cut one. UTF-16 ends in a zero byte.
+        if ![b'\n', 0].contains(&last_byte) {
+            output.write_all(b"\n")?;
+        }
+        Ok(())
+    }
+
+    async fn has_rows(&mut self, period: Period) -> Result<bool> {
+        let mut counter = LineCounter::default();
+        self.run_command(period, |bytes| Ok(counter.write(bytes).map(|_| counter.count_rows() == 0)?)).await?;
+        Ok(counter.count_rows() > 0)
+    }
+}

@@ -1,0 +1,125 @@
+use std::ops::Range;
+
+use super::*;
+
+const FIRST_DAY: Date = Date::constant(2026, 1, 1);
+
+/// Its rows are hours since `FIRST_DAY`, each with a serial number.
+#[derive(Default)]
+struct Historian {
+    rows: Vec<(i64, usize)>,
+    /// The request with this index fails after half of its rows.
+    failing_request: Option<usize>,
+    request_count: usize,
+}
+
+impl Historian {
+    fn add_rows(&mut self, hours: Range<i64>) {
+        let first_number = self.rows.last().map_or(0, |row| row.1 + 1);
+        self.rows.extend(hours.zip(first_number..));
+    }
+
+    fn list_lines(&self, period: Period) -> Vec<String> {
+        let [start, end] = [period.start, period.end].map(|date| 24 * i64::from((date - FIRST_DAY).get_days()));
+        let rows = self.rows.iter().filter(|row| (start..end).contains(&row.0));
+        rows.map(|(hour, number)| format!("{hour},{number}")).collect()
+    }
+}
+
+impl Source for Historian {
+    async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
+        let (lines, is_failing) = (self.list_lines(period), self.failing_request == Some(self.request_count));
+        self.request_count += 1;
+        writeln!(output, "hour,number")?;
+        lines.iter().take(lines.len() >> u8::from(is_failing)).try_for_each(|line| writeln!(output, "{line}"))?;
+        ensure!(!is_failing, "the connection was lost");
+        Ok(())
+    }
+
+    async fn has_rows(&mut self, period: Period) -> Result<bool> {
+        Ok(!self.list_lines(period).is_empty())
+    }
+}
+
+struct Site(tempfile::TempDir);
+
+impl Site {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("rows")).unwrap();
+        Self(directory)
+    }
+
+    fn fetch_on_day(&self, historian: &mut Historian, day: i64) -> Result<FetchSummary> {
+        let config = &toml::from_str("command = ['unused']")?;
+        let (directory, today) = (&self.0.path().join("rows"), FIRST_DAY + day.days());
+        let mut fetch = Fetch { config, directory, today, summary: FetchSummary::default(), last_hash: None };
+        run_to_completion(fetch.update_periods(historian)).map(|()| fetch.summary)
+    }
+
+    /// Returns the rows in the order of their serial numbers.
+    fn read_rows(&self) -> Vec<(i64, usize)> {
+        let mut rows = Vec::new();
+        for entry in fs::read_dir(self.0.path().join("rows")).unwrap() {
+            let text = fs::read_to_string(entry.unwrap().path()).unwrap();
+            let cells = text.lines().skip(1).map(|line| line.split_once(',').unwrap());
+            rows.extend(cells.map(|(hour, number)| (hour.parse().unwrap(), number.parse::<usize>().unwrap())));
+        }
+        rows.sort_by_key(|row| row.1);
+        rows
+    }
+}
+
+#[test]
+fn fetch_that_fails_at_any_request_resumes_with_each_row_once() {
+    let mut historian = Historian::default();
+    // Equal timestamps, a gap of years, and rows of a clock that was reset.
+    [-490_000..-489_990, -20_000..-19_000, 0..2403, 1000..1500].into_iter().for_each(|hours| historian.add_rows(hours));
+    Site::new().fetch_on_day(&mut historian, 100).unwrap();
+    for failing_request in 0..std::mem::take(&mut historian.request_count) {
+        let site = Site::new();
+        (historian.failing_request, historian.request_count) = (Some(failing_request), 0);
+        site.fetch_on_day(&mut historian, 100).unwrap_err();
+        site.fetch_on_day(&mut historian, 101 + failing_request as i64).unwrap();
+        assert!(site.read_rows() == historian.rows, "failing_request is {failing_request}");
+    }
+}
+
+#[test]
+fn late_rows_arrive_at_once_within_late_days_and_otherwise_within_the_refresh_interval() {
+    let (site, mut historian) = (Site::new(), Historian::default());
+    historian.add_rows(-9000..0);
+    for day in 0..60 {
+        historian.add_rows(24 * day..24 * day + 24);
+        historian.add_rows(24 * (day - 7)..24 * (day - 7) + 1);
+        if day == 30 {
+            [-5000..-4990, 30..40].into_iter().for_each(|hours| historian.add_rows(hours));
+        }
+        let summary = site.fetch_on_day(&mut historian, day).unwrap();
+        assert!(day == 0 || summary.request_count <= 15 && summary.received_row_count < 2000, "{summary:?}");
+        assert!((30..59).contains(&day) || site.read_rows() == historian.rows, "day is {day}");
+    }
+}
+
+#[test]
+fn historian_that_stalled_for_months_is_caught_up_by_one_fetch() {
+    let (site, mut historian) = (Site::new(), Historian::default());
+    historian.add_rows(0..1000);
+    site.fetch_on_day(&mut historian, 300).unwrap();
+    historian.add_rows(1000..7000);
+    assert_eq!(site.fetch_on_day(&mut historian, 301).unwrap().new_row_count, 6000);
+    assert!(site.read_rows() == historian.rows);
+}
+
+#[test]
+fn rows_that_the_source_deletes_after_two_days_stay() {
+    let (site, mut historian, mut expected) = (Site::new(), Historian::default(), Vec::new());
+    for day in 0..40 {
+        let hour = 24 * day + 3;
+        historian.add_rows(hour - 24..hour);
+        expected.extend_from_slice(&historian.rows[historian.rows.len() - 24..]);
+        historian.rows.retain(|row| row.0 >= hour - 48);
+        site.fetch_on_day(&mut historian, day).unwrap();
+    }
+    assert!(site.read_rows() == expected);
+}
