@@ -1,6 +1,6 @@
 """Times a first fetch from PostgreSQL against psql's \\copy of the same rows, both over TLS.
 
-python -m benchmarks.source_fetch BINARY [--years 2] [--tags 50]
+python -m benchmarks.source_fetch BINARY [--years 2] [--tags 20]
 """
 
 import argparse
@@ -11,8 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.operations.deployment import TASK
-from tests.operations.historians import PASSWORD, Postgres
+from tools.harness.postgres import PASSWORD, Postgres
 
 REPEAT_COUNT = 3
 QUERY = "select * from history where ts >= $1 and ts < $2"
@@ -38,7 +37,7 @@ def count_rows(paths: list[Path]) -> int:
 
 def compare_fetches(binary: Path, server: Postgres, directory: Path) -> None:
     url, output_path = server.format_url("postgres"), directory / "copy.csv"
-    (directory / "task.toml").write_text(TASK)
+    shutil.copy(Path(__file__).parents[1] / "examples/district-heating/task.toml", directory)
     (directory / "password").write_text(PASSWORD)
     source = f'[source]\nurl = "{url}"\nquery = "{QUERY}"\npassword_file = "password"'
     (directory / "site.toml").write_text(f'data_directory = "data"\n{source}')
@@ -58,7 +57,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--years", type=int, default=2)
-    parser.add_argument("--tags", type=int, default=50)
+    parser.add_argument("--tags", type=int, default=20)
     arguments, server = parser.parse_args(), Postgres()
     try:
         server.execute_sql(

@@ -10,13 +10,16 @@ import uuid
 
 import pytest
 from deployment import SITE_CONFIG, create_rows, write_log
-from historians import PASSWORD, POSTGRES_DIRECTORY, OpcUaHistorian, Postgres, create_certificate
+from opc_ua_historian import OpcUaHistorian
 
 from tools.harness.cluster import wait_until
+from tools.harness.postgres import PASSWORD, POSTGRES_DIRECTORY, Postgres, create_certificate
 
 BASE_CONFIG = SITE_CONFIG.replace('logs = ["logs"]\n', "")
 TAGS = ["level", "inflow", "reward"]
-WIDE_TABLE = 'create table history ("timestamp" timestamptz, series text, level real, outflow numeric, inflow float8, reward real)'  # noqa: E501
+WIDE_TABLE = (
+    "create table history (timestamp timestamptz, series text, level real, outflow numeric, inflow float8, reward real)"
+)
 QUERY = 'select * from history where "timestamp" >= $1 and "timestamp" < $2'
 # Prints the rows of export.csv in a period. It hangs after half of them while the file `hang` holds the period's start.
 EXPORT_SCRIPT = """\

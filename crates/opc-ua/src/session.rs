@@ -21,6 +21,10 @@ const SECURITY_POLICIES: [SecurityPolicy; 3] =
     [SecurityPolicy::Aes256Sha256RsaPss, SecurityPolicy::Basic256Sha256, SecurityPolicy::Aes128Sha256RsaOaep];
 /// A controller allows few sessions, and keeps that of a lost connection for this long.
 const SESSION_TIMEOUT_MS: u32 = 30_000;
+/// The library's defaults are too small for a page of history.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_ARRAY_LENGTH: usize = 100_000;
+const MIN_CHUNK_BYTES: usize = 8192;
 const MAX_LOGIN_RETRY_DELAY: Duration = Duration::from_secs(900);
 /// A failed attempt can leave a session on the server, so attempts are one session timeout apart.
 const MAX_SESSION_RETRY_DELAY: Duration = Duration::from_millis(SESSION_TIMEOUT_MS as u64);
@@ -119,6 +123,9 @@ async fn list_endpoints(options: &SessionOptions) -> Result<(Client, Vec<Endpoin
         .verify_server_certs(false)
         // Otherwise the library times the renewal of the channel's token by comparing the two clocks.
         .ignore_clock_skew(true)
+        .max_message_size(MAX_MESSAGE_BYTES)
+        .max_chunk_count(MAX_MESSAGE_BYTES / MIN_CHUNK_BYTES)
+        .max_array_length(MAX_ARRAY_LENGTH)
         .session_retry_limit(0)
         .session_timeout(SESSION_TIMEOUT_MS)
         .client()

@@ -24,6 +24,8 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: pessimist_coordinator::SplitAllocator = pessimist_coordinator::SplitAllocator;
 
+/// The OPC UA client warns of each ordinary connection and disconnection.
+const DEFAULT_LOG_FILTER: &str = "info,openraft=off,opcua_client::config=error,opcua_client::session::event_loop=error";
 /// The rounds of a night, in `local` and in a cluster.
 const DEFAULT_ROUND_COUNT: u32 = 30;
 
@@ -71,7 +73,7 @@ enum Command {
 }
 
 fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
     // Reporting a failed write to stderr would panic, so a log file on a full disk would end the process.
     let builder = tracing_subscriber::fmt()
         .log_internal_errors(false)

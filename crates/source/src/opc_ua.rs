@@ -20,7 +20,6 @@ use crate::fetch::{Source, apply_timeout};
 use crate::period::Period;
 use crate::url::SourceUrl;
 
-/// The response must fit the library's limit on a message.
 const PAGE_SIZE: usize = 5000;
 const UNIX_EPOCH_TICKS: i64 = 11_644_473_600 * TICKS_PER_SECOND;
 const MAX_BROWSED_NODE_COUNT: usize = 20_000;

@@ -1,0 +1,52 @@
+# Fetching history from the plant's systems
+
+## Problem
+
+Each plant needed its own export job, and a log that had ended two years earlier raised no warning. A fetch must survive
+a kill at any point, rows that reach the historian late, equal timestamps, and a historian that deletes old rows.
+
+## How a fetch resumes
+
+These options were weighed on paper. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| A cursor at the newest timestamp | `>` loses rows with an equal timestamp, `>=` repeats them, and both lose late rows. A command's timestamps would have to be parsed outside import |
+| A cursor with an overlap, and a union of lines | A corrected value conflicts with its old line, and import then refuses the log |
+| Everything, every night | 4 s for two years of 20 tags, but hours for a historian with a row a second. It loses what the historian has deleted |
+| Monthly files, of which the last is replaced | A historian that keeps a week deletes the month's start before its end arrives |
+| **Disjoint periods, each replaced whole: months for the past, days from now on** | Chosen. The file names are the only state |
+
+- A period is requested again while it is within `late_days` of the newest stored one. Measuring from the clock would
+  settle the empty days of a historian whose replication has stalled.
+- A thirtieth of the older files is requested again each day, so a row arrives however late it is.
+- A response with fewer rows replaces nothing. A source that deleted old rows and one that deleted a wrong row give the
+  same response, and only the first loss is irreversible.
+- An empty period has no file, so each fetch asks again. After an empty month, one request asks whether the rest of the gap
+  has any row, and halves it if so. The 50 years before a log cost two requests.
+- Other settings get another directory. Mixing could keep the rows of a query for the wrong plant, and replacing could
+  lose years.
+
+## PostgreSQL
+
+`copy` takes no parameters, and inserting them as text needs a lexer for SQL. The query is wrapped instead, and the server casts
+each column to text, so no type needs a decoder. The bounds are a microsecond before midnight, so that `between` and `>` also
+give each row once. The session keeps the server's time zone, since the query was tried with it.
+
+`python -m benchmarks.source_fetch target/debug/pessimist`: 4,208,220 rows over TLS on loopback, alternately, with the
+dev profile on a machine with a load of about 200 on 32 cores.
+
+| | Three runs |
+|---|---|
+| `psql \copy` | 3.27, 4.14 and 4.10 s |
+| First fetch, with a sync for each file | 4.81, 5.10 and 4.34 s, in 41 MB |
+| Next fetch | 0.28, 0.25 and 0.36 s |
+
+## OPC UA
+
+asyncua 3.0.1 gives no continuation point to a page that the client's limit ended, and its continuation point is a timestamp,
+which repeats equal ones. So each page starts at the last timestamp, and skips the values that were read with it.
+
+## Old logs in the status
+
+They are listed apart from the sites' problems. Every generated or archived log is old, and `local` would list all its plants.
