@@ -6,7 +6,7 @@ The directed scenarios have three real agents, and a directory or SeaweedFS as t
 
 ## Bugs found
 
-Directed scenarios found all of these, and random faults none. One is open: [an earlier copy of `root` refuses the sites](../bugs/open/bug-outdated-root-refuses-sites.md). The others pass on 9042e4dd.
+Directed scenarios found all of these, and random faults none. One was fixed later: [an earlier copy of `root` refused the sites](../bugs/fixed/cluster/bug-outdated-root-refuses-sites.md). The others pass on 9042e4dd.
 
 | Fault | Effect before the fix |
 |---|---|

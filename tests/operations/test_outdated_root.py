@@ -9,7 +9,6 @@ from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore
 from tools.harness.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only `root` lists the earlier authorities")
 def test_site_reports_to_a_recovery_whose_root_predates_its_certificate(cluster):
     shutil.copytree(cluster.root / "cluster/root", cluster.root / "spare/root")
     rotate_authority(cluster)
@@ -27,3 +26,7 @@ def test_site_reports_to_a_recovery_whose_root_predates_its_certificate(cluster)
     wait_until(lambda: is_refused() or get_restore(cluster) is None, "the report or the refusal of north")
     if is_refused():
         pytest.fail("the recovered cluster refuses the certificate of north")
+    cluster.run_command("releases", "resume")
+    cluster.stop_process("north")
+    cluster.start_agent("north")
+    cluster.wait_for_policy("north", cluster.complete_run(2)["released_version"])

@@ -292,7 +292,11 @@ impl Credentials {
             self.0.directory.as_ref().ok_or_else(|| PkiError::from_cause("token", "it stores no authority"))?;
         let certificate_pem = read_text(directory.select_layer(CERTIFICATE_FILE).join(CERTIFICATE_FILE))?;
         let generation = self.get_generation();
-        self.install_certificate(&(split_certificates(&certificate_pem).swap_remove(0) + authority_pem))?;
+        // A recovery with an earlier copy of the root does not know the certificate's issuer, so the holder presents it.
+        let successor = TrustBundle::from_pem(authority_pem)?;
+        let issuer_pem = self.get_trust().find_omitted_issuer(&decode_certificate(&certificate_pem)?, &successor);
+        let leaf_pem = split_certificates(&certificate_pem).swap_remove(0);
+        self.install_certificate(&(leaf_pem + successor.get_pem() + &issuer_pem.unwrap_or_default()))?;
         self.0.is_authority_replaced.store(self.get_generation() > generation, Ordering::Relaxed);
         Ok(())
     }

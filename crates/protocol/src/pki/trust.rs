@@ -202,6 +202,14 @@ impl TrustBundle {
         self.history.iter().enumerate().rev().filter(is_needed).map(|(_, der)| der.clone()).collect()
     }
 
+    /// Returns the PEM of the root's certificate for the authority that has signed `leaf`, if `successor` lacks it.
+    pub(super) fn find_omitted_issuer(&self, leaf: &CertificateDer, successor: &Self) -> Option<String> {
+        let root = self.find_root()?;
+        let is_issuer = |der| is_signed_by(leaf, der) && verify_generation(der, root).is_some();
+        let index = self.history.iter().position(|der| is_issuer(der) && !successor.history.contains(der))?;
+        Some(split_certificates(&self.pem).swap_remove(index + 1))
+    }
+
     /// Returns the generation of the authority that has signed `leaf`, which is in this bundle or in `issuers`.
     ///
     /// Of the authorities before the root only the last one counts, since nothing else could order them.
