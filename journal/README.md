@@ -36,6 +36,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [shards](decisions/cluster/shards.md): Shards
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
+- [staged-releases](decisions/cluster/staged-releases.md): Staged releases
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones
 - [storage-simulation](decisions/cluster/storage-simulation.md): The seeded simulation runs the real storage and recovery
 - [straggler-policy](decisions/cluster/straggler-policy.md): When to seal a round
@@ -139,7 +140,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can lose over 8% in a fortnight (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
-- [outdated-root-refuses-sites](bugs/open/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refuses the sites (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
@@ -251,6 +251,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
 - [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
+- [outdated-root-refuses-sites](bugs/fixed/cluster/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refused the sites
 - [outdated-task-on-node](bugs/fixed/cluster/bug-outdated-task-on-node.md): One node's outdated task.toml changed the cluster's task
 - [override-forgets-awaited-sites](bugs/fixed/cluster/bug-override-forgets-awaited-sites.md): An override during a restore forgot the awaited sites that the backup lacked
 - [override-omits-slow-survivor](bugs/fixed/cluster/bug-override-omits-slow-survivor.md): An override omitted a survivor that answered late

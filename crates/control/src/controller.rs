@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
 use pessimist_advice::{Decision, LiveAdvisor};
-use pessimist_site::SiteConfig;
+use pessimist_site::{SiteConfig, UsageRecorder};
 use pessimist_task::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader, Task};
 
 use crate::config::Mode;
@@ -47,6 +47,7 @@ pub struct Controller {
     reader: RowReader,
     advisor: LiveAdvisor,
     record: StepRecord,
+    usage: UsageRecorder,
     series: String,
     step: SignedDuration,
     /// By tag, the values that a setpoint in force can take on its way to the written one.
@@ -99,6 +100,7 @@ impl Controller {
         Ok(Self {
             advisor,
             record,
+            usage: UsageRecorder::new(inputs.policy_path, mode),
             series: series.into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             expected_ranges: BTreeMap::new(),
@@ -179,6 +181,8 @@ impl Controller {
         let setpoints = fault.map_or_else(|| self.bound_setpoints(&decision), Err);
         self.expected_ranges = self.find_expected_ranges(&decision, &values);
         let cause = setpoints.as_ref().err();
+        let control_seconds = if self.record.is_in_control() { self.step.as_secs_f64() } else { 0.0 };
+        self.usage.record_step(&self.advisor, setpoints.is_ok(), control_seconds);
         self.record.start_step(&self.reader, poll_time, raw_readings, &decision, cause, sensor_history)?;
         Ok(Update::Replace(setpoints))
     }

@@ -58,6 +58,9 @@ pub async fn run_coordinator(
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
     tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
     tasks.spawn(driver::drive_while_leader(coordinator.clone()));
+    tasks.spawn(maintenance::decide_candidates(coordinator.clone()));
+    tasks.spawn(maintenance::deliver_notifications(coordinator.clone()));
+    tasks.spawn(maintenance::report_stale_archive(coordinator.clone()));
     tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));
     tasks.spawn(maintenance::monitor_disk_latency(coordinator.clone()));
     tasks.spawn(maintenance::assign_standbys(coordinator.clone()));

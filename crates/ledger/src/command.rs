@@ -8,7 +8,7 @@ use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
     ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec,
     RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand,
-    SiteStatus, TaskCommand, TaskId, Upload, UploadHeader, Version,
+    SiteStatus, StagingCommand, TaskCommand, TaskId, Upload, UploadHeader, Version, WebhookCommand,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -230,6 +230,8 @@ pub enum Command {
         uploads: Vec<ReceivedUpload>,
         now_ms: u64,
     },
+    Staging(StagingCommand),
+    Webhook(WebhookCommand),
 }
 
 impl Command {
@@ -254,6 +256,8 @@ impl Command {
             Self::RecordNodeRequest { node, .. } => Some(Subject::Node(node.clone())),
             Self::RevokeIdentity { identity } => identity.strip_prefix("node ").map(|name| Subject::Node(name.into())),
             Self::Task(command) => command.get_subject(),
+            Self::Staging(command) => Some(command.get_subject()),
+            Self::Webhook(_) => Some(Subject::Webhook),
             _ => self.get_release_number().map(|_| Subject::ReleaseHold),
         }
     }
@@ -315,6 +319,9 @@ pub enum Subject {
     /// The proposed and the active task.
     Task,
     Archive,
+    /// The staging policy and the sites' tags.
+    Staging,
+    Webhook,
 }
 
 impl std::fmt::Display for Subject {
@@ -327,6 +334,8 @@ impl std::fmt::Display for Subject {
             Self::Node(name) => write!(formatter, "node {name}"),
             Self::Task => write!(formatter, "the task"),
             Self::Archive => write!(formatter, "the archive"),
+            Self::Staging => write!(formatter, "the staging policy or a site's tags"),
+            Self::Webhook => write!(formatter, "the webhook"),
         }
     }
 }

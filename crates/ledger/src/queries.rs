@@ -6,8 +6,9 @@ use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore,
-    Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StoreError,
-    StoreResult, Subject, TaskId, TaskQueries, Upload, Version, decompress_upload_list, is_fleet_check, is_stale,
+    Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StagingQueries,
+    StoreError, StoreResult, Subject, TaskId, TaskQueries, Upload, Version, decompress_upload_list, is_fleet_check,
+    is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -250,25 +251,25 @@ pub trait Queries: ReadStore {
         get_blob_table(kind).list_after(self, after.as_ref(), limit)
     }
 
-    /// Returns the release that plants should use now. There is none after a withdrawal.
+    /// Returns the release that all plants but the pilots should use now. There is none after a withdrawal.
     fn get_release(&self) -> StoreResult<Option<Release>> {
-        Ok(self.list_releases(None, 1)?.pop().filter(|release| !release.is_withdrawal))
+        Ok(self.get_fleet_decision()?.filter(|release| !release.is_withdrawal))
     }
 
     /// Tells whether sites must not newly install the last release, since a restore may have lost its withdrawal.
     fn is_release_withheld(&self) -> StoreResult<bool> {
-        let Some(Release { release, .. }) = self.get_release()? else { return Ok(false) };
-        Ok(tables::WITHHELD_RELEASE.get_record(self, &())? >= Some(release))
+        self.get_release()?.map_or(Ok(false), |release| self.is_withheld(&release))
     }
 
     /// Returns the withdrawal that is in effect.
     fn get_withdrawal(&self) -> StoreResult<Option<Release>> {
-        Ok(self.list_releases(None, 1)?.pop().filter(|release| release.is_withdrawal))
+        Ok(self.get_fleet_decision()?.filter(|release| release.is_withdrawal))
     }
 
     /// Lists the withdrawals and trained versions with a model that [`trace_rollback_targets`] finds. It reads all releases and runs.
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
-        let releases = self.list_releases(None, usize::MAX)?;
+        let (mut releases, candidate) = (self.list_releases(None, usize::MAX)?, self.get_candidate()?);
+        releases.retain(|release| !release.is_staged || Some(*release) == candidate);
         let (runs, changes) = (self.list_runs(None, usize::MAX)?, self.list_changes(None, usize::MAX)?);
         let (mut targets, lost_reversals) = (Vec::new(), self.list_lost_reversals()?);
         for release in trace_rollback_targets(&releases, count_version_1_releases(&releases, &runs, &changes)) {

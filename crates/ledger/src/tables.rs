@@ -3,8 +3,8 @@
 //! | Prefixes | Tables |
 //! |---|---|
 //! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads, and the other gaps are retired. |
-//! | 60 to 69 | `records/task.rs`. The chain of decisions records 60 to 64. |
-//! | 70 to 79 | `records/site_lease.rs` |
+//! | 60 to 69 | `records/task.rs` and `records/staging.rs`. The chain of decisions records 60 to 65. |
+//! | 70 to 79 | `records/site_lease.rs` and `records/webhook.rs` |
 //! | 128 | The tables of the further tasks; see `task_view.rs` |
 //!
 //! Each task has its own copy of every table, except those that [`is_cluster_key`] names.
@@ -14,7 +14,7 @@ use std::marker::PhantomData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::records::SITE_TASKS;
+use crate::records::{NOTIFICATIONS, SITE_TASKS, WEBHOOK};
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
 use crate::{
@@ -101,7 +101,7 @@ pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
 
 /// Tells whether all tasks share the table of `key`.
 pub fn is_cluster_key(key: &[u8]) -> bool {
-    const PREFIXES: [u8; 22] = [
+    const PREFIXES: [u8; 24] = [
         ROTATED_KEYS.prefix,
         NODES.prefix,
         ISSUED_TOKENS.prefix,
@@ -123,6 +123,8 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         RETURNED_ROSTER.prefix,
         ABANDONED_ROWS.prefix,
         UNRECORDED_ROWS.prefix,
+        WEBHOOK.prefix,
+        NOTIFICATIONS.prefix,
         TASK_PREFIX,
     ];
     key.first().is_some_and(|prefix| PREFIXES.contains(prefix))
@@ -143,7 +145,7 @@ pub fn is_decision_key(key: &[u8]) -> bool {
         DECIDED_STATE.prefix,
         GENERATIONS.prefix,
     ];
-    TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=64).contains(prefix))
+    TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=65).contains(prefix))
 }
 
 /// Tells whether `key` is one of the decision rows that can end a policy or an access.

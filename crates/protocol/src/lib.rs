@@ -8,6 +8,7 @@ pub mod pki;
 pub mod probe;
 pub mod runtime;
 pub mod tls;
+pub mod webhook;
 pub mod wire;
 
 pub use client::{Client, ClientError, ClientOptions};

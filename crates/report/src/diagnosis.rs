@@ -78,6 +78,9 @@ pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, no
     let source_problem = health.and_then(|health| health.source_problem.as_ref()).map(|cause| {
         Problem::new(cause, "It trains on the rows that it has. `pessimist check-log` at the plant names the cause.")
     });
+    let spent_budget = health.and_then(|health| health.spent_budget.as_ref()).map(|cause| {
+        Problem::new(format!("reports that {cause}"), "Its own controller acts until time has refilled that account.")
+    });
     let duplicate = report.has_duplicate_agents.then(|| {
         Problem::new("has two agents that use its identity", "Stop one, or enrol the other plant under its own name.")
     });
@@ -90,6 +93,7 @@ pub(crate) fn list_site_problems(report: &SiteReport, status: &ClusterStatus, no
         duplicate,
         participation,
         live_problem,
+        spent_budget,
         source_problem,
         loss,
         find_data_fault(&report.site),
@@ -252,6 +256,7 @@ mod tests {
                 certificate: None,
                 previous_key_hash: None,
                 statistics,
+                tags: Default::default(),
             };
             find_run_problem(&site, &create_run(status, published_count), 10 + u64::from(published_count))
                 .or(find_data_fault(&site))

@@ -8,6 +8,7 @@ mod allocator;
 pub mod audit;
 mod background;
 pub mod backup;
+mod candidate_usage;
 mod clearance;
 mod config;
 mod decisions;
@@ -35,6 +36,7 @@ mod trial_log;
 mod upgrade;
 
 pub use agent::{RestartRequired, create_client, lock_credentials, run_agent};
+pub use candidate_usage::UsageRecorder;
 pub use config::SiteConfig;
 pub use heartbeat::SiteRevoked;
 pub use history::read_history;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RoundTiming};
-use pessimist_protocol::wire::{Adoption, PlantMode, SavingsReport, SiteHealth, TaskCheck, VersionMark};
+use pessimist_protocol::wire::{
+    Adoption, CandidateUsage, PlantMode, SavingsReport, SiteHealth, TaskCheck, VersionMark,
+};
 use pessimist_safety::VerdictKind;
 
 use crate::background::Problem;
@@ -34,6 +36,7 @@ pub(crate) struct Report {
     pub(crate) live_problem: Option<String>,
     pub(crate) mode: Option<PlantMode>,
     pub(crate) spent_budget: Option<String>,
+    pub(crate) candidate_usage: Option<CandidateUsage>,
     /// The result of the last check of each task's bundle.
     pub(crate) task_problems: BTreeMap<Hash, Option<String>>,
 }
@@ -80,6 +83,7 @@ impl Report {
             is_withdrawn: policy.is_some_and(|policy| policy.withdrawn_at_ms.is_some()),
             mode: self.mode,
             spent_budget: self.spent_budget.clone(),
+            candidate_usage: self.candidate_usage.clone(),
             has_trial: policy.is_some_and(|policy| policy.has_trial),
             shares_costs: self.share_costs,
             decline_reason: usable

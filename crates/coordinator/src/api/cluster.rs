@@ -11,11 +11,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{
-    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, export_ledger, list_undone_releases,
+    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, StagingQueries, WebhookQueries, export_ledger,
+    list_undone_releases,
 };
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery};
+use pessimist_protocol::wire::{
+    AddNodeRequest, ClusterStatus, ErrorCode, MAX_WAIT_MS, NodeHealth, StatusQuery, WebhookStatus,
+};
 use tokio::io::AsyncSeekExt;
 use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
@@ -110,6 +113,7 @@ async fn get_status(
         if let Some(round) = &mut round {
             round.missing_sites.take_if(|sites| sites.len() > MAX_NAMED_SITE_COUNT);
         }
+        let webhook = ledger.get_webhook()?;
         Ok(ClusterStatus {
             applied_index,
             leader,
@@ -121,6 +125,12 @@ async fn get_status(
             round,
             latest_version: ledger.get_latest_version()?,
             release: ledger.get_release()?,
+            candidate: ledger.get_candidate()?,
+            staging_policy: ledger.get_staging_policy()?,
+            webhook: webhook.url.is_some().then_some(WebhookStatus {
+                next_notification: ledger.get_next_notification()?,
+                failure: webhook.failure,
+            }),
             undone_releases: Some(list_undone_releases(&ledger.list_releases(None, usize::MAX)?)),
             schedule: ledger.get_schedule()?,
             restore_gap: progress.and_then(|progress| progress.describe_gap()),

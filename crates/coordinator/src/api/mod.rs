@@ -18,9 +18,11 @@ mod recovery;
 mod releases;
 mod runs;
 mod sites;
+mod staging;
 mod tasks;
 mod uploads;
 mod versions;
+mod webhook;
 
 use std::sync::Arc;
 
@@ -49,9 +51,11 @@ fn create_public_routes() -> Routes {
         recovery::create_routes(),
         runs::create_routes(),
         sites::create_routes(),
+        staging::create_routes(),
         tasks::create_routes(),
         uploads::create_routes(),
         versions::create_routes(),
+        webhook::create_routes(),
     ]
     .into_iter()
     .fold(Routes::with_openapi(openapi::create_base_document()), Routes::merge)

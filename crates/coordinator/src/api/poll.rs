@@ -9,7 +9,7 @@ use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
     Command, Hash, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
-    SiteStatus, StoreResult, TaskQueries, list_undone_releases,
+    SiteStatus, StagingQueries, StoreResult, TaskQueries, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use tokio::time::{Instant, timeout_at};
@@ -127,7 +127,7 @@ async fn poll_cluster(
     if let Some(installed_release) = installed_release
         && agent_learner_version.is_some_and(|version| Some(version) < view.learner_version)
     {
-        offer_only_reversals(&coordinator, &mut view, installed_release, is_held)?;
+        offer_only_reversals(&coordinator, &caller, &mut view, installed_release, is_held)?;
     }
     let latest = view.latest_version.map(|version| VersionMark { epoch: view.epoch, version });
     if let Some(version) =
@@ -165,11 +165,13 @@ async fn store_hold(coordinator: &Coordinator, site: &SiteId, hold: SiteHold) ->
 /// A held agent installs nothing by itself, and needs every release to tell what a rollback replaces.
 fn offer_only_reversals(
     coordinator: &Coordinator,
+    caller: &SiteCaller,
     view: &mut SiteView,
     installed_release: u64,
     is_held: bool,
 ) -> Result<()> {
-    let releases = coordinator.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
+    let site = find_authorized_site(coordinator, &caller.certificate)?;
+    let releases = coordinator.read_ledger(|ledger| ledger.list_site_releases(&site))?;
     let installed = releases.iter().find(|release| release.release == installed_release).copied();
     let is_reversal = |release: &Release| match &installed {
         Some(installed) if !installed.is_withdrawal => release.undoes_release(installed),
@@ -192,15 +194,21 @@ fn offer_only_reversals(
 
 fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_releases: &[Release]) -> Result<SiteView> {
     coordinator.require_no_lost_decision()?;
-    let Site { status: site_status, statistics, .. } = find_authorized_site(coordinator, &caller.certificate)?;
+    let site = find_authorized_site(coordinator, &caller.certificate)?;
     coordinator.read_ledger(|ledger| {
+        // The tags must be of the same snapshot as the revision, which a change of them advances.
+        let site = ledger.get_site(&caller.id)?.unwrap_or(site);
+        let releases = ledger.list_site_releases(&site)?;
+        let Site { status: site_status, statistics, .. } = site;
         let state = ledger.get_state()?;
         let revision = SiteView::compute_revision(&state, site_status);
         let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
         let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
-        let releases = ledger.list_releases(None, usize::MAX)?;
         let revoked_identities = ledger.list_revoked_identities()?.into_iter();
-        let (release, withdrawal) = (ledger.get_release()?, ledger.get_withdrawal()?);
+        let (release, withdrawal) = match releases.first().copied() {
+            Some(last) if last.is_withdrawal => (None, Some(last)),
+            last => (last, None),
+        };
         Ok(SiteView {
             revoked_nodes: revoked_identities.filter(|identity| identity.starts_with("node ")).collect(),
             decisions: None,
@@ -216,7 +224,7 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_release
             latest_manifest: None,
             release,
             lease: Some(ledger.create_lease(&caller.id, &releases, stored_releases)?),
-            is_release_withheld: ledger.is_release_withheld()?,
+            is_release_withheld: release.map_or(Ok(false), |release| ledger.is_withheld(&release))?,
             withdrawal,
             undone_releases: list_undone_releases(&releases),
             learner_version: state.version.learner,

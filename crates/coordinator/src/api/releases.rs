@@ -38,7 +38,7 @@ async fn list_releases(
 
 /// Release a version
 ///
-/// Any trained version can be released, even during a hold.
+/// Any trained version can be released, even during a hold. Under a staging policy it replaces the pilots' candidate.
 #[utoipa::path(post, path = "/v1/releases", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn release_version(
     State(coordinator): CoordinatorState,
@@ -91,7 +91,7 @@ async fn roll_back_release(
             }
         }
         let command =
-            Command::RollBackRelease { release, target: target.release, now_ms: get_reversal_time_ms(&coordinator)? };
+            Command::RollBackRelease { release, target: target.release, now_ms: coordinator.get_reversal_time_ms()? };
         return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)));
     }
     let message = "no trained version was released before; `pessimist releases withdraw` returns the plants to their own controllers";
@@ -107,14 +107,16 @@ async fn withdraw_release(
     operator: OperatorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
-    let command = Command::WithdrawRelease { release, now_ms: get_reversal_time_ms(&coordinator)? };
+    let command = Command::WithdrawRelease { release, now_ms: coordinator.get_reversal_time_ms()? };
     Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)))
 }
 
-/// A restore orders releases by time, so a rollback or withdrawal is never dated before one that a wrong clock dated.
-fn get_reversal_time_ms(coordinator: &Coordinator) -> Result<u64> {
-    let releases = coordinator.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
-    Ok(releases.iter().map(|release| release.released_at_ms).fold(get_now_ms(), u64::max))
+impl Coordinator {
+    /// A restore orders releases by time, so a rollback or withdrawal is never dated before one that a wrong clock dated.
+    pub fn get_reversal_time_ms(&self) -> Result<u64> {
+        let releases = self.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
+        Ok(releases.iter().map(|release| release.released_at_ms).fold(get_now_ms(), u64::max))
+    }
 }
 
 /// Hold or resume automatic releases

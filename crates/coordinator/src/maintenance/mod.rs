@@ -9,7 +9,9 @@ mod renewal;
 mod repair;
 mod retention;
 mod slow_disk;
+mod staging;
 mod standby;
+mod webhook;
 
 pub use archive::maintain_archive;
 pub use credentials::{get_joined_marker_path, maintain_credentials, write_joined_marker};
@@ -19,4 +21,6 @@ pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
 pub use retention::{sweep_uploads, sweep_version_blobs};
 pub use slow_disk::monitor_disk_latency;
+pub use staging::decide_candidates;
 pub use standby::assign_standbys;
+pub use webhook::{deliver_notifications, report_stale_archive};

@@ -2,7 +2,9 @@
 
 use super::{Ledger, Outcome};
 use crate::tables::CHANGES;
-use crate::{Change, ChangeKind, Command, NodeRequest, Queries, RecoveryCommand, Response, SiteStatus};
+use crate::{
+    Change, ChangeKind, Command, NodeRequest, NotificationEvent, Queries, RecoveryCommand, Response, SiteStatus,
+};
 
 impl Ledger<'_> {
     pub(super) fn apply_change(&mut self, operator: String, request: Command, now_ms: u64) -> Outcome<Response> {
@@ -19,10 +21,12 @@ impl Ledger<'_> {
 
         let Some((kind, description)) = describe_request(&request, &response) else { return Ok(response) };
         let last_change = self.store.list_changes(None, 1)?.pop();
-        let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_)) {
+        let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_))
+            || matches!(kind, ChangeKind::ConfigureReleases | ChangeKind::TagSites)
+        {
             last_change.as_ref().is_none_or(|last| (&last.operator, &last.description) != (&operator, &description))
         } else {
-            read_affected_records(self)? != previous_records
+            kind == ChangeKind::SetWebhook || read_affected_records(self)? != previous_records
         };
         if is_new {
             let change = Change {
@@ -36,6 +40,20 @@ impl Ledger<'_> {
                 site,
             };
             CHANGES.put_record(self.store, &change.change, &change)?;
+            if let Response::Release(release) = &response
+                && release.is_reversal()
+            {
+                let event = if kind == ChangeKind::RollBackRelease {
+                    NotificationEvent::Rollback
+                } else {
+                    NotificationEvent::Withdrawal
+                };
+                self.notify_task_event(
+                    event,
+                    &format!("{} {}, and releases are held", change.operator, change.description),
+                    now_ms,
+                )?;
+            }
         }
         Ok(response)
     }
@@ -89,6 +107,8 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
             if *force { "forced the recovery to finish" } else { "finished the recovery" }.into(),
         ),
         (Command::Task(command), _) => command.describe_change()?,
+        (Command::Staging(command), _) => command.describe_change(response)?,
+        (Command::Webhook(command), _) => command.describe_change()?,
         _ => return None,
     })
 }

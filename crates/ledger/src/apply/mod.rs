@@ -17,11 +17,13 @@ mod runs;
 mod signed_texts;
 mod site_lease;
 mod sites;
+mod staging;
 mod task_scope;
 mod tasks;
 mod upgrade;
 mod uploads;
 mod versions;
+mod webhook;
 
 use std::collections::BTreeSet;
 
@@ -227,6 +229,8 @@ impl Ledger<'_> {
             Command::ForTask { task, command } => return self.apply_task_scoped(task, *command),
             Command::Task(command) => return self.apply_task_command(command),
             Command::SiteLease(command) => return self.apply_site_lease_command(command),
+            Command::Staging(command) => return self.apply_staging_command(command),
+            Command::Webhook(command) => self.apply_webhook_command(command)?,
             Command::IfUnchanged { subject, revision, command } => {
                 if self.store.get_revision(&subject)? != revision {
                     return Err(CommandError::ConcurrentUpdate.into());

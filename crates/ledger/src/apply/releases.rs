@@ -5,7 +5,7 @@ use crate::queries::get_existing_version;
 use crate::tables::{RELEASES, SCORES};
 use crate::{
     CommandError, EPOCH_STRIDE, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Run,
-    RunStatus, is_fleet_check,
+    RunStatus, StagingQueries, is_fleet_check,
 };
 
 impl Ledger<'_> {
@@ -16,9 +16,11 @@ impl Ledger<'_> {
 
     /// Applies the release rule to `run`, which has its final status. The caller saves `run`.
     pub(super) fn release_best_version(&mut self, run: &mut Run, now_ms: u64) -> Outcome<()> {
-        let outcome = self.decide_release(run)?;
+        let mut outcome = self.decide_release(run)?;
         if let (ReleaseOutcome::Released, Some(best)) = (outcome, run.best) {
-            self.append_release(Release { run: Some(run.run), ..self.create_release(best.version, now_ms)? })?;
+            if self.stage_release(best.version, Some(run.run), now_ms)?.is_staged {
+                outcome = ReleaseOutcome::Staged;
+            }
             run.released_version = Some(best.version);
         }
         run.release_outcome = Some(outcome).filter(|_| !self.has_version_1_rules());
@@ -38,6 +40,9 @@ impl Ledger<'_> {
         };
         if self.state.release_held {
             return Ok(ReleaseOutcome::Held);
+        }
+        if self.store.get_active_candidate()?.is_some() {
+            return Ok(ReleaseOutcome::Waiting);
         }
         let release = self.store.get_release()?.filter(|release| Some(release.version) != baselines.forbidden_version);
         let Some(release) = release else { return Ok(ReleaseOutcome::Released) };
@@ -65,7 +70,13 @@ impl Ledger<'_> {
             return Ok(existing);
         }
         self.check_releasable(version)?;
-        self.append_release(self.create_release(version, now_ms)?)
+        self.stage_release(version, None, now_ms)
+    }
+
+    /// Releases `version` to the pilots, or without a staging policy to all sites.
+    fn stage_release(&mut self, version: u64, run: Option<u64>, now_ms: u64) -> Outcome<Release> {
+        let is_staged = self.store.get_staging_policy()?.is_some();
+        self.append_release(Release { run, is_staged, ..self.create_release(version, now_ms)? })
     }
 
     pub(super) fn roll_back_release(&mut self, number: u64, target: u64, now_ms: u64) -> Outcome<Release> {
@@ -74,6 +85,7 @@ impl Ledger<'_> {
         }
         let target = RELEASES
             .get_record(self.store, &target)?
+            .filter(|target| !target.is_staged)
             .ok_or_else(|| CommandError::InvalidArgument(format!("release {target} does not exist")))?;
         if !target.is_withdrawal {
             self.check_releasable(target.version)?;
@@ -143,7 +155,7 @@ impl Ledger<'_> {
         Ok(None)
     }
 
-    fn check_releasable(&self, version: u64) -> Outcome<()> {
+    pub(super) fn check_releasable(&self, version: u64) -> Outcome<()> {
         if !self.has_model(version)? {
             return Err(CommandError::UnknownVersion(version).into());
         }
@@ -162,7 +174,7 @@ impl Ledger<'_> {
         Release { release: self.state.last_release + 1, released_at_ms: now_ms, ..Release::default() }
     }
 
-    fn append_release(&mut self, release: Release) -> Outcome<Release> {
+    pub(super) fn append_release(&mut self, release: Release) -> Outcome<Release> {
         RELEASES.put_record(self.store, &release.release, &release)?;
         self.state.last_release = release.release;
         if !release.is_reversal() {

@@ -186,6 +186,9 @@ impl Ledger<'_> {
         run.finished_at_ms = Some(now_ms);
         RUNS.put_record(self.store, &number, &run)?;
         self.state.active_run = None;
+        if let Some(text) = run.describe_failure().filter(|_| status != RunStatus::Cancelled) {
+            self.notify_task_event(crate::NotificationEvent::RunFailed, &text, now_ms)?;
+        }
         Ok(run)
     }
 

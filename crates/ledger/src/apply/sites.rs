@@ -17,6 +17,7 @@ pub(super) fn create_site(id: SiteId) -> Site {
         certificate: None,
         previous_key_hash: None,
         statistics: SiteStatistics::default(),
+        tags: Default::default(),
     }
 }
 

@@ -36,6 +36,10 @@ pub enum ChangeKind {
     ActivateTask,
     AttachArchive,
     DetachArchive,
+    ConfigureReleases,
+    TagSites,
+    PromoteRelease,
+    SetWebhook,
 }
 
 /// One change by an operator. A request that changed nothing, such as a retry, has no record.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Hash;
-use crate::codec::since_format_2;
+use crate::codec::{is_omitted, since_format_2, since_format_5};
 
 /// A decision on what the plants use. Release numbers increase, even when the version is older.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -22,6 +22,9 @@ pub struct Release {
     /// For a rollback, the earlier release that it repeats.
     #[serde(default, with = "since_format_2")]
     pub restored_release: Option<u64>,
+    /// If true, only the pilots use it, and only until the next release.
+    #[serde(default, with = "since_format_5", skip_serializing_if = "is_omitted")]
+    pub is_staged: bool,
 }
 
 impl Release {
@@ -76,4 +79,8 @@ pub enum ReleaseOutcome {
     NothingPublished,
     /// The run was cancelled or failed.
     Aborted,
+    /// It was released to the pilots.
+    Staged,
+    /// The pilots still have an earlier candidate.
+    Waiting,
 }

@@ -203,7 +203,8 @@ impl Run {
     pub fn describe_outcome(&self) -> String {
         let Self { run, round_count, refused_count, .. } = self;
         if let Some(version) = self.released_version {
-            return format!("run {run} released version {version}");
+            let audience = if self.release_outcome == Some(ReleaseOutcome::Staged) { " to the pilots" } else { "" };
+            return format!("run {run} released version {version}{audience}");
         }
         let best = self.best.map_or(0, |best| best.version);
         let closed_count = self.count_closed_rounds();
@@ -217,6 +218,9 @@ impl Run {
             }
             (_, Some(ReleaseOutcome::NotBetter)) => format!("its best version, {best}, does not beat the released one"),
             (_, Some(ReleaseOutcome::Held)) => format!("releases are held; its best version is {best}"),
+            (_, Some(ReleaseOutcome::Waiting)) => {
+                format!("the pilots still have a candidate; its best version is {best}")
+            }
             (_, Some(ReleaseOutcome::NotCompared)) => format!(
                 "the reference check could not compare version {best} with the released policy, as after a change of \
                  the task's columns; `pessimist releases create {best}` releases it"

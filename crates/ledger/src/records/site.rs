@@ -1,9 +1,11 @@
 //! Sites.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::since_format_2;
+use crate::codec::{since_format_2, since_format_5};
 use crate::{Evidence, Hash, RejectionReason, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +54,8 @@ pub struct Site {
     /// The key that requested the last renewal. It stays valid, since the reply may have been lost.
     pub previous_key_hash: Option<Hash>,
     pub statistics: SiteStatistics,
+    #[serde(default, with = "since_format_5")]
+    pub tags: BTreeSet<String>,
 }
 
 impl Site {

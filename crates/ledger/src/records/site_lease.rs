@@ -84,7 +84,7 @@ pub(crate) fn remove_replaced_judgements(judgements: &mut Vec<Judgement>) {
     judgements.drain(..judgements.len().saturating_sub(Judgement::MAX_COUNT));
 }
 
-/// Returns the versions that may act. `releases` are the ledger's, newest first.
+/// Returns the versions that may act. `releases` are the site's, newest first.
 fn list_permitted_versions(
     store: &(impl ReadStore + ?Sized),
     releases: &[Release],
@@ -104,7 +104,10 @@ fn list_permitted_versions(
                 false => is_listed(release.release),
             };
         let is_current = releases.first().is_some_and(|current| current.hash == release.hash);
-        !(release.is_withdrawal || releases.first().is_some_and(|current| current.is_withdrawal))
+        // `releases` have the version of a staged release only at a pilot, or after its promotion.
+        let is_for_site = !release.is_staged || newest.is_some();
+        is_for_site
+            && !(release.is_withdrawal || releases.first().is_some_and(|current| current.is_withdrawal))
             && (is_current || !is_undone && !reversals.iter().any(|later| later.undoes_earlier_release(release)))
     };
     let candidates = releases.iter().take(RECENT_RELEASE_COUNT).chain(stored_releases);
@@ -127,7 +130,7 @@ pub trait SiteLeaseQueries: ReadStore {
         Ok(judgements)
     }
 
-    /// `releases` are all releases, newest first.
+    /// `releases` are those of `StagingQueries::list_site_releases`.
     fn create_lease(&self, site: &SiteId, releases: &[Release], stored_releases: &[Release]) -> StoreResult<Lease> {
         Ok(Lease {
             versions: list_permitted_versions(self, releases, stored_releases)?,

@@ -15,4 +15,5 @@ mod requests;
 mod runs;
 mod schedule;
 mod sites;
+mod staging;
 mod upgrade;

@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use pessimist_advice::{Decision, LiveAdvisor};
 use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_protocol::wire::PlantMode;
-use pessimist_site::{LimitsWatcher, ModeLock, SiteConfig};
+use pessimist_site::{LimitsWatcher, ModeLock, SiteConfig, UsageRecorder};
 use pessimist_task::{Row, RowReader};
 
 use super::encoding::{AdviceWriter, Encoder};
@@ -28,6 +28,7 @@ struct LiveSession<'a> {
     advisor: SharedAdvisor,
     history: RefCell<FeedHistory>,
     writer: AdviceWriter,
+    usage: UsageRecorder,
     task_watcher: FileWatcher,
     config_watcher: Option<FileWatcher>,
     /// The task file has changed, but the config or the feed does not fit it yet.
@@ -67,6 +68,7 @@ pub fn follow_input(
         advisor: Arc::new(Mutex::new(Some(advisor))),
         history: RefCell::default(),
         writer: AdviceWriter::default(),
+        usage: UsageRecorder::new(policy_path, mode),
         task_watcher: FileWatcher::new(&plant.task_path),
         config_watcher: arguments.config.as_deref().map(FileWatcher::new),
         is_change_pending: false,
@@ -126,9 +128,13 @@ impl LiveSession<'_> {
             let decision = match row {
                 Ok(row) => {
                     let row = fill_previous_step(Row { problem: watcher.borrow().get_error().or(row.problem), ..row });
-                    use_advisor(&self.advisor, |advisor| match self.is_feed_clock {
-                        true => advisor.decide_row(&row),
-                        false => advisor.decide_row_at(&row, Timestamp::now()),
+                    use_advisor(&self.advisor, |advisor| {
+                        let decision = match self.is_feed_clock {
+                            true => advisor.decide_row(&row),
+                            false => advisor.decide_row_at(&row, Timestamp::now()),
+                        };
+                        self.usage.record_step(advisor, decision.setpoints.iter().any(Option::is_some), 0.0);
+                        decision
                     })
                 }
                 Err(cause) => Decision::decline_row(plant.task.actions.len(), Some(cause)),

@@ -13,10 +13,12 @@ mod releases;
 mod runs;
 mod setup;
 mod sites;
+mod staging;
 mod status;
 mod tasks;
 mod values;
 mod versions;
+mod webhook;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -41,9 +43,11 @@ pub enum Command {
     Nodes(Group<nodes::Command>),
     /// Attach or detach the archive, which survives the loss of every replica
     Archive(Group<archive::Command>),
-    /// Revoke the key of an operator, a monitor or a node
+    /// Set the URL that is told of a failed run, a rollback and a stale archive
+    Webhook(Group<webhook::Command>),
+    /// Revoke the key of an operator, a viewer, a monitor or a node
     Keys(Group<keys::Command>),
-    /// Invite, list, suspend, resume and revoke sites
+    /// Invite, list, tag, suspend, resume and revoke sites
     Sites(Group<sites::Command>),
     /// Propose, check and activate the task
     Tasks(Group<tasks::Command>),
@@ -55,7 +59,7 @@ pub enum Command {
     Versions(Group<versions::Command>),
     /// List the uploads of a site or a round with their outcomes
     Uploads(versions::UploadsArguments),
-    /// Choose the version that plants use: list, hold, resume, create and roll back releases
+    /// Choose the version that plants use: list, stage, hold, create and roll back releases
     Releases(Group<releases::Command>),
     /// List which operator changed what, newest first
     Changes(changes::Arguments),
@@ -158,6 +162,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(session) => session.run_with_client(status::print_status),
         Command::Nodes(group) => group.run_subcommand(nodes::run_command),
         Command::Archive(group) => group.run_subcommand(archive::run_command),
+        Command::Webhook(group) => group.run_subcommand(webhook::run_command),
         Command::Keys(group) => group.run_subcommand(keys::run_command),
         Command::Sites(group) => group.run_subcommand(sites::run_command),
         Command::Tasks(group) => group.run_subcommand(tasks::run_command),

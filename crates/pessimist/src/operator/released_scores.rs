@@ -9,7 +9,7 @@ use pessimist_report::convert_not_found;
 pub async fn fetch_released_scores(client: &Client) -> anyhow::Result<(Option<f64>, Option<f64>)> {
     let mut manifests = Vec::new();
     let releases = client.list_releases(PageQuery { from: None, limit: Some(10) }).await?;
-    for release in releases.iter().filter(|release| !release.is_withdrawal).take(2) {
+    for release in releases.iter().filter(|release| !release.is_withdrawal && !release.is_staged).take(2) {
         manifests.push(client.get_version(release.version).await?.manifest);
     }
     if let [current, previous] = &manifests[..] {

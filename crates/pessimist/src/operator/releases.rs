@@ -1,12 +1,16 @@
 //! `pessimist releases`.
 
-use pessimist_ledger::{HoldReason, Release};
+use std::time::Duration;
+
+use pessimist_ledger::{HoldReason, Release, StagingPolicy};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use pessimist_report::fetch_releases;
 use serde_json::json;
 
 use super::changes::fetch_changes_since;
+use super::staging::describe_staging;
+use super::values::parse_duration;
 use crate::output::{Output, format_option, format_table, format_time};
 
 #[derive(clap::Subcommand)]
@@ -17,6 +21,20 @@ pub enum Command {
         #[arg(long, default_value_t = 20)]
         limit: usize,
     },
+    /// Send each later release to pilot sites first
+    Configure {
+        /// The sites with this tag are the pilots
+        #[arg(long, value_name = "TAG", required_unless_present = "off")]
+        first: Option<String>,
+        /// For how long the pilots must have run it in control mode
+        #[arg(long, value_name = "DURATION", default_value = "3d", value_parser = parse_duration)]
+        promote_after: Duration,
+        /// Send each later release to all sites at once
+        #[arg(long, conflicts_with_all = ["first", "promote_after"])]
+        off: bool,
+    },
+    /// Release the pilots' candidate to all sites now
+    Promote,
     /// Keep the current release: runs continue, but release nothing
     Hold,
     /// End a hold: the next run releases its best version
@@ -52,13 +70,19 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
                     release.release.to_string(),
                     format_option(release.get_named_version()),
                     time,
-                    describe_origin(release),
+                    describe_origin(release) + if release.is_staged { ", to the pilots" } else { "" },
                     format_option(*operator),
                 ]
             });
             return output
                 .print_result(&releases, || format_table(["release", "version", "time", "origin", "operator"], rows));
         }
+        Command::Configure { first, promote_after, .. } => {
+            let policy =
+                first.map(|pilot_tag| StagingPolicy { pilot_tag, promote_after_seconds: promote_after.as_secs() });
+            client.set_staging_policy(policy.as_ref()).await?
+        }
+        Command::Promote => _ = client.promote_candidate().await?,
         Command::Hold => client.set_release_hold(true).await?,
         Command::Resume => client.set_release_hold(false).await?,
         Command::Create { version } => _ = client.release_version(version).await?,
@@ -66,7 +90,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         Command::Withdraw => _ = client.withdraw_release().await?,
     }
     let status = client.get_status().await?;
-    let result = json!({"release": status.release, "held": status.state.release_held});
+    let result = json!({"release": status.release, "held": status.state.release_held, "candidate": status.candidate, "staging_policy": status.staging_policy});
     output.print_result(&result, || describe_release(&status))
 }
 
@@ -104,5 +128,6 @@ pub fn describe_release(status: &ClusterStatus) -> String {
     prefix
         + &release
         + cause
+        + &describe_staging(status).map(|text| format!(" {text}")).unwrap_or_default()
         + if status.state.release_held { " Releases are held until `pessimist releases resume`." } else { "" }
 }

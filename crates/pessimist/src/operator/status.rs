@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use pessimist_ledger::{Change, SiteId, SiteStatus};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{ArchiveHealth, ClusterStatus, PageQuery, SiteReport};
+use pessimist_protocol::wire::{ArchiveHealth, CandidateAssessment, ClusterStatus, PageQuery, SiteReport};
 use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
 use serde::Serialize;
 use serde_json::json;
@@ -15,6 +15,9 @@ use super::nodes::format_nodes;
 use super::released_scores::fetch_released_scores;
 use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
+use super::sites::Rollout;
+use super::staging::{assess_candidate, format_assessment};
+use super::webhook::describe_webhook;
 use crate::output::{Output, format_table};
 
 /// A weekly export is not late before this age.
@@ -30,6 +33,9 @@ struct Report {
     released_score: Option<f64>,
     /// Absent if the release before has no score that is comparable with `released_score`.
     previous_released_score: Option<f64>,
+    candidate_assessment: Option<CandidateAssessment>,
+    /// The first `MAX_LISTED_SITE_COUNT` of the sites that get releases, beginning with the pilots.
+    sites: Vec<Rollout>,
     archive: Option<ArchiveHealth>,
     node_health: Vec<NodeReport>,
     /// The first `MAX_LISTED_SITE_COUNT` of `site_problem_count`.
@@ -67,6 +73,12 @@ fn list_old_logs(sites: &[SiteReport]) -> Vec<OldLog> {
     logs
 }
 
+fn list_rollouts(status: &ClusterStatus, sites: &[SiteReport]) -> Vec<Rollout> {
+    let mut reports: Vec<_> = sites.iter().filter(|report| report.site.status.receives_releases()).collect();
+    reports.sort_by_key(|report| status.staging_policy.as_ref().is_none_or(|policy| !policy.is_pilot(&report.site)));
+    reports.into_iter().take(MAX_LISTED_SITE_COUNT).map(Rollout::from_report).collect()
+}
+
 pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()> {
     let (result, node_health) = inspect_cluster(client, &[]).await?;
     if result.is_err() {
@@ -84,6 +96,8 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
     let report = Report {
         released_score,
         previous_released_score,
+        candidate_assessment: assess_candidate(&status, &sites, MAX_LISTED_SITE_COUNT),
+        sites: list_rollouts(&status, &sites),
         archive: find_archive(&node_health),
         node_health,
         site_problem_count: listed_problems.len() + site_problems.count(),
@@ -124,11 +138,20 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
         });
         writeln!(text, "It scores {}{comparison}.", format_score(score))?;
     }
+    text.extend(report.candidate_assessment.as_ref().map(format_assessment));
     if let Some(change) = &report.last_change {
         write!(text, "Last change, {}", format_change(change))?;
     }
     writeln!(text, "{}", describe_schedule(status.schedule.as_ref()))?;
+    if let Some(webhook) = &status.webhook {
+        writeln!(text, "{}", describe_webhook(webhook))?;
+    }
     writeln!(text, "{}\n\n{}", describe_archive(report.archive.as_ref()), format_nodes(&report.node_health))?;
+    if !report.sites.is_empty() {
+        text += &format_table(Rollout::HEADER, report.sites.iter().map(Rollout::format_row));
+        let is_truncated = report.sites.len() == MAX_LISTED_SITE_COUNT;
+        writeln!(text, "{}", if is_truncated { "`pessimist sites list` shows all sites.\n" } else { "" })?;
+    }
     let (roster_size, problem_count) = (status.state.roster_size, report.site_problem_count);
     writeln!(text, "Active sites: {roster_size}. Sites that need attention: {problem_count}.")?;
     if problem_count > 0 {

@@ -280,7 +280,7 @@ impl Client {
     }
 
     /// Like `begin_change`, and also returns the next release number.
-    async fn begin_release(&self) -> Result<(Self, u64)> {
+    pub(super) async fn begin_release(&self) -> Result<(Self, u64)> {
         let ClusterStatus { revision, state, .. } = self.get_status().await?;
         Ok((Self { revision, ..self.clone() }, state.last_release + 1))
     }
@@ -315,7 +315,12 @@ impl Client {
         self.call_for_json(Method::GET, path, |request| request.query(query)).await
     }
 
-    async fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
+    pub(super) async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
         self.call_for_json(method, path, |request| attach_json(self.attach_revision(request), body)).await
     }
 

@@ -4,6 +4,7 @@ mod calls;
 mod diagnosis;
 mod exchange;
 mod proxy;
+mod staging;
 mod tasks;
 mod transfer;
 

@@ -8,6 +8,8 @@ mod node_health;
 mod operator;
 mod site;
 mod site_health;
+mod staging;
+mod webhook;
 
 pub use decisions::*;
 pub use error::*;
@@ -15,6 +17,8 @@ pub use node_health::*;
 pub use operator::*;
 pub use site::*;
 pub use site_health::*;
+pub use staging::*;
+pub use webhook::*;
 
 /// The most items that one list request returns.
 pub const MAX_PAGE_SIZE: usize = 1000;

@@ -2,12 +2,12 @@
 
 use pessimist_ledger::{
     Hash, LedgerState, Node, Release, Round, RoundTiming, Run, Schedule, Site, SiteId, SiteProgress, SiteStatus,
-    TaskRevision, Version,
+    StagingPolicy, TaskRevision, Version,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{NodeReport, SiteHealth};
+use super::{NodeReport, SiteHealth, WebhookStatus};
 
 /// Carries `ClusterStatus::revision` in an operator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";
@@ -73,7 +73,15 @@ pub struct ClusterStatus {
     pub run: Option<Run>,
     pub round: Option<Round>,
     pub latest_version: Option<Version>,
+    /// The release of all sites but the pilots.
     pub release: Option<Release>,
+    /// The release that only the pilots have.
+    #[serde(default)]
+    pub candidate: Option<Release>,
+    #[serde(default)]
+    pub staging_policy: Option<StagingPolicy>,
+    #[serde(default)]
+    pub webhook: Option<WebhookStatus>,
     /// The inclusive ranges of the release numbers that were withdrawn or rolled back. Nodes before 0.3.0 omit it.
     #[serde(default)]
     pub undone_releases: Option<Vec<[u64; 2]>>,
@@ -93,6 +101,15 @@ impl ClusterStatus {
     /// Returns the number of the last release that the ledger or, during a restore, a site knows.
     pub fn get_last_release(&self) -> u64 {
         self.find_unrecorded_release().unwrap_or(self.state.last_release)
+    }
+
+    /// Like [`Self::get_last_release`], but only a pilot should have the candidate.
+    pub fn get_site_release(&self, site: &Site) -> u64 {
+        let is_pilot = self.staging_policy.as_ref().is_some_and(|policy| policy.is_pilot(site));
+        match self.candidate {
+            Some(_) if !is_pilot => self.release.map_or(0, |release| release.release),
+            _ => self.get_last_release(),
+        }
     }
 
     /// Tells whether the release `number` was withdrawn or rolled back.
@@ -227,7 +244,7 @@ pub struct ReleaseRequest {
     pub version: u64,
 }
 
-/// The body of `POST /v1/releases/rollback` and `POST /v1/releases/withdrawal`.
+/// The body of `POST /v1/releases/rollback`, `withdrawal` and `promotion`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NextReleaseRequest {
     /// The next release number, which makes a retry harmless.

@@ -32,6 +32,9 @@ pub struct SiteHealth {
     pub mode: Option<PlantMode>,
     /// The supervisor's account that is spent, so that the plant's own controller acts.
     pub spent_budget: Option<String>,
+    /// Present while the site's newest release is a candidate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub candidate_usage: Option<super::CandidateUsage>,
     pub has_trial: bool,
     pub shares_costs: bool,
     /// Why the installed policy is not adopted. It holds no amount and no logged value.
@@ -95,7 +98,9 @@ impl SiteHealth {
             &mut self.decline_reason,
             &mut self.spent_budget,
         ];
-        let texts = texts.into_iter().flatten().chain([&mut self.agent_version]).map(|text| (text, MAX_TEXT_BYTES));
+        let alarm = self.candidate_usage.as_mut().map(|usage| &mut usage.alarm);
+        let texts = texts.into_iter().chain(alarm).flatten().chain([&mut self.agent_version]);
+        let texts = texts.map(|text| (text, MAX_TEXT_BYTES));
         self.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
         self.violation_rises.shrink_to_fit();
         let names = self.violation_rises.iter_mut().map(|rise| (&mut rise.constraint, MAX_CONSTRAINT_NAME_BYTES));

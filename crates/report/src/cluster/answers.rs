@@ -47,7 +47,10 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
     let unrecorded_release = night.status.find_unrecorded_release();
     let last_release = night.status.get_last_release();
     for report in night.iterate_plants() {
-        groups.entry(PolicyState::from_report(report, last_release)).or_default().push(&report.site.id);
+        groups
+            .entry(PolicyState::from_report(report, night.status.get_site_release(&report.site)))
+            .or_default()
+            .push(&report.site.id);
     }
     let plant_count = format_quantity(night.iterate_plants().count(), "plant");
     let adopted_count: usize =
@@ -58,6 +61,7 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
             format!("{adopted_count} of {plant_count} adopted release {last_release}, which is later than the backup")
         }
         Some(_) => format!("{adopted_count} of {plant_count} adopted the release"),
+        None if night.status.candidate.is_some() => "Their own controllers, except at the pilots".into(),
         None if state.last_release == 0 => "Their own controllers: nothing is released".into(),
         None => "The policy is withdrawn".into(),
     };
@@ -70,6 +74,12 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
                 " is "
                 @if release.restored_release.is_some() { "a rollback to " }
                 (links.link_record("version", release.version)) "."
+            }
+        }
+        @if let Some((candidate, policy)) = night.status.candidate.zip(night.status.staging_policy.as_ref()) {
+            p {
+                "Since " (render_time(candidate.released_at_ms)) ", the pilots (tag " code { (policy.pilot_tag) } ") have "
+                (links.link_record("release", candidate.release)) ", which is " (links.link_record("version", candidate.version)) "."
             }
         }
         (render_change(night.changes.iter().find(|change| change.release == Some(last_release))))

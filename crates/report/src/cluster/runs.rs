@@ -37,6 +37,12 @@ pub fn classify_run(run: &Run, releases: &[Release]) -> (Severity, String) {
         (_, Some(_)) if is_mostly_refused => {
             (Severity::Warning, format!("Released, but {refused_count} of {closed_count} rounds were refused"))
         }
+        (_, Some(_)) if run.release_outcome == Some(ReleaseOutcome::Staged) => {
+            (Severity::Success, "A new policy was released to the pilots".into())
+        }
+        _ if run.release_outcome == Some(ReleaseOutcome::Waiting) => {
+            (Severity::Neutral, "Trained, while the pilots still have a candidate".into())
+        }
         (_, Some(_)) => (Severity::Success, "A new policy was released".into()),
         (RunStatus::Cancelled, _) => (Severity::Warning, "Cancelled: nothing was released".into()),
         _ if run.has_succeeded() || run.best.is_some() && run.status != RunStatus::Failed => {

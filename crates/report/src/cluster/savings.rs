@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use pessimist_advice::{Interval, PercentEstimate};
-use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth};
+use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
 
 use super::night::Night;
 use super::policy_state::PolicyState;
@@ -44,19 +44,24 @@ fn sum_pairs(pairs: &[[f64; 2]]) -> [f64; 2] {
 }
 
 pub fn render_savings_answer(night: &Night) -> Markup {
-    let last_release = night.status.get_last_release();
     let trials: Vec<_> =
         night.iterate_plants().filter_map(|report| report.health.as_ref()?.measured_savings.as_ref()).collect();
     // A plant that holds an earlier release still saves with it, unless the alliance took that release back.
     let adopters = night.iterate_plants().filter(|report| {
-        let policy = PolicyState::from_report(report, last_release);
+        let policy = PolicyState::from_report(report, night.status.get_site_release(&report.site));
         policy.is_adopted()
             && !policy.find_outdated_release().is_some_and(|number| night.status.is_release_undone(number))
     });
-    let adopters: Vec<_> = adopters.flat_map(|report| &report.health).collect();
-    let is_earlier =
-        |health: &&&SiteHealth| health.release != Some(last_release) && health.estimated_gain_percent.is_some();
-    let earlier_count = adopters.iter().filter(is_earlier).count();
+    let is_earlier = |report: &&SiteReport| {
+        let expected = Some(night.status.get_site_release(&report.site));
+        report
+            .health
+            .as_ref()
+            .is_some_and(|health| health.release != expected && health.estimated_gain_percent.is_some())
+    };
+    let adopters: Vec<_> = adopters.collect();
+    let earlier_count = adopters.iter().copied().filter(is_earlier).count();
+    let adopters: Vec<_> = adopters.iter().flat_map(|report| &report.health).collect();
     let estimates: Vec<_> = adopters.iter().filter_map(|health| health.estimated_gain_percent).collect();
     let (measured, estimated) = (pool_measurements(&trials), average_estimates(&estimates));
 

@@ -21,11 +21,13 @@ pub fn format_weight(evidence: Evidence) -> String {
     if is_excluded(evidence) { "excluded".into() } else { format!("{:.1}%", 100.0 * evidence.weight) }
 }
 
-/// Returns what a search looks at: the site's name, state, policy, agent version and problems.
+/// Returns what a search looks at: the site's name, state, policy, tags, mode, agent version and problems.
 pub fn get_search_text(night: &Night, report: &SiteReport) -> String {
-    let policy = PolicyState::from_report(report, night.status.get_last_release());
+    let policy = PolicyState::from_report(report, night.status.get_site_release(&report.site));
     let mut parts = vec![report.site.id.to_string(), format_variant(report.site.status), policy.format_label()];
     parts.extend(report.health.as_ref().map(|health| health.agent_version.clone()));
+    parts.extend(report.site.tags.iter().cloned());
+    parts.extend(report.health.as_ref().and_then(|health| Some(format!("mode {}", health.mode?.as_str()))));
     parts.extend(night.list_problems(report).into_iter().map(|problem| format!("needs attention {}", problem.summary)));
     parts.join(" ")
 }
@@ -71,12 +73,18 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
             links.link_site(&report.site.id),
             html! {
                 @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) }
+                @for tag in &report.site.tags { .note.message { (tag) } }
             },
             html! {
-                (PolicyState::from_report(report, night.status.get_last_release()).render_label(links))
+                (PolicyState::from_report(report, night.status.get_site_release(&report.site)).render_label(links))
                 @if let Some(reason) = health.and_then(|health| health.decline_reason.as_ref()) {
                     .note.message { (render_sentence(reason)) }
                 }
+            },
+            render_optional(health.and_then(|health| Some(links.link_record("release", health.release?)))),
+            html! {
+                (render_optional(health.and_then(|health| Some(health.mode?.as_str()))))
+                @if let Some(health) = health { .note.message { "agent " (health.agent_version) } }
             },
             render_optional(measured.map(format_percent_interval)),
             render_optional(
@@ -89,7 +97,12 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
     });
     html! {
         (render_table(
-            ["Plant", "State", "Policy", "Measured saving", "Estimated saving", "Weight", "Merged", "Rejected"], rows
+            [
+                "Plant", "State", "Policy", "Release", "Mode", "Measured saving", "Estimated saving", "Weight", "Merged",
+                "Rejected",
+            ],
+            rows
+
         ))
         p.note {
             "A negative saving is a loss. Weight is the plant's share of its last merge. Upload counts cover all runs. "

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
+use crate::candidate_usage::read_candidate_usage;
 use crate::clearance::Clearance;
 use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
@@ -190,16 +191,20 @@ impl PolicyUpdater<'_> {
         loop {
             let path = self.source.config.get_released_directory().join(POLICY_FILE);
             let mode = find_plant_mode(&path);
-            let result = run_blocking(move || anyhow::Ok((read_live_problem(&path)?, read_pause_reason(&path)?))).await;
-            let (problem, spent_budget) = result.unwrap_or_else(|error| {
+            let latest = self.report.borrow().policy.as_ref().and_then(|policy| policy.latest.clone());
+            let read_files = move || {
+                let usage = latest.map_or(Ok(None), |latest| read_candidate_usage(&path, &latest))?;
+                anyhow::Ok((read_live_problem(&path)?, read_pause_reason(&path)?, usage))
+            };
+            let (problem, spent_budget, usage) = run_blocking(read_files).await.unwrap_or_else(|error| {
                 warnings.log_warning(error);
-                (Some("the supervisor's state is unreadable".into()), None)
+                (Some("the supervisor's state is unreadable".into()), None, None)
             });
             {
                 let mut report = self.report.borrow_mut();
                 report.live_problem = problem.or_else(|| self.source.describe_frozen_sensors());
                 report.log_age_days = self.source.compute_age_days();
-                (report.mode, report.spent_budget) = (mode, spent_budget);
+                (report.mode, report.spent_budget, report.candidate_usage) = (mode, spent_budget, usage);
             }
             tokio::time::sleep(LIVE_PROBLEM_INTERVAL).await;
         }

@@ -1,0 +1,98 @@
+//! Site tags, and the end of a candidate.
+
+use super::{Ledger, Outcome, require};
+use crate::records::STAGING_POLICY;
+use crate::tables::SITES;
+use crate::{CommandError, Queries, Release, Response, SiteId, StagingCommand, StagingPolicy, StagingQueries};
+
+const MAX_TAG_COUNT: usize = 16;
+
+fn check_tag(tag: &str) -> Outcome<()> {
+    let is_valid = (1..=64).contains(&tag.len())
+        && tag.chars().all(|character| character.is_alphanumeric() || "-_.".contains(character));
+    require!(is_valid, InvalidArgument, "the tag {tag:?} must be 1 to 64 bytes of letters, digits, '-', '_' or '.'");
+    Ok(())
+}
+
+impl Ledger<'_> {
+    pub(super) fn apply_staging_command(&mut self, command: StagingCommand) -> Outcome<Response> {
+        if self.state.restore.is_some() {
+            return Err(CommandError::Restoring.into());
+        }
+        match command {
+            StagingCommand::SetPolicy(policy) => self.set_staging_policy(policy)?,
+            StagingCommand::TagSites { sites, added, removed } => self.tag_sites(&sites, &added, &removed)?,
+            StagingCommand::Promote { release, now_ms } => return self.promote_candidate(release, now_ms),
+            StagingCommand::PromoteOnEvidence { release, revocation_count, now_ms } => {
+                require!(!self.state.release_held, Outdated, "releases are held");
+                require!(revocation_count == self.state.revocation_count, Outdated, "the pilots have changed");
+                return self.promote_candidate(release, now_ms);
+            }
+            StagingCommand::Reject { release, now_ms, .. } => {
+                return self.reject_candidate(release, now_ms).map(Response::Release);
+            }
+        }
+        // The leases of the earlier and the new pilots must change at once.
+        self.state.revocation_count += u64::from(self.store.get_candidate()?.is_some());
+        Ok(Response::Done)
+    }
+
+    fn set_staging_policy(&mut self, policy: Option<StagingPolicy>) -> Outcome<()> {
+        let Some(policy) = policy else {
+            require!(
+                self.store.get_candidate()?.is_none(),
+                InvalidArgument,
+                "the pilots have a candidate; first run `pessimist releases promote` or `rollback`"
+            );
+            return Ok(STAGING_POLICY.delete_record(self.store, &())?);
+        };
+        let tag = &policy.pilot_tag;
+        require!(policy.promote_after_seconds > 0, InvalidArgument, "promote_after_seconds must be at least 1");
+        let is_used = SITES.list_all(self.store)?.iter().any(|site| site.tags.contains(tag));
+        require!(
+            is_used,
+            InvalidArgument,
+            "no site has the tag {tag:?}; first run `pessimist sites tag SITE --add TAG`"
+        );
+        Ok(STAGING_POLICY.put_record(self.store, &(), &policy)?)
+    }
+
+    fn tag_sites(&mut self, ids: &[SiteId], added: &[String], removed: &[String]) -> Outcome<()> {
+        added.iter().chain(removed).try_for_each(|tag| check_tag(tag))?;
+        let mut sites = ids.iter().map(|id| self.load_site(id)).collect::<Outcome<Vec<_>>>()?;
+        for site in &mut sites {
+            site.tags.extend(added.iter().cloned());
+            site.tags.retain(|tag| !removed.contains(tag));
+            require!(
+                site.tags.len() <= MAX_TAG_COUNT,
+                InvalidArgument,
+                "site {} would have over {MAX_TAG_COUNT} tags",
+                site.id
+            );
+        }
+        Ok(sites.iter().try_for_each(|site| SITES.put_record(self.store, &site.id, site))?)
+    }
+
+    /// Returns the candidate that the release `number` can end.
+    fn load_candidate(&self, number: u64) -> Outcome<Release> {
+        require!(number == self.state.last_release + 1, Outdated, "release {number} is not the next release");
+        Ok(self.store.get_candidate()?.ok_or_else(|| CommandError::Outdated("the pilots have no candidate".into()))?)
+    }
+
+    fn promote_candidate(&mut self, number: u64, now_ms: u64) -> Outcome<Response> {
+        let candidate = self.load_candidate(number)?;
+        self.check_releasable(candidate.version)?;
+        self.append_release(Release { release: number, released_at_ms: now_ms, is_staged: false, ..candidate })
+            .map(Response::Release)
+    }
+
+    fn reject_candidate(&mut self, number: u64, now_ms: u64) -> Outcome<Release> {
+        self.load_candidate(number)?;
+        let Some(target) = self.store.get_fleet_decision()? else { return self.withdraw_release(number, now_ms) };
+        let is_undone = self.store.list_lost_reversals()?.iter().any(|lost| lost.undoes_earlier_release(&target));
+        if target.is_withdrawal || is_undone || self.store.is_withheld(&target)? || !self.has_model(target.version)? {
+            return self.withdraw_release(number, now_ms);
+        }
+        self.roll_back_release(number, target.release, now_ms)
+    }
+}

@@ -1,0 +1,83 @@
+"""Who gets a candidate, and for how long. tests/control/test_staged_releases.py covers the pilots' evidence."""
+
+from deployment import SITES
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+
+from tools.harness.cluster import wait_until
+
+
+def show_policy(fleet, name):
+    return fleet.run_command("policy", "show", machine=name)
+
+
+def wait_for_release(fleet, name, number):
+    def is_usable():
+        status = show_policy(fleet, name)
+        return status["has_policy"] and not status["lease_problem"] and status["installed"]["release"] == number
+
+    wait_until(is_usable, f"release {number} at {name}")
+
+
+def wait_for_own_controller(fleet, name):
+    wait_until(lambda: not show_policy(fleet, name)["has_policy"], f"the end of the policy at {name}")
+
+
+def stage_candidate(fleet):
+    """Gives all sites release 1, and north and south the candidate."""
+    fleet.complete_run(2)
+    fleet.run_command("sites", "tag", "north", "south", "--add", "pilot,coast")
+    fleet.run_command("releases", "configure", "--first", "pilot", "--promote-after", "3d")
+    assert fleet.complete_run(1)["release_outcome"] == "staged"
+    for name, number in zip(SITES, (2, 2, 1), strict=True):
+        wait_for_release(fleet, name, number)
+
+
+def test_candidate_stays_at_the_pilots_until_it_is_promoted(fleet):
+    assert "no site has the tag" in fleet.run_process("releases", "configure", "--first", "pilot").stderr
+    assert "east is not enrolled" in fleet.run_process("sites", "tag", "north", "east", "--add", "pilot").stderr
+    assert fleet.get_site("north")["tags"] == []
+    stage_candidate(fleet)
+    assert fleet.complete_run(1)["release_outcome"] == "waiting"
+    assert "have a candidate" in fleet.run_process("releases", "configure", "--off").stderr
+    for name in ("north", "south"):
+        fleet.wait_for_health(name, "release", lambda release: release == 2)
+    wait_until(lambda: fleet.run_process("status").stdout.count("does not run it in control mode") == 2, "the reports")
+
+    fleet.run_command("sites", "tag", "south", "--remove", "pilot")
+    wait_for_own_controller(fleet, "south")
+    version = fleet.run_command("status")["candidate"]["version"]
+    assert fleet.run_command("releases", "promote")["release"]["version"] == version
+    for name in SITES:
+        wait_for_release(fleet, name, 3)
+
+    assert fleet.complete_run(1)["release_outcome"] == "staged"
+    wait_for_release(fleet, "north", 4)
+    fleet.run_command("policy", "hold", machine="north")
+    assert fleet.run_command("releases", "rollback")["release"]["version"] == version
+    wait_for_own_controller(fleet, "north")
+    wait_for_release(fleet, "west", 5)
+    assert "is_staged" not in (fleet.root / "west/data/history.jsonl").read_text()
+    fleet.run_command("audit")
+
+
+def test_recovery_keeps_the_staging_and_gives_no_candidate_to_a_restored_tag(fleet):
+    stage_candidate(fleet)
+    create_backup(fleet)
+    fleet.run_command("sites", "tag", "south", "--remove", "pilot")
+    fleet.run_command("releases", "configure", "--first", "pilot", "--promote-after", "5d")
+    wait_for_own_controller(fleet, "south")
+    fleet.complete_run(1)
+    destroy_replicas(fleet, REPLICAS)
+    restore_cluster(fleet)
+    wait_until(lambda: get_restore(fleet) is None, "the end of the recovery")
+    status = fleet.run_command("status")
+    assert (status["candidate"]["release"], status["staging_policy"]["promote_after_seconds"]) == (2, 5 * 86_400)
+    assert "pilot" in fleet.get_site("south")["tags"]
+    for name in ("north", "south"):
+        wait_for_own_controller(fleet, name)
+
+    fleet.run_command("sites", "tag", "south", "--remove", "pilot")
+    fleet.run_command("releases", "resume")
+    for name, number in (("north", 2), ("west", 1)):
+        wait_for_release(fleet, name, number)
+    assert not show_policy(fleet, "south")["has_policy"]
