@@ -17,7 +17,7 @@ use crate::{Config, Error, LedgerView, Peer};
 
 /// Opens the file that [`download_ledger`] wrote, and verifies every page. It needs write access to the file.
 pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
-    Ok(LedgerView::new(Database::open_file(path)?.into(), FaultLatch::default())?)
+    Ok(LedgerView::new(Database::open_file(path)?.into(), FaultLatch::default(), None)?)
 }
 
 /// Atomically replaces `path` with a linearizable copy of the running cluster's ledger.

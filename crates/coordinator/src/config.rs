@@ -109,11 +109,18 @@ pub struct StorageConfig {
     pub upload_retention_bytes: u64,
     /// Uploads are refused when they would leave less free disk space than this, so that Raft can still commit.
     pub reserved_bytes: u64,
+    /// The leader moves the upload records of all but this many rounds of each task from the ledger to history files.
+    pub recent_round_count: u32,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { upload_retention_hours: 48, upload_retention_bytes: 1 << 30, reserved_bytes: 256 << 20 }
+        Self {
+            upload_retention_hours: 48,
+            upload_retention_bytes: 1 << 30,
+            reserved_bytes: 256 << 20,
+            recent_round_count: 50,
+        }
     }
 }
 

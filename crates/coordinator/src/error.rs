@@ -111,4 +111,11 @@ macro_rules! convert_to_internal_error {
     )+};
 }
 
-convert_to_internal_error!(StoreError, std::io::Error, tokio::task::JoinError, pessimist_protocol::pki::PkiError);
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let is_on_other_node = matches!(error, StoreError::MissingHistory(_));
+        Self::new(if is_on_other_node { ErrorCode::Unavailable } else { ErrorCode::Internal }, error)
+    }
+}
+
+convert_to_internal_error!(std::io::Error, tokio::task::JoinError, pessimist_protocol::pki::PkiError);

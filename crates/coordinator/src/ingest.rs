@@ -52,14 +52,13 @@ impl Coordinator {
         query: UploadQuery,
         body: Body,
     ) -> Result<Upload> {
-        let (existing, round_record) =
-            self.read_ledger(|ledger| Ok((ledger.get_upload(&site, round)?, ledger.get_round(round)?)))?;
-        match existing {
+        match self.get_upload(&site, round).await? {
             Some(upload) if upload.receipt.hash == query.hash => return Ok(upload),
             Some(upload) => return Err(CommandError::UploadConflict(Box::new(upload)).into()),
             None => {}
         }
-        let round_record = round_record.ok_or(CommandError::UnknownRound(round))?;
+        let round_record =
+            self.read_ledger(|ledger| ledger.get_round(round))?.ok_or(CommandError::UnknownRound(round))?;
         let context = self.get_run_context(round_record.run).await?;
         let UploadQuery { hash, size_bytes, offset } = query;
         let max_bytes = context.get_max_upload_bytes();

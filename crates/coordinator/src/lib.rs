@@ -19,6 +19,7 @@ mod driver;
 mod error;
 mod health;
 mod heartbeats;
+mod history_reads;
 mod ingest;
 mod maintenance;
 mod metrics;

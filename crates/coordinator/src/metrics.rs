@@ -76,6 +76,7 @@ pub struct Metrics {
     pub received_bytes: Counter,
     pub fetched_copies: Counter,
     pub missing_version_blobs: Gauge,
+    pub missing_history_files: Gauge,
     pub scoring_seconds: Histogram,
     upload_stage_seconds: Durations,
     merge_phase_seconds: Durations,
@@ -92,6 +93,7 @@ impl Default for Metrics {
             received_bytes: Counter::default(),
             fetched_copies: Counter::default(),
             missing_version_blobs: Gauge::default(),
+            missing_history_files: Gauge::default(),
             scoring_seconds: create_duration_histogram(),
             upload_stage_seconds: Family::new_with_constructor(create_duration_histogram),
             merge_phase_seconds: Family::new_with_constructor(create_duration_histogram),
@@ -199,6 +201,8 @@ impl Coordinator {
         registry.register("fetched_copies", "Blobs copied from other nodes by repair", metrics.fetched_copies.clone());
         let missing_count = metrics.missing_version_blobs.clone();
         registry.register("missing_version_blobs", "Models that the last scrub could not repair", missing_count);
+        let missing_count = metrics.missing_history_files.clone();
+        registry.register("missing_history_files", "History files that the replica has yet to copy", missing_count);
         registry.register("upload_received_bytes", "Bytes of complete uploads", metrics.received_bytes.clone());
         registry.register(
             "upload_stage_seconds",

@@ -69,6 +69,8 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_own_copies(coordinator.clone()));
     tasks.spawn(maintenance::maintain_upload_copies(coordinator.clone()));
+    tasks.spawn(maintenance::move_old_rounds(coordinator.clone()));
+    tasks.spawn(maintenance::maintain_history_copies(coordinator.clone()));
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
     tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());

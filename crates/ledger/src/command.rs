@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
-    Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, Node, NodeId, NodeRequest,
+    Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, HistoryFile, Node, NodeId, NodeRequest,
     ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec,
     RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand,
     SiteStatus, StagingCommand, TaskCommand, TaskId, Upload, UploadHeader, Version, WebhookCommand,
@@ -232,6 +232,11 @@ pub enum Command {
     },
     Staging(StagingCommand),
     Webhook(WebhookCommand),
+    /// Replaces the rows of the oldest round that still has them by `file`, which every voter must hold.
+    MoveRound {
+        file: HistoryFile,
+        blob: Blob,
+    },
 }
 
 impl Command {
@@ -262,13 +267,14 @@ impl Command {
         }
     }
 
-    /// Lists the models, tasks and merge states that the command can make live.
+    /// Lists the models, tasks, merge states and history files that the command can make live.
     pub fn list_version_blobs(&self) -> Vec<(BlobKind, Hash)> {
         let (model, merge_states) = match self {
             Self::ByOperator { command, .. }
             | Self::ForTask { command, .. }
             | Self::IfUnchanged { command, .. }
             | Self::OperatorRequest(OperatorRequest { command, .. }) => return command.list_version_blobs(),
+            Self::MoveRound { blob, .. } => return vec![(BlobKind::History, blob.hash)],
             Self::PublishInitialVersion { model, .. }
             | Self::Recovery(RecoveryCommand::AdoptModel { model, .. })
             | Self::Task(TaskCommand::Store { archive: model, .. }) => (model, [&None, &None]),

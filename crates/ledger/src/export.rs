@@ -6,8 +6,8 @@ use serde::Serialize;
 
 use crate::tables::RELEASES;
 use crate::{
-    Change, Hash, MergedUpload, Queries, ReadStore, Receipt, RejectionReason, Release, Round, RoundStatus, StoreResult,
-    Upload, UploadStatus, Version, VersionKind,
+    Change, Hash, HistoryQueries, MergedUpload, Queries, ReadStore, Receipt, RejectionReason, Release, Round,
+    RoundStatus, StoreResult, Upload, UploadStatus, Version, VersionKind,
 };
 
 const PAGE_SIZE: usize = 1024;
@@ -42,7 +42,7 @@ pub fn export_ledger(store: &(impl ReadStore + ?Sized), writer: impl Write) -> i
     write_list(
         &mut writer,
         "rounds",
-        |last: Option<&Round>| store.list_rounds(last.map_or(0, |last| last.round + 1), PAGE_SIZE),
+        |last: Option<&Round>| store.list_complete_rounds(last.map_or(0, |last| last.round + 1), PAGE_SIZE),
         |round| Ok(round.closed_at_ms.map(|_| ExportedRound { outcome: round.status, round: round.clone() })),
     )?;
     write_list(

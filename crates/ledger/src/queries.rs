@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, get_moved_record, get_version_record, list_moved_range};
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
@@ -106,7 +107,7 @@ pub trait Queries: ReadStore {
         tables::ROUNDS.get_record(self, &round)
     }
 
-    /// Lists rounds in ascending order.
+    /// Lists rounds in ascending order. Like `get_round`, it omits the `missing_sites` that are in history files.
     fn list_rounds(&self, from: u64, limit: usize) -> StoreResult<Vec<Round>> {
         tables::ROUNDS.list_from(self, &from, limit)
     }
@@ -123,12 +124,29 @@ pub trait Queries: ReadStore {
     }
 
     fn get_upload(&self, site: &SiteId, round: u64) -> StoreResult<Option<Upload>> {
-        tables::UPLOADS.get_record(self, &(round, site.clone()))
+        match get_recent_upload(self, site, round)? {
+            None => get_moved_record(self, round, tables::UPLOADS, &(round, site.clone())),
+            upload => Ok(upload),
+        }
     }
 
     /// Lists all uploads by round, then by site.
     fn list_uploads(&self, after: Option<(u64, SiteId)>, limit: usize) -> StoreResult<Vec<Upload>> {
-        tables::UPLOADS.list_after(self, after.as_ref(), limit)
+        let (mut uploads, mut round) = (Vec::new(), after.as_ref().map_or(0, |(round, _)| *round));
+        while uploads.len() < limit
+            && let Some(file) = HISTORY_FILES.list_from(self, &round, 1)?.pop()
+        {
+            let site = after.as_ref().filter(|(round, _)| *round == file.round).map(|(_, site)| site);
+            uploads.extend(self.list_round_uploads(file.round, site, limit - uploads.len())?);
+            round = file.round + 1;
+        }
+        // A round that a recovery has lost is never moved, but can have rejected uploads.
+        uploads.extend(tables::UPLOADS.list_after(self, after.as_ref(), limit)?);
+        uploads.sort_by(|Upload { receipt: left, .. }, Upload { receipt: right, .. }| {
+            (left.round, left.site.as_str()).cmp(&(right.round, right.site.as_str()))
+        });
+        uploads.truncate(limit);
+        Ok(uploads)
     }
 
     /// Lists the uploads that were trained in `round`, by site.
@@ -137,21 +155,22 @@ pub trait Queries: ReadStore {
         let start =
             after.map_or_else(|| table.encode_key(&round), |site| table.encode_successor(&(round, site.clone())));
         let end = round.checked_add(1).map(|next_round| table.encode_key(&next_round));
-        table.list_range(self, Some(start), end, Order::Ascending, limit)
+        match HISTORY_FILES.get_record(self, &round)?.zip(end.as_ref()) {
+            Some((file, end)) => list_moved_range(self, &file, (&start, end), limit),
+            None => table.list_range(self, Some(start), end, Order::Ascending, limit),
+        }
     }
 
     /// Lists a site's uploads, last recorded first. The next page starts at the last entry's `previous_round`.
+    ///
+    /// The last recorded one needs no history file.
     fn list_site_uploads(&self, site: &SiteId, start_round: Option<u64>, limit: usize) -> StoreResult<Vec<Upload>> {
-        let mut next_round = start_round.or(self.get_site(site)?.and_then(|site| site.statistics.last_upload_round));
-        let mut uploads = Vec::new();
-        while uploads.len() < limit
-            && let Some(round) = next_round
-            && let Some(upload) = self.get_upload(site, round)?
-        {
-            next_round = upload.previous_round;
-            uploads.push(upload);
-        }
-        Ok(uploads)
+        follow_uploads(self, site, start_round, limit, |round| self.get_upload(site, round))
+    }
+
+    /// Like `list_site_uploads`, but ends before the first upload that only a history file has.
+    fn list_recent_site_uploads(&self, site: &SiteId, limit: usize) -> StoreResult<Vec<Upload>> {
+        follow_uploads(self, site, None, limit, |round| get_recent_upload(self, site, round))
     }
 
     /// Lists the unresolved uploads of the active run, sealed or not. A site has at most two.
@@ -228,7 +247,12 @@ pub trait Queries: ReadStore {
     }
 
     fn get_compressed_upload_list(&self, version: u64) -> StoreResult<Option<Vec<u8>>> {
-        tables::UPLOAD_LISTS.get_record(self, &version)
+        get_version_record(self, tables::UPLOAD_LISTS, version)
+    }
+
+    /// It needs no history file.
+    fn has_upload_list(&self, version: u64) -> StoreResult<bool> {
+        Ok(self.get_value(&tables::UPLOAD_LISTS.encode_key(&version))?.is_some())
     }
 
     /// Returns the upload list with its evidence.
@@ -242,7 +266,7 @@ pub trait Queries: ReadStore {
         Ok(Some(uploads))
     }
 
-    /// Returns a live blob: a pending upload, the current merge state or a model.
+    /// Returns a live blob: a pending upload, the current merge state, a model or a history file.
     fn get_blob(&self, hash: Hash) -> StoreResult<Option<Blob>> {
         BLOB_KINDS.into_iter().find_map(|kind| get_blob_table(kind).get_record(self, &hash).transpose()).transpose()
     }
@@ -317,6 +341,32 @@ pub trait Queries: ReadStore {
 }
 
 impl<S: ReadStore + ?Sized> Queries for S {}
+
+fn get_recent_upload(store: &(impl ReadStore + ?Sized), site: &SiteId, round: u64) -> StoreResult<Option<Upload>> {
+    match tables::UPLOADS.get_record(store, &(round, site.clone()))? {
+        None => Ok(LAST_MOVED_UPLOADS.get_record(store, site)?.filter(|upload| upload.receipt.round == round)),
+        upload => Ok(upload),
+    }
+}
+
+fn follow_uploads(
+    store: &(impl ReadStore + ?Sized),
+    site: &SiteId,
+    start_round: Option<u64>,
+    limit: usize,
+    get_upload: impl Fn(u64) -> StoreResult<Option<Upload>>,
+) -> StoreResult<Vec<Upload>> {
+    let mut next_round = start_round.or(store.get_site(site)?.and_then(|site| site.statistics.last_upload_round));
+    let mut uploads = Vec::new();
+    while uploads.len() < limit
+        && let Some(round) = next_round
+        && let Some(upload) = get_upload(round)?
+    {
+        next_round = upload.previous_round;
+        uploads.push(upload);
+    }
+    Ok(uploads)
+}
 
 /// Returns a version that another record refers to.
 pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::TaskId;
+use crate::{FileRange, Hash, TaskId};
 
 /// A local failure. The replica must stop, because other replicas may have applied the same command.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,9 @@ pub enum StoreError {
          replicas, stop it with SIGTERM, and upgrade again"
     )]
     UnappliedRestore,
+    /// Only a query returns it, and the replica continues.
+    #[error("this node has no valid copy of the history file {0}")]
+    MissingHistory(Hash),
 }
 
 pub type StoreResult<T> = Result<T, StoreError>;
@@ -37,6 +40,11 @@ pub trait ReadStore {
 
     /// Returns the first `limit` entries, in `order`, with `start <= key < end`. Callers ensure `start <= end`.
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Entry>>;
+
+    /// Returns the verified `range` of the history file `hash`.
+    fn read_history(&self, hash: Hash, _range: &FileRange) -> StoreResult<Vec<u8>> {
+        Err(StoreError::MissingHistory(hash))
+    }
 
     /// Only `TaskView` overrides this and the following methods, which bypass its translation of keys.
     fn get_task_id(&self) -> TaskId {

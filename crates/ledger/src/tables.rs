@@ -5,6 +5,7 @@
 //! | 0 to 59 | Those of this file. 44 to 47 are reserved for batches of uploads, and the other gaps are retired. |
 //! | 60 to 69 | `records/task.rs` and `records/staging.rs`. The chain of decisions records 60 to 65. |
 //! | 70 to 79 | `records/site_lease.rs` and `records/webhook.rs` |
+//! | 80 to 89 | `history/mod.rs` |
 //! | 128 | The tables of the further tasks; see `task_view.rs` |
 //!
 //! Each task has its own copy of every table, except those that [`is_cluster_key`] names.
@@ -39,7 +40,7 @@ pub const RUNS_BY_TRIGGER: Table<RunTrigger, u64> = Table::new(9);
 pub const ROUNDS: Table<u64, Round> = Table::new(10);
 /// The exact bytes that were hashed.
 pub const MANIFESTS: Table<u64, Vec<u8>> = Table::new(11);
-/// The exact bytes that were hashed, compressed with DEFLATE.
+/// The exact bytes that were hashed, compressed with DEFLATE. Empty once they are in a history file.
 pub const UPLOAD_LISTS: Table<u64, Vec<u8>> = Table::new(12);
 pub const RELEASES: Table<u64, Release> = Table::new(13);
 /// Keyed by the hash of the check ID and the hash of the model. Only the rules of version 1 use it.
@@ -64,7 +65,7 @@ pub const SEQUENCE: Table<(), u64> = Table::new(29);
 pub const SUBJECT_SEQUENCES: Table<Subject, u64> = Table::new(30);
 /// The sequence number and the response, by `OperatorRequest::id`.
 pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
-/// Keyed by round and site. This is the largest table, so it grows at the end of the key space.
+/// Keyed by round and site. Old rounds move to history files.
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 /// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
 pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
@@ -101,13 +102,14 @@ pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
 
 /// Tells whether all tasks share the table of `key`.
 pub fn is_cluster_key(key: &[u8]) -> bool {
-    const PREFIXES: [u8; 24] = [
+    const PREFIXES: [u8; 25] = [
         ROTATED_KEYS.prefix,
         NODES.prefix,
         ISSUED_TOKENS.prefix,
         get_blob_table(BlobKind::Upload).prefix,
         get_blob_table(BlobKind::MergeState).prefix,
         get_blob_table(BlobKind::Model).prefix,
+        get_blob_table(BlobKind::History).prefix,
         SIGNING_KEY.prefix,
         REVOCATIONS.prefix,
         SEQUENCE.prefix,
@@ -168,10 +170,10 @@ pub fn list_decision_rows(store: &(impl ReadStore + ?Sized)) -> StoreResult<Vec<
 
 /// Returns the table of live blobs of one kind, so that repair can list uploads without reading all models.
 pub const fn get_blob_table(kind: BlobKind) -> Table<Hash, Blob> {
-    Table::new(16 + kind as u8)
+    Table::new(if let BlobKind::History = kind { 81 } else { 16 + kind as u8 })
 }
 
-pub const BLOB_KINDS: [BlobKind; 3] = [BlobKind::Upload, BlobKind::MergeState, BlobKind::Model];
+pub const BLOB_KINDS: [BlobKind; 4] = [BlobKind::Upload, BlobKind::MergeState, BlobKind::Model, BlobKind::History];
 
 pub trait Key {
     fn append_to(&self, bytes: &mut Vec<u8>);

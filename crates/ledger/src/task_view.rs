@@ -11,7 +11,7 @@ use std::ops::{Deref, DerefMut};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::is_cluster_key;
-use crate::{Entry, Hash, Order, ReadStore, Store, StoreResult};
+use crate::{Entry, FileRange, Hash, Order, ReadStore, Store, StoreResult};
 
 pub(crate) const TASK_PREFIX: u8 = 128;
 
@@ -77,6 +77,10 @@ impl<S: Deref<Target: ReadStore>> ReadStore for TaskView<S> {
         let mut entries = self.store.scan_stored_range(&stored_start, &self.task.prepend_id(end), order, limit)?;
         entries.iter_mut().for_each(|(key, _)| drop(key.drain(..stored_start.len() - start.len())));
         Ok(entries)
+    }
+
+    fn read_history(&self, hash: Hash, range: &FileRange) -> StoreResult<Vec<u8>> {
+        self.store.read_history(hash, range)
     }
 
     fn get_task_id(&self) -> TaskId {

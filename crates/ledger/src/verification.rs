@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::history::is_version_moved;
 use crate::tables::{DECISION_RECORDS, list_decision_rows};
 use crate::{DecisionRecord, Queries, ReadStore, RecordMark, StoreResult, TaskId, TaskQueries, decode_value};
 
@@ -9,7 +10,11 @@ fn list_task_violations(store: &impl ReadStore) -> StoreResult<Vec<String>> {
     let (mut violations, mut parent) = (Vec::new(), None);
     for version in store.list_versions(0, usize::MAX)? {
         violations.extend(version.check_parent(parent.as_ref()).err().map(|error| error.to_string()));
-        let upload_list = store.get_upload_list_bytes(version.manifest.version)?;
+        let upload_list = match is_version_moved(store, version.manifest.version)? {
+            // `find_history_violation` checks it.
+            true => None,
+            false => store.get_upload_list_bytes(version.manifest.version)?,
+        };
         violations.extend(
             upload_list.and_then(|bytes| version.parse_upload_list(&bytes).err()).map(|error| error.to_string()),
         );

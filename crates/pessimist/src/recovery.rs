@@ -131,6 +131,11 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                     missing_count == 0,
                     "no replica supplied {missing_count} models; repeat the backup when all run and no recovery is in progress"
                 );
+                let missing_count = summary.missing_history_files.len();
+                ensure!(
+                    missing_count == 0,
+                    "no replica supplied {missing_count} history files, so the backup lacks their rounds' uploads"
+                );
                 Ok(())
             }
         }

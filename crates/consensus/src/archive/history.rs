@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `cluster-id.txt` | The cluster that the location belongs to |
 //! | `NAME/key` | The attachment's key, encrypted for the root |
-//! | `NAME/models/HASH` | A model or a task |
+//! | `NAME/models/HASH` | A model, a task or a history file |
 //! | `NAME/epoch-E/merge-states/HASH` | A merge state |
 //! | `NAME/epoch-E/snapshots/N-ID-PART` | Rows of the ledger, from which segment N continues |
 //! | `NAME/epoch-E/segments/N` | Log entries |

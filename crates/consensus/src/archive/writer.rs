@@ -204,8 +204,11 @@ impl Leadership<'_> {
     async fn write_snapshot(&self, history: &History, view: LedgerView, first_segment: u64) -> ArchiveResult<Snapshot> {
         let archived: HashSet<_> = history.list_blobs(BlobKind::Model).await?.into_iter().collect();
         let (view, blobs) = run_blocking(move || {
-            let models = view.list_blobs(BlobKind::Model, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
-            let models = models.filter(|hash| !archived.contains(hash)).map(|hash| (BlobKind::Model, hash));
+            let mut models = Vec::new();
+            for kind in [BlobKind::Model, BlobKind::History] {
+                let hashes = view.list_blobs(kind, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
+                models.extend(hashes.filter(|hash| !archived.contains(hash)).map(|hash| (kind, hash)));
+            }
             let merge_state = view.get_state()?.merge_state.map(|hash| (BlobKind::MergeState, hash));
             ArchiveResult::Ok((view, merge_state.into_iter().chain(models).collect()))
         })

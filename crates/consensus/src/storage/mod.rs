@@ -37,6 +37,8 @@ use crate::{Config, Error, Member, Role};
 
 const LOG_FILE: &str = "log.redb";
 const LEDGER_FILE: &str = "ledger.redb";
+/// Where the blob store keeps the models and the history files.
+const BLOB_DIRECTORY: &str = "blobs/versions";
 /// Beside `consensus`, until that exists. It holds the node's name and ID.
 const RESERVED_ID_FILE: &str = "reserved-node-id";
 const TEMPORARY_PREFIX: &str = "incoming-";
@@ -141,7 +143,7 @@ impl DataDirectory {
             LogStore::open_file(&directory.join(LOG_FILE), faults.clone(), self.runtime_record.clone())?;
         let ledger_path = directory.join(LEDGER_FILE);
         let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone());
-        let state_machine = state_machine.with_gate(Gate::new(log.clone()))?;
+        let state_machine = state_machine.with_node_storage(Gate::new(log.clone()), &self.path.join(BLOB_DIRECTORY))?;
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
 

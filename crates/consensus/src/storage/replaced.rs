@@ -8,12 +8,11 @@ use openraft::LogIdOptionExt;
 use pessimist_protocol::runtime::get_system_time_ms;
 
 use super::{
-    DataDirectory, Database, FaultLatch, LOG_FILE, LogStore, StateMachine, StorageResult, sync_parent_directory,
+    BLOB_DIRECTORY, DataDirectory, Database, FaultLatch, LOG_FILE, LogStore, StateMachine, StorageResult,
+    sync_parent_directory,
 };
 
 const REPLACED_PREFIX: &str = "consensus.replaced-";
-/// The blob store deletes the models that the new history does not name.
-const MODEL_DIRECTORY: &str = "blobs/versions";
 
 /// Lists the oldest first.
 pub fn list_replaced_states(data_directory: &Path) -> std::io::Result<Vec<PathBuf>> {
@@ -29,13 +28,14 @@ impl DataDirectory {
         Ok(!list_replaced_states(&self.path)?.is_empty())
     }
 
-    /// Moves the Raft state to a new directory, with hard links to the models.
+    /// Moves the Raft state to a new directory, with hard links to the blobs, since the blob store deletes those that
+    /// the new history does not name.
     pub fn set_storage_aside(&self) -> StorageResult<()> {
         let state_path = self.get_state_path();
         if !state_path.try_exists()? {
             return Ok(());
         }
-        if let Err(error) = link_files(&self.path.join(MODEL_DIRECTORY), &state_path.join(MODEL_DIRECTORY)) {
+        if let Err(error) = link_files(&self.path.join(BLOB_DIRECTORY), &state_path.join(BLOB_DIRECTORY)) {
             tracing::warn!(%error, "cannot link the models of the replaced Raft state");
         }
         let create_path = |number: u64| self.path.join(format!("{REPLACED_PREFIX}{number}"));

@@ -85,14 +85,15 @@ pub struct StateMachine {
     faults: FaultLatch,
     /// The time spent applying entries since the last checkpoint.
     replay_duration: Arc<Mutex<Duration>>,
-    /// Absent outside a node's storage.
+    /// Absent outside a node's storage, as is `blob_directory`.
     pub(super) gate: Option<Gate>,
+    blob_directory: Option<Arc<Path>>,
 }
 
 impl StateMachine {
     pub fn new(database: Database, path: &Path, faults: FaultLatch) -> Self {
         let database = Arc::new(RwLock::new(Arc::new(database)));
-        Self { database, path: path.into(), faults, replay_duration: Arc::default(), gate: None }
+        Self { database, path: path.into(), faults, replay_duration: Arc::default(), gate: None, blob_directory: None }
     }
 
     /// Estimates how long a restart after a crash would apply entries again.
@@ -100,8 +101,8 @@ impl StateMachine {
         *self.replay_duration.lock().expect("no holder panics")
     }
 
-    pub(super) fn with_gate(self, gate: Gate) -> StorageResult<Self> {
-        let state_machine = Self { gate: Some(gate), ..self };
+    pub(super) fn with_node_storage(self, gate: Gate, blob_directory: &Path) -> StorageResult<Self> {
+        let state_machine = Self { gate: Some(gate), blob_directory: Some(blob_directory.into()), ..self };
         state_machine.update_gate().map(|()| state_machine)
     }
 
@@ -121,7 +122,7 @@ impl StateMachine {
     }
 
     pub fn create_view(&self) -> StorageResult<LedgerView> {
-        LedgerView::new(self.get_database(), self.faults.clone())
+        LedgerView::new(self.get_database(), self.faults.clone(), self.blob_directory.clone())
     }
 
     pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {

@@ -1,8 +1,12 @@
 //! The ledger's storage traits on a redb table.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 
-use pessimist_ledger::{LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
+use bytes::Bytes;
+use pessimist_ledger::{FileRange, Hash, LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
 
 use super::fault::{FaultLatch, StorageResult};
 use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
@@ -18,16 +22,37 @@ const LEDGER_PREFIX: u8 = 2;
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// The ledger at one log index. Later entries do not change it.
+#[derive(Clone)]
 pub struct LedgerView {
     table: ReadTable,
     faults: FaultLatch,
     /// Keeps the file open after a snapshot has replaced it.
     _database: Arc<Database>,
+    /// Holds the history files. A copy of a ledger has none.
+    blob_directory: Option<Arc<Path>>,
+    fetch_history: Option<Arc<dyn Fn(Hash) -> Option<Bytes> + Send + Sync>>,
 }
 
 impl LedgerView {
-    pub(crate) fn new(database: Arc<Database>, faults: FaultLatch) -> StorageResult<Self> {
-        Ok(Self { table: faults.record_failure(database.open_read_table())?, faults, _database: database })
+    pub(crate) fn new(
+        database: Arc<Database>,
+        faults: FaultLatch,
+        blob_directory: Option<Arc<Path>>,
+    ) -> StorageResult<Self> {
+        let table = faults.record_failure(database.open_read_table())?;
+        Ok(Self { table, faults, _database: database, blob_directory, fetch_history: None })
+    }
+
+    /// Returns a view that calls `fetch_file` for each read of a history file that this node lacks, or has damaged.
+    pub fn with_history_source(&self, fetch_file: impl Fn(Hash) -> Option<Bytes> + Send + Sync + 'static) -> Self {
+        Self { fetch_history: Some(Arc::new(fetch_file)), ..self.clone() }
+    }
+
+    fn read_own_history(&self, hash: Hash, range: &FileRange) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; range.size_bytes as usize];
+        let file = File::open(self.blob_directory.as_ref()?.join(hash.to_string())).ok()?;
+        file.read_exact_at(&mut bytes, range.offset).ok()?;
+        (Hash::digest_bytes(&bytes) == range.hash).then_some(bytes)
     }
 
     pub(crate) fn get_applied_state(&self) -> StorageResult<SnapshotMeta> {
@@ -98,6 +123,11 @@ impl ReadStore for LedgerView {
 
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
         convert_result(&self.faults, scan_ledger(&self.table, start, end, order, limit))
+    }
+
+    fn read_history(&self, hash: Hash, range: &FileRange) -> StoreResult<Vec<u8>> {
+        let read_other_copy = || range.extract_bytes(&self.fetch_history.as_ref()?(hash)?);
+        self.read_own_history(hash, range).or_else(read_other_copy).ok_or(StoreError::MissingHistory(hash))
     }
 }
 

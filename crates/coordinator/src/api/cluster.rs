@@ -11,8 +11,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{
-    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, StagingQueries, WebhookQueries, export_ledger,
-    list_undone_releases,
+    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, StagingQueries, StoreError, WebhookQueries,
+    export_ledger, list_undone_releases,
 };
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
@@ -150,7 +150,10 @@ async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller
     // The file keeps memory flat, and keeps a slow client from holding the ledger's read transaction open.
     let file = run_blocking(move || {
         let file = tempfile::tempfile_in(&coordinator.config.data_directory)?;
-        coordinator.read_ledger(|ledger| Ok(export_ledger(ledger, &file)))??;
+        coordinator.read_history_blocking(|ledger| match export_ledger(ledger, &file) {
+            Err(error) => error.downcast::<StoreError>().map_or_else(|error| Ok(Err(error)), Err),
+            result => Ok(result),
+        })??;
         Ok::<_, Error>(file)
     });
     let mut file = tokio::fs::File::from_std(file.await?);

@@ -19,6 +19,7 @@ use super::access::NodeCaller;
 use crate::blob::BlobKey;
 use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
+use crate::maintenance::FileSet;
 use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
 use crate::scoring::{ScoreBatch, ScoreReply, ScoreRequest};
 use crate::state::Coordinator;
@@ -27,7 +28,7 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
     Router::new()
         .route("/v1/internal/ping", get(answer_ping))
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
-        .route("/v1/internal/synchronize", post(synchronize_versions))
+        .route("/v1/internal/synchronize", post(synchronize_files))
         .route("/v1/internal/replaced-chains", post(offer_replaced_chains))
         .route("/v1/internal/replaced-models", post(offer_replaced_models))
         .route("/v1/internal/scores", post(compute_scores))
@@ -94,8 +95,12 @@ async fn ensure_copy(
     Ok(Json(CopyReply { node_id }))
 }
 
-async fn synchronize_versions(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<Json<Vec<Hash>>> {
-    coordinator.scrub_version_blobs().await.map(Json)
+async fn synchronize_files(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Json(files): Json<FileSet>,
+) -> Result<Json<Vec<Hash>>> {
+    coordinator.synchronize_files(files).await.map(Json)
 }
 
 async fn offer_replaced_chains(State(coordinator): CoordinatorState, _: NodeCaller) -> Result<()> {

@@ -199,7 +199,7 @@ async fn return_decisions(
         coordinator.propose_command(Command::Recovery(command)).await?;
     }
     let LedgerState { epoch, latest_version, .. } = coordinator.read_ledger(|ledger| ledger.get_state())?;
-    let uploads = coordinator.read_ledger(|ledger| ledger.list_site_uploads(&site, None, RECENT_UPLOAD_COUNT))?;
+    let uploads = coordinator.read_ledger(|ledger| ledger.list_recent_site_uploads(&site, RECENT_UPLOAD_COUNT))?;
     let pending_uploads = uploads.into_iter().filter(|upload| is_report_due && upload.status == UploadStatus::Pending);
     let pending_rounds = pending_uploads.map(|upload| upload.receipt.round).collect();
     let authority_pem = coordinator.credentials.get_authority_pem();

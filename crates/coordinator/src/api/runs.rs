@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
+use pessimist_ledger::{Command, HistoryQueries, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
@@ -108,7 +108,8 @@ async fn list_rounds(
     _: OperatorCaller,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Round>>> {
-    coordinator.read_ledger(|ledger| ledger.list_rounds(page.from.unwrap_or(0), clamp_page_size(page.limit))).map(Json)
+    let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
+    coordinator.read_history(move |ledger| ledger.list_complete_rounds(from, limit)).await.map(Json)
 }
 
 /// Schedule a nightly run

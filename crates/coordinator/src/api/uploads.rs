@@ -72,7 +72,7 @@ async fn get_upload(
     Path((site, round)): Path<(SiteId, u64)>,
 ) -> Result<Json<Upload>> {
     caller.require_site_access(&site)?;
-    let upload = coordinator.read_ledger(|ledger| ledger.get_upload(&site, round))?;
+    let upload = coordinator.get_upload(&site, round).await?;
     upload.map(Json).ok_or_else(|| Error::from_missing_item(format!("the upload of site {site} for round {round}")))
 }
 
@@ -93,10 +93,7 @@ async fn get_transfer(
     caller.require_own_site(&site)?;
     let key = BlobKey::for_upload(round, query.hash);
     let received_bytes = coordinator.partial_uploads.get_resume_offset(&site, key).await;
-    Ok(Json(TransferStatus {
-        received_bytes,
-        upload: coordinator.read_ledger(|ledger| ledger.get_upload(&site, round))?,
-    }))
+    Ok(Json(TransferStatus { received_bytes, upload: coordinator.get_upload(&site, round).await? }))
 }
 
 /// List a site's uploads
@@ -116,7 +113,8 @@ async fn list_site_uploads(
     coordinator
         .read_ledger(|ledger| ledger.get_site(&site))?
         .ok_or_else(|| Error::from_missing_item(format!("site {site}")))?;
-    coordinator.read_ledger(|ledger| ledger.list_site_uploads(&site, page.from, clamp_page_size(page.limit))).map(Json)
+    let limit = clamp_page_size(page.limit);
+    coordinator.read_history(move |ledger| ledger.list_site_uploads(&site, page.from, limit)).await.map(Json)
 }
 
 /// List the uploads whose training began in a round
@@ -131,5 +129,5 @@ async fn list_round_uploads(
     Query(page): Query<SitePageQuery>,
 ) -> Result<Json<Vec<Upload>>> {
     let limit = clamp_page_size(page.limit);
-    coordinator.read_ledger(|ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit)).map(Json)
+    coordinator.read_history(move |ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit)).await.map(Json)
 }

@@ -42,7 +42,7 @@ pub fn create_routes() -> Routes {
 async fn run_queued_read(
     coordinator: &Arc<Coordinator>,
     caller: &ReadCaller,
-    create_reply: impl FnOnce(&Coordinator) -> Result<Vec<u8>> + Send + 'static,
+    create_reply: impl FnOnce(&Arc<Coordinator>) -> Result<Vec<u8>> + Send + 'static,
 ) -> Result<Bytes> {
     let queue = match caller {
         ReadCaller::Operator => &coordinator.admission.operator_reads,
@@ -60,7 +60,7 @@ async fn read_version_page<T: Serialize + 'static>(
     convert_versions: fn(&LedgerView, Vec<Version>) -> StoreResult<T>,
 ) -> Result<impl IntoResponse> {
     let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
-    let create_reply = move |coordinator: &Coordinator| {
+    let create_reply = move |coordinator: &Arc<Coordinator>| {
         let reply = coordinator.read_ledger(|ledger| convert_versions(ledger, ledger.list_versions(from, limit)?))?;
         Ok(serde_json::to_vec(&reply).expect("a manifest has no maps"))
     };
@@ -80,9 +80,9 @@ async fn read_upload_list(
 ) -> Result<Bytes> {
     let is_site = matches!(caller, ReadCaller::Site(_));
     run_queued_read(coordinator, caller, move |coordinator| {
-        let bytes = coordinator.read_ledger(|ledger| get_bytes(ledger, version))?;
+        let bytes = coordinator.read_history_blocking(|ledger| get_bytes(ledger, version))?;
         let bytes = bytes.ok_or_else(|| Error::from_missing_item(format!("the upload list of version {version}")))?;
-        if is_site && coordinator.read_ledger(|ledger| ledger.has_evidence_in_upload_list(version))? {
+        if is_site && coordinator.read_history_blocking(|ledger| ledger.has_evidence_in_upload_list(version))? {
             let message = format!("the upload list of version {version} shows other sites' weights and flags");
             return Err(Error::new(ErrorCode::Forbidden, message));
         }
@@ -211,7 +211,7 @@ async fn get_evidence_list(
     Path(version): Path<u64>,
 ) -> Result<impl IntoResponse> {
     let reply = run_queued_read(&coordinator, &ReadCaller::Operator, move |coordinator| {
-        let uploads = coordinator.read_ledger(|ledger| ledger.get_upload_list(version))?;
+        let uploads = coordinator.read_history_blocking(|ledger| ledger.get_upload_list(version))?;
         let uploads = uploads.ok_or_else(|| Error::from_missing_item(format!("the evidence of version {version}")))?;
         let evidence: Vec<_> = uploads.iter().map(|upload| upload.evidence).collect();
         Ok(serde_json::to_vec(&evidence).expect("evidence has no maps"))

@@ -38,6 +38,8 @@ const FORMAT_VERSION: u32 = 1;
 pub struct BackupHeader {
     pub cluster_id: String,
     pub chain: ChainHead,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_history_files: Vec<Hash>,
 }
 
 pub struct BackupDirectory {

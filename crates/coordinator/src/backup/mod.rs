@@ -11,10 +11,11 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use pessimist_consensus::{download_ledger, open_ledger_file};
 use pessimist_files::FileLock;
+use pessimist_ledger::codec::is_omitted;
 use pessimist_ledger::{BlobKind, DecisionQueries, Hash, Node, Queries, ReadStore, StoreResult, TaskQueries, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
@@ -36,6 +37,11 @@ pub struct BackupSummary {
     /// The `missing_models` that a recovery lost, so that no later backup can have them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_models: Vec<Hash>,
+    #[serde(skip_serializing_if = "is_omitted")]
+    pub history_file_count: usize,
+    /// The files of old rounds' upload records that had no valid copy.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_history_files: Vec<Hash>,
     pub is_encrypted: bool,
 }
 
@@ -57,7 +63,8 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
     download_ledger(&create_consensus_config(config, &credentials, false)?, &ledger_path).await?;
 
     let ledger = open_ledger_file(&ledger_path)?;
-    let header = BackupHeader { cluster_id: credentials.compute_cluster_id(), chain: ledger.get_state()?.chain };
+    let (cluster_id, chain) = (credentials.compute_cluster_id(), ledger.get_state()?.chain);
+    let mut header = BackupHeader { cluster_id, chain, missing_history_files: Vec::new() };
     let (directory, recipient) = (BackupDirectory::open_path(path)?, credentials.find_backup_recipient());
     check_successor(&ledger, &header, &directory).with_context(|| {
         format!("the cluster does not continue {}; recover from it, or back up to another directory", path.display())
@@ -78,6 +85,8 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
         bytes.map_or(Ok(false), |bytes| directory.write_blob(hash, &bytes, recipient).map(|()| true))
     };
     let mut summary = copy_blobs(&ledger, copy_blob).await?;
+    header.missing_history_files.clone_from(&summary.missing_history_files);
+    require_no_lost_records(&header, &directory)?;
     summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
     summary.is_encrypted = recipient.is_some();
     if recipient.is_none() {
@@ -111,6 +120,12 @@ async fn copy_blobs(
             summary.model_count += 1;
         }
     }
+    for blob in ledger.list_blobs(BlobKind::History, None, usize::MAX)? {
+        match copy_blob(blob.hash).await? {
+            true => summary.history_file_count += 1,
+            false => summary.missing_history_files.push(blob.hash),
+        }
+    }
     Ok(summary)
 }
 
@@ -133,11 +148,25 @@ fn list_lost_models(
     Ok(missing_models.iter().copied().filter(|hash| absent_hashes.contains(hash)).collect())
 }
 
+/// The previous backup's ledger can have the only copy of the records in a history file that the new backup lacks.
+fn require_no_lost_records(header: &BackupHeader, directory: &BackupDirectory) -> anyhow::Result<()> {
+    let has_ledger = directory.is_encrypted() || directory.path.join(LEDGER_FILE).try_exists()?;
+    let known_hashes = directory.read_header()?.map(|header| header.missing_history_files).unwrap_or_default();
+    match header.missing_history_files.iter().find(|hash| has_ledger && !known_hashes.contains(hash)) {
+        Some(hash) => bail!(
+            "no replica supplied the history file {hash}, whose records {} may have; repeat the backup when all \
+             replicas run, or back up to another directory",
+            directory.path.display()
+        ),
+        None => Ok(()),
+    }
+}
+
 /// Keeps a scheduled backup of a cluster that has lost part of its history from replacing the only good copy.
 ///
 /// A cluster that has recovered the backup's decisions from its sites still lacks that backup's uploads and models.
 fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &BackupDirectory) -> anyhow::Result<()> {
-    if let Some(BackupHeader { cluster_id, chain }) = directory.read_header()? {
+    if let Some(BackupHeader { cluster_id, chain, .. }) = directory.read_header()? {
         ensure!(cluster_id == header.cluster_id, "it is a backup of cluster {cluster_id}");
         ensure!(
             ledger.has_decision(chain.index, chain.hash)?,
@@ -159,7 +188,7 @@ fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &B
     if let Some(latest) = previous.get_latest_version()? {
         let number = latest.manifest.version;
         let has_version = ledger.get_version(number)? == Some(latest)
-            && ledger.get_compressed_upload_list(number)? >= previous.get_compressed_upload_list(number)?;
+            && ledger.has_upload_list(number)? >= previous.has_upload_list(number)?;
         ensure!(has_version, "it has a version {number} that the cluster lacks");
     }
     let (change, changes) = (previous.list_changes(None, 1)?.pop(), ledger.list_changes(None, usize::MAX)?);

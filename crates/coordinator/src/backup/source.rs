@@ -1,5 +1,6 @@
 //! What a recovery starts from. Only an archive needs a socket, and only its seal changes the source.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -13,7 +14,7 @@ use pessimist_consensus::{
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
-    Command, Hash, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
+    Command, Hash, HistoryQueries, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
 };
 use pessimist_protocol::pki::{Authority, BackupKey};
 use pessimist_protocol::runtime::get_now_ms;
@@ -59,6 +60,8 @@ pub struct RecoverySource {
     _lock: FileLock,
     /// With the directory that holds the downloaded ledger.
     archive: Option<(ArchiveSource, TempDir)>,
+    /// The sources with older ledgers. A replica that has just joined lacks history files that they have.
+    pub older_sources: Vec<RecoverySource>,
 }
 
 impl RecoverySource {
@@ -72,7 +75,15 @@ impl RecoverySource {
         let key = key.context("the backup is encrypted; set --directory to a cluster directory with its `root`")?;
         let ledger_file = directory.copy_ledger(key.as_ref(), &std::env::temp_dir())?;
         let ledger = open_ledger_file(ledger_file.path()).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { directory, key, ledger, _ledger_file: ledger_file, _lock: lock, archive: None })
+        Ok(Self {
+            directory,
+            key,
+            ledger,
+            _ledger_file: ledger_file,
+            _lock: lock,
+            archive: None,
+            older_sources: Vec::new(),
+        })
     }
 
     pub async fn open_archive(location: &Location, root_directory: &Path) -> anyhow::Result<Self> {
@@ -105,10 +116,16 @@ impl RecoverySource {
     }
 
     async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {
-        match &self.archive {
-            Some((archive, _)) => archive.read_blob(hash).await.context("cannot read the archive"),
-            None => Ok(self.directory.read_blob(hash, self.key.as_ref())),
+        for source in [self].into_iter().chain(&self.older_sources) {
+            let bytes = match &source.archive {
+                Some((archive, _)) => archive.read_blob(hash).await.context("cannot read the archive")?,
+                None => source.directory.read_blob(hash, source.key.as_ref()),
+            };
+            if bytes.is_some() {
+                return Ok(bytes);
+            }
         }
+        Ok(None)
     }
 
     /// Only the backups of a cluster without a root have one, and not those of release 0.2.0.
@@ -152,11 +169,20 @@ impl RecoverySource {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
         create_epoch(&self.ledger, epoch + 1, &self.create_start(epoch + 1, 0, false)?, &replicas)?;
-        let summary = copy_blobs(&self.ledger, async |hash| Ok(self.read_blob(hash).await?.is_some()));
-        Ok((
-            BackupSummary { is_encrypted: self.key.is_some(), ..summary.await? },
-            list_ledger_violations(&self.ledger)?,
-        ))
+        let (mut violations, mut history_files) = (list_ledger_violations(&self.ledger)?, HashMap::new());
+        for task in self.ledger.list_task_ids()? {
+            let files = self.ledger.select_task(task).list_history_files()?;
+            history_files.extend(files.into_iter().map(|file| (file.hash, (task, file))));
+        }
+        let verify_blob = async |hash| {
+            let bytes = self.read_blob(hash).await?;
+            if let Some((bytes, (task, file))) = bytes.as_ref().zip(history_files.get(&hash)) {
+                violations.extend(self.ledger.select_task(*task).find_history_violation(file, bytes)?);
+            }
+            Ok(bytes.is_some())
+        };
+        let summary = copy_blobs(&self.ledger, verify_blob).await?;
+        Ok((BackupSummary { is_encrypted: self.key.is_some(), ..summary }, violations))
     }
 
     /// Writes the ledger and the blobs for `epoch` into the data directory of each replica.

@@ -9,7 +9,9 @@ use futures::{FutureExt, StreamExt};
 use pessimist_consensus::{BlobHook, Consensus, Error as ConsensusError, Member, Role};
 use pessimist_ledger::{Hash, Node, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::wire::ErrorCode;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::error::{Error, Result};
 use crate::peers::Peer;
@@ -20,6 +22,26 @@ const LEAVING_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The future members, and where the verdict goes.
 type MembershipRequest = (Vec<Member>, oneshot::Sender<Result<()>>);
+
+/// The files that every replica keeps.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileSet {
+    /// The models and the merge states.
+    Versions,
+    /// Copying a year of them takes minutes, so a new voter may lack them while a majority has them.
+    History,
+}
+
+impl Coordinator {
+    /// Repairs this node's copies of `files`, and returns those that it still lacks.
+    pub async fn synchronize_files(self: &Arc<Self>, files: FileSet) -> Result<Vec<Hash>> {
+        match files {
+            FileSet::Versions => self.scrub_version_blobs().await,
+            FileSet::History => self.fetch_missing_history().await,
+        }
+    }
+}
 
 /// Passes the consensus layer's requests to `serve_membership_requests`, since that layer starts first and has its own
 /// runtime.
@@ -62,46 +84,51 @@ pub async fn require_no_last_copy(coordinator: &Arc<Coordinator>, name: &str) ->
     let (leaving, remaining): (Vec<_>, Vec<_>) =
         members.into_iter().map(Node::from).partition(|node| node.name == name);
     let Some(peer) = leaving.first().map(|node| coordinator.peers.get_node_peer(node)) else { return Ok(()) };
-    let result = synchronize_voters(coordinator, &remaining).await;
-    let mut missing = result.map_err(|error| ConsensusError::Unavailable(error.to_string()))?;
-    if missing.is_empty() {
-        return Ok(());
+    for files in [FileSet::Versions, FileSet::History] {
+        let result = synchronize_voters(coordinator, &remaining, files).await;
+        let mut missing = result.map_err(|error| ConsensusError::Unavailable(error.to_string()))?;
+        if !missing.is_empty()
+            && let Ok(Ok(lost)) = timeout(LEAVING_REPLICA_TIMEOUT, synchronize_replica(coordinator, &peer, files)).await
+        {
+            missing.retain(|hash| !lost.contains(hash));
+        }
+        if let Some(hash) = missing.first() {
+            return Err(ConsensusError::InvalidRequest(format!(
+                "{name} may hold the last copy of {} version file(s), such as {hash}; let the other replicas reach it, \
+                 or, if its disk is lost, run `pessimist nodes remove {name} --force`",
+                missing.len()
+            )));
+        }
     }
-    let reply = tokio::time::timeout(LEAVING_REPLICA_TIMEOUT, synchronize_replica(coordinator, &peer)).await;
-    if let Ok(Ok(lost)) = reply {
-        missing.retain(|hash| !lost.contains(hash));
-    }
-    let Some(hash) = missing.first() else { return Ok(()) };
-    Err(ConsensusError::InvalidRequest(format!(
-        "{name} may hold the last copy of {} version file(s), such as {hash}; let the other replicas reach it, or, if \
-         its disk is lost, run `pessimist nodes remove {name} --force`",
-        missing.len()
-    )))
+    Ok(())
 }
 
-/// Makes `peer` verify and repair its version blobs, and returns those that it still lacks.
-async fn synchronize_replica(coordinator: &Arc<Coordinator>, peer: &Peer) -> Result<Vec<Hash>> {
+/// Makes `peer` repair its `files`, and returns those that it still lacks.
+async fn synchronize_replica(coordinator: &Arc<Coordinator>, peer: &Peer, files: FileSet) -> Result<Vec<Hash>> {
     match coordinator.is_own_peer(peer) {
-        true => coordinator.scrub_version_blobs().await,
-        false => peer.synchronize_versions().await,
+        true => coordinator.synchronize_files(files).await,
+        false => peer.synchronize_files(files).await,
     }
 }
 
 async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
-    synchronize_voters(coordinator, nodes).await?;
+    synchronize_voters(coordinator, nodes, FileSet::Versions).await?;
+    synchronize_voters(coordinator, nodes, FileSet::History).await?;
     coordinator.wait_for_read_barrier().await?;
     coordinator.repair_uploads(coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?, nodes).await
 }
 
-/// Waits until a majority of the future voters has verified every version blob. If this node is one of them, it must
-/// be part of that majority. Returns the blobs that no future voter can get.
-async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<Vec<Hash>> {
+/// Waits until a majority of the future voters has all `files`. If this node is one of them, it must be part of that
+/// majority for the versions. Returns the blobs that no future voter can get.
+async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node], files: FileSet) -> Result<Vec<Hash>> {
     let voters =
         nodes.iter().filter(|node| node.role == NodeRole::Voter).map(|node| coordinator.peers.get_node_peer(node));
     let voters: Vec<_> = voters.collect();
-    let mut replies: FuturesUnordered<_> =
-        voters.iter().map(|peer| synchronize_replica(coordinator, peer).map(move |result| (peer, result))).collect();
-    let mut is_own_copy_needed = voters.iter().any(|peer| coordinator.is_own_peer(peer));
+    let mut replies: FuturesUnordered<_> = voters
+        .iter()
+        .map(|peer| synchronize_replica(coordinator, peer, files).map(move |result| (peer, result)))
+        .collect();
+    let mut is_own_copy_needed = files == FileSet::Versions && voters.iter().any(|peer| coordinator.is_own_peer(peer));
     let (mut complete_count, mut missing_lists, mut causes) = (0, Vec::new(), Vec::new());
     while let Some((peer, result)) = replies.next().await {
         match result {

@@ -26,7 +26,7 @@ const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(15);
 const REPAIR_CONCURRENCY: usize = 4;
 
 impl Coordinator {
-    fn is_worker(&self) -> bool {
+    pub(super) fn is_worker(&self) -> bool {
         self.config.get_own_node().is_ok_and(|node| node.worker)
     }
 
@@ -46,7 +46,7 @@ impl Coordinator {
     }
 
     /// Verifies and repairs this node's copies. Returns the sorted hashes of the live blobs that it still lacks.
-    async fn repair_blobs(&self, keys: Vec<BlobKey>) -> Result<Vec<Hash>> {
+    pub(super) async fn repair_blobs(&self, keys: Vec<BlobKey>) -> Result<Vec<Hash>> {
         let repair_blob =
             |key: BlobKey| async move { self.ensure_own_copy(key).await.err().map(|error| (key.hash, error)) };
         let results = stream::iter(keys).map(repair_blob).buffer_unordered(REPAIR_CONCURRENCY);

@@ -3,14 +3,17 @@
 //! `blob::sweep` explains why a deletion cannot race a commit.
 
 use std::collections::HashMap;
+use std::fs::File;
+use std::io::{ErrorKind, Read};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{Queries, UploadStatus};
+use pessimist_ledger::{HISTORY_MAGIC, Queries, UploadStatus};
 use pessimist_protocol::runtime::run_blocking;
 
 use crate::StorageConfig;
-use crate::blob::RoundUsage;
+use crate::blob::{BlobKey, RoundUsage};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -105,6 +108,7 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
             hashes.retain(|hash| matches!(ledger.get_blob(*hash), Ok(None)));
             Ok(())
         })?;
+        hashes.retain(|hash| !is_history_file(&marker.blobs.get_path(BlobKey::for_version(*hash))));
         marker.blobs.mark_version_blobs(&hashes);
         Ok::<_, Error>(hashes)
     })
@@ -126,6 +130,15 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
     .await
 }
 
+/// A history file is never deleted: its move can commit in any later round, and a recovery may have lost its records.
+fn is_history_file(path: &Path) -> bool {
+    let mut magic = [0; HISTORY_MAGIC.len()];
+    match File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {
+        Ok(()) => magic == HISTORY_MAGIC,
+        Err(error) => error.kind() != ErrorKind::UnexpectedEof,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -135,7 +148,12 @@ mod tests {
         let rounds = [1, 2, 3, 4]
             .map(|hours| (10 - hours, RoundUsage { size_bytes: 100, age: Duration::from_secs(hours * 3600) }));
         let count_kept = |upload_retention_hours, upload_retention_bytes, free_bytes| {
-            let limits = StorageConfig { upload_retention_hours, upload_retention_bytes, reserved_bytes: 1000 };
+            let limits = StorageConfig {
+                upload_retention_hours,
+                upload_retention_bytes,
+                reserved_bytes: 1000,
+                ..Default::default()
+            };
             count_kept_rounds(&rounds, &limits, free_bytes)
         };
         assert_eq!(count_kept(5, 400, 10_000), 4);

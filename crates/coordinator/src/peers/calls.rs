@@ -143,9 +143,9 @@ impl Peer {
         self.run_until_idle(&progress, self.fetch_with_progress(request, &progress)).await
     }
 
-    /// Makes the node verify and repair its version blobs, and returns those that it could not get.
-    pub async fn synchronize_versions(&self) -> Result<Vec<Hash>> {
-        self.fetch_json(self.build_request(Method::POST, "synchronize", WORK_TIMEOUT)).await
+    /// Makes the node repair its `files`, and returns those that it could not get.
+    pub async fn synchronize_files(&self, files: crate::maintenance::FileSet) -> Result<Vec<Hash>> {
+        self.fetch_json(self.build_request(Method::POST, "synchronize", WORK_TIMEOUT).json(&files)).await
     }
 
     /// Makes the node offer the chains of its replaced states to the recovery.

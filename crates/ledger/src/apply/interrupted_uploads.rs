@@ -3,8 +3,8 @@
 
 use super::uploads::Resolution;
 use super::{Ledger, Outcome};
-use crate::tables::{INTERRUPTED, SEALED, UPLOAD_LISTS, UPLOADS, WAITING, get_blob_table};
-use crate::{BlobKind, MAX_STALENESS, Receipt, Rejection, RejectionReason, Upload, UploadStatus};
+use crate::tables::{INTERRUPTED, SEALED, UPLOADS, WAITING, get_blob_table};
+use crate::{BlobKind, MAX_STALENESS, Queries, Receipt, Rejection, RejectionReason, Upload, UploadStatus};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {
@@ -28,7 +28,9 @@ impl Ledger<'_> {
         }
         let resolution = match (status, version, reason) {
             (UploadStatus::Merged, Some(version), None) => {
-                if !list_eligible_versions(receipt.base_version).contains(&version) || self.has_upload_list(version)? {
+                if !list_eligible_versions(receipt.base_version).contains(&version)
+                    || self.store.has_upload_list(version)?
+                {
                     return Ok(());
                 }
                 Resolution::MergedBeforeRestore { version }
@@ -54,16 +56,12 @@ impl Ledger<'_> {
     /// Returns the rejection of an upload whose run has ended.
     pub(super) fn create_final_rejection(&self, base_version: u64) -> Outcome<Rejection> {
         for version in list_eligible_versions(base_version).take_while(|version| *version < self.state.next_version) {
-            if self.has_version_3_rules() && !self.has_upload_list(version)? {
+            if self.has_version_3_rules() && !self.store.has_upload_list(version)? {
                 let detail = format!("a restore lost its outcome; version {version} or a later one may have merged it");
                 return Ok(Rejection { reason: RejectionReason::BytesLost, detail: Some(detail) });
             }
         }
         Ok(RejectionReason::RunFinished.into())
-    }
-
-    fn has_upload_list(&self, version: u64) -> Outcome<bool> {
-        Ok(UPLOAD_LISTS.get_record(self.store, &version)?.is_some())
     }
 
     fn resolve_interrupted_upload(&mut self, receipt: &Receipt, resolution: Resolution) -> Outcome<()> {

@@ -6,6 +6,7 @@
 mod candidates;
 mod chain;
 mod changes;
+mod history;
 mod interrupted_uploads;
 mod nodes;
 mod recovery;
@@ -227,6 +228,7 @@ impl Ledger<'_> {
             | Command::RetiredAdoptTask => return Err(StoreError::UnappliedRestore.into()),
             Command::Recovery(command) => self.apply_recovery_command(command)?,
             Command::ForTask { task, command } => return self.apply_task_scoped(task, *command),
+            Command::MoveRound { file, blob } => self.move_round(file, blob)?,
             Command::Task(command) => return self.apply_task_command(command),
             Command::SiteLease(command) => return self.apply_site_lease_command(command),
             Command::Staging(command) => return self.apply_staging_command(command),

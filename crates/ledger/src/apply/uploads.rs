@@ -59,6 +59,7 @@ impl Ledger<'_> {
             let is_retry = existing.receipt.hash == blob.hash;
             return if is_retry { Ok(existing) } else { Err(CommandError::UploadConflict(Box::new(existing)).into()) };
         }
+        self.require_unmoved_round(header.round)?;
         let mut site = self.load_site(&header.site)?;
         if !(1..=self.state.last_round).contains(&header.round) {
             return Err(CommandError::UnknownRound(header.round).into());

@@ -152,6 +152,8 @@ pub enum BlobKind {
     MergeState,
     /// Live forever.
     Model,
+    /// The records of an old round. Live forever.
+    History,
 }
 
 /// A file and the nodes that have fsynced it.

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use crate::history::get_version_record;
 use crate::tables::Table;
 use crate::{Evidence, Hash, MergedUpload, Queries, ReadStore, SiteId, StoreResult};
 
@@ -28,7 +29,7 @@ pub(crate) fn encode_upload_list(uploads: &[MergedUpload]) -> Vec<u8> {
 
 pub trait EvidenceQueries: ReadStore {
     fn get_evidence_list(&self, version: u64) -> StoreResult<Option<Vec<Evidence>>> {
-        EVIDENCE_LISTS.get_record(self, &version)
+        get_version_record(self, EVIDENCE_LISTS, version)
     }
 
     /// Whether the stored upload list of `version` shows how the merge treated each site.

@@ -5,6 +5,7 @@ mod changes;
 mod cost;
 mod formats;
 mod harness;
+mod history;
 mod leases;
 mod planner;
 mod properties;

@@ -95,12 +95,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let rank_source = |RecoverySource { ledger, .. }: &RecoverySource| {
             anyhow::Ok(ledger.get_log_position(ledger.get_state()?.epoch)?)
         };
+        let mut older_sources = Vec::new();
         for path in &arguments.other_disks {
-            let other = RecoverySource::open_path(path, &root_directory)?;
+            let mut other = RecoverySource::open_path(path, &root_directory)?;
             if rank_source(&other)? > rank_source(&source)? {
-                source = other;
+                std::mem::swap(&mut source, &mut other);
             }
+            older_sources.push(other);
         }
+        source.older_sources = older_sources;
         if arguments.verify {
             verify_source(&source, arguments.output).await
         } else {
@@ -112,6 +115,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn verify_source(source: &RecoverySource, output: Output) -> anyhow::Result<()> {
     let (summary, mut violations) = source.verify_contents().await?;
     violations.extend(summary.missing_models.iter().map(|hash| format!("the model {hash} is missing or damaged")));
+    let missing_files = summary.missing_history_files.iter();
+    violations.extend(missing_files.map(|hash| format!("the history file {hash} is missing or damaged")));
     let mut report = json!(summary);
     report["violations"] = json!(violations);
     output.print_result(&report, || {
@@ -283,6 +288,9 @@ fn describe_user() -> String {
 fn print_summary(summary: &BackupSummary, directories: Vec<PathBuf>, output: Output) -> anyhow::Result<()> {
     for hash in &summary.missing_models {
         tracing::warn!(%hash, "SOURCE has no valid copy of this model; a replica or a site may have one");
+    }
+    for hash in &summary.missing_history_files {
+        tracing::warn!(%hash, "SOURCE has no valid copy of this history file; a replica or a backup may have one");
     }
     let mut report = json!(summary);
     report["directories"] = json!(directories);
