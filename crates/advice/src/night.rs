@@ -6,7 +6,7 @@ use pessimist_task::{Log, Task};
 use crate::calibration::{Calibration, METADATA_KEY};
 use crate::standalone::{LOG_END_KEY, StandalonePeriods};
 use crate::trial::list_record_names;
-use crate::{OwnRows, SupervisorState, TrialConfig, TrialState};
+use crate::{OwnRows, SavingsEstimator, SupervisorState, TrialAssignments, TrialConfig, TrialSource, TrialState};
 
 /// What tells the rows of the plant's own controller from a policy's.
 #[derive(Clone, Copy)]
@@ -63,7 +63,7 @@ fn fit_own_rows(
 }
 
 /// [`AdviceHistory::fit_site_model`] with the states that are stored beside `policy_path`, and without the rows in
-/// which the file there has acted by itself.
+/// which the file there has acted by itself. It vetoes all policies if the trial has undersupplied the site.
 pub fn fit_site_model(
     trial: Option<&TrialConfig>,
     policy_path: &std::path::Path,
@@ -80,5 +80,14 @@ pub fn fit_site_model(
     let is_unrecorded = AdviceHistory { trial, trial_state: trial_state.as_ref(), supervisor_state }
         .create_row_test(site_id, task, log);
     let standalone = StandalonePeriods::update_file(policy_path, task, log, &is_unrecorded).map_err(convert_error)?;
-    fit_own_rows(task, log, &is_unrecorded, &standalone)
+    let mut model = fit_own_rows(task, log, &is_unrecorded, &standalone)?;
+    // A reward may pay for undersupply, which without the constraints' sensors only the trial's random blocks show.
+    if log.constraints.len() < task.constraints.len().max(1) {
+        let source = TrialSource { config: trial, policy_path, site_id: Some(site_id), start: None };
+        let assignments = TrialAssignments::load_files(source, task, log).map_err(convert_error)?;
+        if let Some(objection) = assignments.and_then(|blocks| SavingsEstimator::find_undersupply(log, &blocks)) {
+            model.veto_policies(objection.to_string());
+        }
+    }
+    Ok(model)
 }

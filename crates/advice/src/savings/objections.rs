@@ -7,13 +7,16 @@ use std::ops::Range;
 
 use nalgebra::{DMatrix, DVector};
 use pessimist_stats::{LeastSquares, compute_mean};
+use pessimist_task::Log;
 
-use super::SavingsEstimator;
 use super::prediction::PredictedWindow;
+use super::{SavingsEstimator, TrialAssignments};
 use crate::trial::GROUP_BLOCK_COUNT;
 
 /// In standard errors. It is high, since each reading of the saving repeats the tests.
 const MIN_SCORE: f64 = 3.5;
+/// The same for a veto, which ends the trial, so that no later block could refute a chance finding.
+const MIN_VETO_SCORE: f64 = 5.0;
 /// A smaller fraction of unknown steps explains no saving, unless they cost many times the usual.
 const MIN_DIFFERENCE: f64 = 0.002;
 
@@ -62,11 +65,18 @@ fn is_in_second_half(predicted: &PredictedWindow, block_microseconds: i64) -> bo
 impl SavingsEstimator<'_> {
     pub(super) fn check_trial(&self) -> Result<(), Objection> {
         self.check_unknown_steps(&(i64::MIN..i64::MAX))?;
-        self.assignments
-            .delivery_observations
-            .iter()
-            .try_for_each(|(index, name)| self.check_delivery(*index, name))?;
+        self.check_deliveries(MIN_SCORE)?;
         self.check_settling()
+    }
+
+    /// Returns an [`Objection::LowerDelivery`] that is clear enough to veto the site's policy.
+    pub(crate) fn find_undersupply(log: &Log, assignments: &TrialAssignments) -> Option<Objection> {
+        SavingsEstimator::fit_blocks(log, assignments)?.check_deliveries(MIN_VETO_SCORE).err()
+    }
+
+    fn check_deliveries(&self, min_score: f64) -> Result<(), Objection> {
+        let mut observations = self.assignments.delivery_observations.iter();
+        observations.try_for_each(|(index, name)| self.check_delivery(*index, name, min_score))
     }
 
     /// Returns the windows of each series and block.
@@ -160,7 +170,7 @@ impl SavingsEstimator<'_> {
     }
 
     /// Regresses the observation's mean in the second half of each block on the other disturbances and the policy.
-    fn check_delivery(&self, observation_index: usize, name: &str) -> Result<(), Objection> {
+    fn check_delivery(&self, observation_index: usize, name: &str, min_score: f64) -> Result<(), Objection> {
         /// A lower loss on the way to the customers explains about this much.
         const MAX_FALL: f64 = 0.04;
         let duration = self.assignments.schedule.block_microseconds;
@@ -194,7 +204,7 @@ impl SavingsEstimator<'_> {
             solver.compute_coefficients(&DVector::from_fn(features.ncols(), |row, _| f64::from(row == 0)));
         let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count * inverse_column[0];
         let fall = -coefficients[0] / (targets.mean() - coefficients[0] * features.column(0).mean());
-        let is_lower = freedom_count >= 8.0 && -coefficients[0] > MIN_SCORE * variance.sqrt() && fall > MAX_FALL;
+        let is_lower = freedom_count >= 8.0 && -coefficients[0] > min_score * variance.sqrt() && fall > MAX_FALL;
         if is_lower { Err(Objection::LowerDelivery(name.into(), fall)) } else { Ok(()) }
     }
 

@@ -163,6 +163,11 @@ impl SiteModel {
         })
     }
 
+    /// Gives every derived policy the verdict [`VerdictKind::Vetoed`].
+    pub fn veto_policies(&mut self, reason: String) {
+        self.objection = Some((VerdictKind::Vetoed, reason));
+    }
+
     pub fn get_evaluator(&self) -> &Evaluator {
         &self.evaluator
     }

@@ -118,14 +118,3 @@ fn a_constant_that_contradicts_the_log_is_reported() {
     assert!(import_efficiency(f64::INFINITY).is_err(), "the fuel meter never counts");
     assert!(import_efficiency(800.0).unwrap_err().to_string().contains("usual_efficiency = 800, outside"));
 }
-
-/// See `journal/bugs/open/bug-reward-pays-for-undersupply.md`.
-#[test]
-#[should_panic(expected = "undersupply raised the reward")]
-fn undersupply_does_not_raise_the_reward() {
-    let config = complete_config(&[USUAL; 30]);
-    // At the same flow and return temperature, this supply delivers 23% less heat.
-    let steps = [USUAL, Step { supply: 67.7, heat: 7.7, ..USUAL }];
-    let [usual_reward, reward] = steps.map(|step| import_steps(&config, &[step; 30]).unwrap().0.rewards[0]);
-    assert!(reward <= usual_reward, "undersupply raised the reward from {usual_reward} to {reward}");
-}
