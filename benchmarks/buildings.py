@@ -1,12 +1,13 @@
 """Measures what the site policy files save after one night with a generated fleet of buildings.
 
-Tune on seeds 1 to 9, and report on 401 to 403.
+Tune on seeds 1 to 9, and report on others.
 """
 
 import argparse
 import json
 import subprocess
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -38,17 +39,20 @@ def format_group(name: str, sites: list[Site]) -> str:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--binary", type=Path, default="target/release/pessimist", help="default: %(default)s")
-    parser.add_argument("--seeds", type=int, nargs="+", default=[401, 402, 403], help="default: 401 402 403")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[611, 612], help="default: 611 612")
     parser.add_argument("--sites", type=int, default=200, help="default: %(default)s")
     parser.add_argument("--rounds", type=int, default=30, help="default: %(default)s")
-    arguments = parser.parse_args()
+    return parser
+
+
+def print_table(arguments: argparse.Namespace, list_results: Callable[[argparse.Namespace, int], list[Site]]) -> None:
     print("| Buildings | Count | Adopted | Cost % | Ceiling % | Share | Worst cost % | Over 1 point colder |")
     print("|---|---|---|---|---|---|---|---|")
     for seed in arguments.seeds:
-        sites = run_night(arguments, seed)
+        sites = list_results(arguments, seed)
         groups = {
             "all": sites,
             "stale": [site for site in sites if site["operator_quality"] == "poor"],
@@ -61,4 +65,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    print_table(create_parser(__doc__).parse_args(), run_night)

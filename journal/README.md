@@ -140,13 +140,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can lose over 8% in a fortnight (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
-- [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
-- [residual-violations](bugs/open/bug-residual-violations.md): Policies still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
-- [reward-pays-for-undersupply](bugs/open/bug-reward-pays-for-undersupply.md): The template's reward pays for undersupply (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [sensor-fault-hides-violations](bugs/open/bug-sensor-fault-hides-violations.md): A constraint's sensor that drifts or loses gain hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
@@ -665,10 +662,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-step-episodes](bugs/fixed/learner/bug-one-step-episodes.md): A log of one-step episodes could not train
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
+- [policy-file-overrides-operator](bugs/fixed/learner/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (a limit)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
+- [residual-violations](bugs/fixed/learner/bug-residual-violations.md): Policies added some violations
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
+- [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights

@@ -43,7 +43,6 @@ def run_short_night(binary, *options):
     return json.loads(subprocess.check_output([binary, "compare", "--form=field", "--rounds=5", "--json", *options]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-residual-violations.md")
 def test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file(binary):
     assert (
         run_short_night(binary, "--sites=12", "--scale=0.5", "--seed=8813")["worst_plant_violation_change_points"]

@@ -15,6 +15,8 @@ const DEVIATION_COUNT: f32 = 1.25;
 const SMALL_FLEET_TERM: f32 = 2.0;
 /// The least standard deviation of a drop's logarithm, since a few sites can agree by chance.
 const MIN_DEVIATION: f32 = 0.15;
+/// The spread above the median counts up to this multiple of that below it.
+const MAX_SPREAD_RATIO: f32 = 2.0;
 /// Shrinks the exponent toward 1.
 const EXPONENT_RIDGE: f32 = 0.5;
 const EXPONENT_RANGE: [f32; 2] = [0.5, 1.0];
@@ -51,10 +53,12 @@ impl DropBound {
         let sum_products = |values| compute_covariance(&envelopes, values) as f32 * sites.len() as f32 + EXPONENT_RIDGE;
         let exponent =
             round_up((sum_products(&drops) / sum_products(&envelopes)).clamp(EXPONENT_RANGE[0], EXPONENT_RANGE[1]));
-        // The spread is measured above the median, so sites that report too little cannot narrow it.
+        // The spread is measured above the median, so sites that report too little cannot narrow it. That below the
+        // median bounds it, so sites that report too much cannot widen it without limit.
         let residuals = drops.iter().zip(&envelopes).map(|(drop, envelope)| drop - exponent * envelope);
-        let [median, high] = [0.5, 0.84].map(|level| compute_quantile(residuals.clone(), level));
-        let deviation = (1.0 + SMALL_FLEET_TERM / sites.len() as f32) * (high - median).max(MIN_DEVIATION);
+        let [low, median, high] = [0.16, 0.5, 0.84].map(|level| compute_quantile(residuals.clone(), level));
+        let spread = (high - median).min(MAX_SPREAD_RATIO * (median - low));
+        let deviation = (1.0 + SMALL_FLEET_TERM / sites.len() as f32) * spread.max(MIN_DEVIATION);
         Some(Self { factor: round_up((median + DEVIATION_COUNT * deviation).exp()), exponent })
     }
 
@@ -68,7 +72,7 @@ impl DropBound {
 mod tests {
     use super::*;
 
-    fn merge_drops(drops: [f32; 8]) -> DropBound {
+    fn merge_drops<const N: usize>(drops: [f32; N]) -> DropBound {
         DropBound::merge_sites(&drops.map(|drop| Calibration { drop, envelope: 4.0 }), |value| value).unwrap()
     }
 
@@ -80,5 +84,21 @@ mod tests {
     #[test]
     fn a_quarter_that_reports_too_little_does_not_hide_a_drop_above_the_envelope() {
         assert!(merge_drops([1e-3, 1e-3, 5.0, 5.0, 6.0, 6.0, 7.0, 7.0]).predict_drop(4.0) > 7.0);
+    }
+
+    #[test]
+    fn one_of_two_sites_cannot_lower_the_bound_below_the_others_drop() {
+        for (drop, envelope) in [(1e-3, 4.0), (1e-3, 1e-3), (4.0, 1e3), (1e3, 1e3), (1e-3, 1e3)] {
+            let sites = [Calibration { drop: 6.0, envelope: 4.0 }, Calibration { drop, envelope }];
+            let bound = DropBound::merge_sites(&sites, |value| value).unwrap().predict_drop(4.0);
+            assert!(bound > 6.0, "the bound is {bound} beside drop {drop} and envelope {envelope}");
+        }
+    }
+
+    #[test]
+    fn a_minority_that_reports_too_much_does_not_raise_the_bound_without_limit() {
+        for bound in [merge_drops([3.0, 3.3, 1e3]), merge_drops([3.0, 3.0, 3.2, 3.2, 3.4, 3.4, 1e3, 1e3])] {
+            assert!(bound.predict_drop(4.0) < 6.0, "{bound:?}");
+        }
     }
 }

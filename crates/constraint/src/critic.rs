@@ -256,7 +256,7 @@ impl ConstraintCritic {
     /// Returns where an action settles that follows its limits on `side`, from a steady state at `value`.
     pub fn find_steady_limit(&self, action_index: usize, side: Side, observation: &[f32], value: f32) -> f32 {
         let find_distance = |limit: &Limit| {
-            side.get_sign() * (limit.compute_value(observation) - value) / (1.0 + limit.get_loop_gain())
+            side.get_sign() * (limit.compute_linear_value(observation) - value) / (1.0 + limit.get_loop_gain())
         };
         value + side.get_sign() * self.list_limits(action_index, side).map(find_distance).fold(f32::MAX, f32::min)
     }
@@ -266,7 +266,9 @@ impl ConstraintCritic {
         let mut changed = observation.to_vec();
         changed[index] += change;
         let is_loosened = |limit: &Limit| {
-            limit.get_side().get_sign() * (limit.compute_value(&changed) - limit.compute_value(observation)) > 0.0
+            limit.get_side().get_sign()
+                * (limit.compute_linear_value(&changed) - limit.compute_linear_value(observation))
+                > 0.0
         };
         self.limits.iter().any(is_loosened)
     }

@@ -12,7 +12,8 @@ use crate::lag::Lag;
 use crate::margin::{Bound, Margin};
 use crate::sample::Sample;
 
-/// The feedback's gain times the initial slope times the delay. The loop is unstable from about four times this.
+/// The feedback's gain times the initial slope times the delay, to which holding an action adds half a step. The loop is
+/// unstable from 2.5 to 4 times this.
 const CORRECTION_PER_DELAY: f32 = 0.4;
 /// A response is slow from this time constant over its delay.
 const MIN_SLOW_RATIO: f32 = 3.0;
@@ -22,7 +23,8 @@ const MIN_LAG_DOMINANT_RATIO: f32 = 10.0;
 const DELAYED_LOOP_GAIN: f32 = 0.5;
 /// A load may pass its logged peak briefly, so its limit accepts an overshoot to leave less of the margin unused.
 const LOAD_LOOP_GAIN: f32 = 1.0;
-const MAX_LOOP_GAIN: f32 = 10.0;
+/// A known gain needs no larger loop gain, and an unknown one is assumed to give at least this.
+const SUFFICIENT_LOOP_GAIN: f32 = 10.0;
 /// The margin's noise may move the action by this fraction of its range per step.
 const MAX_NOISE_FRACTION: f32 = 0.02;
 /// A gain is known if its bound is within the first factor of it, or the second after a transport delay of
@@ -41,14 +43,17 @@ pub struct Loop {
     /// The margin's lasting change per unit of the action.
     pub gain: f32,
     pub lag: Lag,
+    /// Whether the margin shows an earlier action more than the present demand.
+    pub is_delay_dominant: bool,
 }
 
 pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> Loop {
     let (MergedEffect { lag, .. }, max_gain) = (*effect, effect.max_gain.abs());
     let create_loop = |feedback_gain: f32, gain: f32, lag: Lag| Loop {
-        loop_gain: (feedback_gain * gain).min(MAX_LOOP_GAIN),
+        loop_gain: feedback_gain * gain,
         gain: gain.copysign(margin.bound.get_sign() * effect.max_gain),
         lag,
+        is_delay_dominant: false,
     };
     // A quantity with a positive maximum may be a load, which rises ever faster toward it.
     let may_grow = matches!(margin.bound, Bound::Max(max) | Bound::Capacity(max) if max > 0.0);
@@ -76,10 +81,15 @@ pub fn select_loop(sample: &Sample, margin: &Margin, effect: &MergedEffect) -> L
     let max_feedback_gain = MAX_NOISE_FRACTION * sample.get_action_range(effect.action_index) / noise;
     if is_known && (is_capacity || f32::from(lag.time_constant) < MIN_LAG_DOMINANT_RATIO * delay) {
         let feedback_gain = (delayed_loop_gain / (factor * max_gain)).min(max_feedback_gain);
-        return create_loop(feedback_gain, factor * max_gain, lag.stretch_response(factor));
+        let weak_loop = create_loop(feedback_gain, factor * max_gain, lag.stretch_response(factor));
+        return Loop { is_delay_dominant: true, ..weak_loop };
     }
     let slope = max_gain * lag.get_rate();
-    let feedback_gain = (CORRECTION_PER_DELAY / (slope * delay)).min(max_feedback_gain);
-    let gain = (factor * max_gain).max(f32::from(!is_known) * MAX_LOOP_GAIN / feedback_gain);
+    let feedback_gain = (CORRECTION_PER_DELAY / (slope * (delay - 0.5))).min(max_feedback_gain);
+    let (feedback_gain, gain) = match is_known {
+        true => (feedback_gain.min(SUFFICIENT_LOOP_GAIN / (factor * max_gain)), factor * max_gain),
+        // The true gain may be far below `max_gain`, so that must not weaken the feedback.
+        false => (feedback_gain, max_gain.max(SUFFICIENT_LOOP_GAIN / feedback_gain)),
+    };
     create_loop(feedback_gain, gain, Lag { time_constant: (gain / slope) as u16, ..lag })
 }

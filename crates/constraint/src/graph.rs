@@ -53,6 +53,7 @@ fn apply_limit(graph: &mut OnnxGraph, name: &str, limit: &Limit, input: &str, ob
     let curve = graph.apply_affine_map(&values, &format!("{name}.curve"), &weights, &[limit.curve.intercept]);
     let Some(feedback) = &limit.feedback else { return curve };
     let margin = apply_formula(graph, &format!("{name}.margin"), &feedback.margin, input, observation_count);
+    let margin = graph.apply_vector("Min", &margin, &format!("{name}.max_margin"), &[feedback.max_margin]);
     let correction = graph.apply_vector("Mul", &margin, &format!("{name}.feedback_gain"), &[feedback.gain]);
     graph.apply_operator("Sub", &[&curve, &correction])
 }

@@ -1,7 +1,7 @@
 //! Fits the limit that one margin puts on one action.
 //!
 //! ```text
-//! limit = curve(observations) - feedback_gain * margin
+//! limit = curve(observations) - feedback_gain * min(margin, max_margin)
 //! ```
 //!
 //! The curve is fitted in closed loop: the log's demand is replayed against an action that follows the limit. The
@@ -34,6 +34,9 @@ const RIDGES: [f64; 2] = [1e-4, 3e-3];
 const MAX_LOAD_ERROR_FACTOR: f64 = 3.0;
 /// The fraction of the logged rows with less than the usual clearance.
 const CLEARANCE_LEVEL: f32 = 0.05;
+/// Delayed feedback ignores a margin beyond this quantile of the replay's. Such a margin is left by an earlier action, as
+/// after a handover, and correcting it would cause a violation one delay later, and so the next handover.
+const MAX_MARGIN_LEVEL: f32 = 0.8;
 const ROW_COUNT: usize = 16_000;
 const SELECTION_ROW_COUNT: usize = 3000;
 /// The log needs this many rows, and this many times the lag.
@@ -87,6 +90,8 @@ pub struct Limit {
 pub struct Feedback {
     pub margin: Formula,
     pub gain: f32,
+    /// A larger margin widens the limit no further.
+    pub max_margin: f32,
 }
 
 impl Limit {
@@ -98,7 +103,8 @@ impl Limit {
         disturbances: &[usize],
         load_candidates: &[usize],
     ) -> Option<Self> {
-        let (action_index, Loop { loop_gain, gain, lag }) = (effect.action_index, select_loop(sample, margin, effect));
+        let Loop { loop_gain, gain, lag, is_delay_dominant } = select_loop(sample, margin, effect);
+        let action_index = effect.action_index;
         let is_known = |row: &usize| margin.values[*row].is_finite();
         let list_rows = |count: usize| -> Vec<usize> {
             sample.spread_rows(count, 1 + usize::from(lag.delay)).into_iter().filter(is_known).collect()
@@ -159,13 +165,19 @@ impl Limit {
         curve.restrict_extrapolation(sample, sign);
         let curves: Vec<f32> =
             (0..sample.count_rows()).map(|row| sign * curve.compute_value(sample.log.get_observation(row))).collect();
+        let max_margin = if is_delay_dominant {
+            let responses = respond(&curves);
+            gain.abs() * compute_quantile(rows.iter().map(|&row| responses[row] - targets[row]), MAX_MARGIN_LEVEL)
+        } else {
+            f32::MAX
+        };
         let curves = lag.simulate_response(sample, &curves, 0.0);
         let usual_clearance = compute_quantile(rows.iter().map(|&row| curves[row] - demands[row]), CLEARANCE_LEVEL);
-        let feedback = margin
-            .formula
-            .clone()
-            .filter(|_| loop_gain > 0.0)
-            .map(|margin| Feedback { margin, gain: loop_gain / gain });
+        let feedback = margin.formula.clone().filter(|_| loop_gain > 0.0).map(|margin| Feedback {
+            margin,
+            gain: loop_gain / gain,
+            max_margin,
+        });
         let limit = Self {
             action_index,
             constraint_index: margin.constraint_index,
@@ -190,9 +202,22 @@ impl Limit {
     }
 
     pub fn compute_value(&self, observation: &[f32]) -> f32 {
-        let correction =
-            self.feedback.as_ref().map(|feedback| feedback.gain * feedback.margin.compute_value(observation));
-        self.curve.compute_value(observation) - correction.unwrap_or(0.0)
+        // Unlike `f32::min`, the comparison keeps an unknown margin NaN.
+        self.apply_feedback(
+            observation,
+            |&Feedback { max_margin, .. }, margin| if margin > max_margin { max_margin } else { margin },
+        )
+    }
+
+    /// [`Self::compute_value`] without the feedback's `max_margin`.
+    pub fn compute_linear_value(&self, observation: &[f32]) -> f32 {
+        self.apply_feedback(observation, |_, margin| margin)
+    }
+
+    fn apply_feedback(&self, observation: &[f32], clamp_margin: impl Fn(&Feedback, f32) -> f32) -> f32 {
+        let compute_correction =
+            |feedback: &Feedback| feedback.gain * clamp_margin(feedback, feedback.margin.compute_value(observation));
+        self.curve.compute_value(observation) - self.feedback.as_ref().map_or(0.0, compute_correction)
     }
 }
 

@@ -11,6 +11,8 @@ use crate::sample::Sample;
 
 /// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
 const ENVELOPE_LEVEL: f32 = 0.03;
+/// The fleet's bound gives no estimate if more than this fraction of the site's own rows would be violations.
+const MAX_VIOLATION_LEVEL: f32 = 0.99;
 const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
 /// The constant of a site with the sensor covers the true loss in this fraction of the rows. The others are mostly
 /// transients of the source, which a limit avoids.
@@ -166,10 +168,15 @@ impl SoftSensor {
         Some(compute_quantile(constants, level)).filter(|&constant| constant > 0.0)
     }
 
+    /// Returns the estimate at which the bound is reached if the reserve is not needed.
+    fn get_bound_without_reserve(&self) -> f32 {
+        let (Bound::Min(bound) | Bound::Max(bound) | Bound::Capacity(bound)) = self.bound;
+        bound - self.bound.get_sign() * self.reserve
+    }
+
     /// A policy's rows lie near the bound and would lower it, so it is at least that of the log's first year.
     fn find_envelope(&self, sample: &Sample) -> Option<f32> {
-        let (Bound::Min(bound) | Bound::Max(bound) | Bound::Capacity(bound)) = self.bound;
-        let (timestamps, value) = (&sample.log.timestamps, bound - self.bound.get_sign() * self.reserve);
+        let (timestamps, value) = (&sample.log.timestamps, self.get_bound_without_reserve());
         let end_time = timestamps.iter().min()? + YEAR_MICROSECONDS;
         let first = self.find_constant(|row| if timestamps[row] < end_time { value } else { f32::NAN }, ENVELOPE_LEVEL);
         Some(self.find_constant(|_| value, ENVELOPE_LEVEL)?.max(first.unwrap_or(0.0)))
@@ -195,7 +202,10 @@ impl SoftSensor {
     pub fn estimate_margin(&self, sample: &Sample, bound: DropBound) -> Option<Margin> {
         let loss = self.find_median_loss();
         let drop = bound.predict_drop(self.reserve + self.find_envelope(sample)? * loss);
-        let constant = Some((drop - self.reserve) / loss).filter(|constant| constant.is_finite())?;
+        // One of two calibrating sites may be wrong, and its bound would hold the action at an end of its range.
+        let max_constant = self.find_constant(|_| self.get_bound_without_reserve(), MAX_VIOLATION_LEVEL)?;
+        let is_plausible = |constant: &f32| constant.is_finite() && *constant <= max_constant.max(self.stated_constant);
+        let constant = Some((drop - self.reserve) / loss).filter(is_plausible)?;
         let constant = constant.max(self.stated_constant);
         let ([source, loss], sign) = (self.formulas.clone(), self.bound.get_sign());
         let loss = Formula::apply_operation(Operation::Mul, [loss, Formula::from_constant(sign * constant)]);

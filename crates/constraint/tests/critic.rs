@@ -193,6 +193,65 @@ fn soft_sensor_gives_a_limit_only_once_two_sites_have_measured_its_error() {
     }
 }
 
+/// Calls `edit_row` with each uploaded row of `kind`. See `upload.rs` for the kinds and the columns.
+fn edit_rows(site: &mut SiteEffects, kind: f32, edit_row: impl FnMut(&mut [f32])) {
+    let mut values = site.to_values(&create_task());
+    values.chunks_exact_mut(9).filter(|row| row[0] == kind).for_each(edit_row);
+    *site = SiteEffects::from_values(&values);
+}
+
+#[test]
+fn one_wrong_calibration_of_two_causes_neither_violations_nor_a_higher_setpoint() {
+    let room = Room { has_sensor: false, ..ROOM_DEFAULTS };
+    let sites = [1, 2, 3, 4].map(|seed| Room { seed, has_sensor: seed <= 2, ..ROOM_DEFAULTS }.measure_effects());
+    for (drop_factor, has_limit) in [(0.01, true), (100.0, false)] {
+        let mut sites = sites.clone();
+        edit_rows(&mut sites[0], 4.0, |row| row[3] *= drop_factor);
+        let critic = room.fit_critic(&merge_sites(&sites));
+        assert_eq!(critic.has_limit(0, Side::Lower), has_limit, "drop_factor {drop_factor}");
+        assert!(!has_limit || room.follow_limit(&critic).1 < 0.005);
+    }
+}
+
+#[test]
+fn source_bounds_a_gain_that_one_of_three_sites_overstates() {
+    let mut sites = list_sites(3);
+    edit_rows(&mut sites[0], 2.0, |row| row[3..6].iter_mut().for_each(|gain| *gain *= 20.0));
+    let critic = Room { step: 0.0, ..ROOM_DEFAULTS }.fit_critic(&merge_sites(&sites));
+    let gain = serde_json::to_value(critic).unwrap()["limits"][0]["gain"].as_f64().unwrap();
+    assert!((0.3..1.0).contains(&gain), "the gain is {gain}, against 0.3 for the room and 0.5 for the source");
+}
+
+/// Rare steps show a slow response's initial slope, but not its end.
+#[test]
+fn overstated_gain_with_the_true_initial_slope_does_not_weaken_the_feedback() {
+    let mut sites = list_sites(4);
+    for site in &mut sites {
+        edit_rows(site, 5.0, |row| row[0] = 0.0);
+        edit_rows(site, 2.0, |row| [3, 4, 5, 7].into_iter().for_each(|column| row[column] *= 8.0));
+    }
+    let room = Room { step: 0.0, ..ROOM_DEFAULTS };
+    assert_margin_is_used(room.follow_limit(&room.fit_critic(&merge_sites(&sites))), 1.0);
+}
+
+/// A local controller replaces the absent action, and hides the other action's effect until it saturates.
+#[test]
+fn action_without_an_effect_may_harm_a_constraint_whose_own_action_the_site_lacks() {
+    let mut task = create_task();
+    task.actions.push(serde_json::from_str(r#"{"name": "pump", "min": 0, "max": 1, "optional": true}"#).unwrap());
+    let rows = [[2.0, 0.0, 0.0, 0.0, 0.1, 0.0, 0.0, 0.0, 1.0], [2.0, 0.0, 1.0, 1.0, 0.1, 1.0, 0.0, 0.0, 1.0]];
+    let fleet = merge_sites(&vec![SiteEffects::from_values(rows.as_flattened()); 4]);
+    for is_pump_absent in [false, true] {
+        let mut builder = LogBuilder::new(&task);
+        builder.start_segment("", 0);
+        (0..10).for_each(|_| builder.push_row(&[0.0, 0.0, 60.0], &[60.0, 0.0], 0.0, false));
+        let mut log = builder.build_log();
+        log.is_action_absent[1] = is_pump_absent;
+        let critic = ConstraintCritic::from_log(&task, &log, &SiteEffects::default(), &fleet);
+        assert_eq!(critic.may_harm_unmeasured(0, Side::Lower), is_pump_absent);
+    }
+}
+
 /// The second half of the log is a year later, and there a policy runs 6 K nearer to the bound.
 #[test]
 fn policy_rows_do_not_lower_the_limit_of_a_soft_sensor() {

@@ -69,6 +69,46 @@ bound from the fleet can tell them apart. What remains of the change is that the
 
 A tighter estimate left a violation after a pump loss in `barriers.rs`, because the filter ignored estimated margins. It now corrects for them too, since the source shows the loss.
 
+### One wrong calibration
+
+The minimum of calibrating sites had gone from four to two without a check. On four `field` fleets of 12, all but two to four calibrations were dropped, and one was falsified.
+The policy was at the limits.
+
+| One report's drop | Reports | Mean cost, % | Worst plant, % | Worst rise of any constraint's violations, points |
+|---|---|---|---|---|
+| True | 2 | -10.7 | +0.5 | 0.12 |
+| A hundredth | 2 | -10.9 | +0.5 | 0.12 |
+| Three times | 2; 3; 4 | -8.9; -8.4; -8.3 | +1.5; +2.0; +2.5 | 0.12 |
+| A hundred times | 2 | -8.3 | +2.4 | 0.12 |
+
+So two sites are as safe for the constraints as four: the bound is at least the larger report, and at least the envelope. But a report that was too large raised the pressure of other plants,
+also with four sites. Two changes each brought the worst plant, on seed 1, back to +0.5. The spread above the median now counts up to twice that below it, which acts from three reports. And a bound
+that 99% of a site's rows contradict gives no estimate; at 80%, an honest fleet of four test rooms lost its limit. With two reports, of which one is three times too large, +1.5 remains, since nothing shows which is wrong.
+
+## A second simulator of buildings
+
+`benchmarks/apartments` shares nothing with the built-in buildings. It has tight valves, floor heating, tap water on the meter and rare manual steps. Its first night of 32 buildings saved **37%** of what the tuned controllers did.
+
+The rooms stayed 1.1 to 2 K above their bound. With feedback alone, a margin settles at the own curve's surplus over the feedback's gain, and the valves hide that surplus from the log. The loop gain was capped at 10, so the
+feedback's gain was 10 over twice the fleet's pessimistic gain. Noisy estimates and floor heating put that at 0.75 to 1.1, for a typical 0.2 to 0.3. So pessimism about the gain weakened the feedback, which exists to make the gain irrelevant.
+
+Cells are shares of the tuned controllers' saving, with a policy at the limits on tuning seeds, and the worst rise of cold steps in points. Each row adds to the last one above it that was kept.
+
+| Change | Apartments, seed 1 | Seed 2 | Built-in, seed 1 | Kept |
+|---|---|---|---|---|
+| None | 51%, 0.2 | 33%, 0.1 | 79%, 0.4 | |
+| No cap on the loop gain | 68%, 0.6 | 57%, 0.2 | 81%, 0.5 | Yes |
+| A miss rate of 0.5% instead of 0.2% | 79%, 0.8 | 63%, 0.3 | 86%, 0.8 | No |
+| The own controller's miss rate, up to 2% | 80%, 1.0 | 65%, 0.3 | 88%, 1.9 | No |
+| The pessimistic gain once instead of twice | 71%, 0.7 | 61%, 0.1 | 83%, 0.8 | Yes |
+| A loop gain of 5; of 3, whatever the fleet's gain | 79%, 1.9; 84%, 14 | 69%, 0.3; 78%, 1.7 | 88%, 2.6; 92%, 7.9 | No |
+| Holding the action counts as half a step of delay, not a whole one | 71%, 0.7 | 66%, 0.2 | 83%, 0.8 | Yes |
+| A correction of 0.8 per whole delay, and noise of 3% of the range instead of 2% | 77%, 0.9 | 72%, 0.3 | 88%, 1.0, and 1.6 on seed 2 | No |
+
+With hourly steps, which no change was tuned on, the kept ones gave 77% for 73%. Removing the cap for a known gain too made a test room violate in 0.8% of the steps, so it remains there.
+
+A wrong guess: the learned policy seemed to stay 2 K above its limit. In fact the night's merge, which omits flagged sites, had a larger gain than the experiment's, and so weaker feedback.
+
 ## The year
 
 The reporting seeds were written down before the runs: 401 for buildings, 401 to 403 for first nights on `field`, and 201 for the year. The first two met their targets

@@ -315,13 +315,9 @@ fn a_network_that_settles_slowly_never_gets_a_figure() {
     assert_eq!(*WITHHELD_COUNT, 8, "biased savings were reported");
 }
 
+/// Returns what stands against 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block
+/// of the policy, and the load, the wind, the temperature, the supply and the reward.
 fn edit_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5])) -> Option<Objection> {
-    find_objection(&simulate_edited_trial(seed, edit_row))
-}
-
-/// Returns 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block of the policy, and
-/// the load, the wind, the temperature, the supply and the reward.
-fn simulate_edited_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5])) -> Trial {
     let mut trial = Trial::simulate_days(seed, 0..60);
     let (schedule, log) = (Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds), &trial.log);
     let create_row = |row: usize| {
@@ -340,7 +336,7 @@ fn simulate_edited_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5]))
     let columns: Vec<_> = names.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
     let timestamps: Vec<_> = (0..rows.len() as i64).map(|step| step * STEP_SECONDS).collect();
     trial.log = import_columns(&TASK, &Default::default(), &timestamps, &[], &columns).unwrap().0;
-    trial
+    find_objection(&trial)
 }
 
 #[test]
@@ -371,8 +367,12 @@ fn undersupply_vetoes_the_policy_of_a_site_without_the_constraints_sensor() {
     let network = Mlp::from_parameters(Architecture::new(3, &[], 1), vec![0.0, 0.0, 0.0, -0.23]).unwrap();
     let policy = Policy::new(network, vec![0.0; 3], vec![1.0; 3], vec![0.0], vec![200.0]).unwrap();
     for (load_factor, has_sensor, is_vetoed) in [(0.77, false, true), (0.98, false, false), (0.77, true, false)] {
-        let Trial { site_id, mut log, .. } =
-            simulate_edited_trial(0, |_, is_policy, values| values[0] *= if is_policy { load_factor } else { 1.0 });
+        let Trial { site_id, mut log, .. } = Trial::simulate_days(0, -40..60);
+        let schedule = Schedule::new(&CONFIG, &site_id, TASK.step_seconds);
+        for (observation, &time) in log.observations.chunks_exact_mut(3).zip(&log.timestamps) {
+            let is_policy = time >= 0 && schedule.assign_block("", schedule.find_block_index(time), 5).0;
+            observation[0] = (3.0 + observation[0]) * if is_policy { load_factor } else { 1.0 };
+        }
         log.constraints.truncate(has_sensor.into());
         let directory = tempfile::tempdir().unwrap();
         let policy_path = directory.path().join("policy.onnx");

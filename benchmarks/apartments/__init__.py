@@ -1,0 +1,1 @@
+"""A second simulator of buildings, which shares no code or parameter with `generate --form buildings`."""
