@@ -5,21 +5,21 @@ groups:
     rules:
       - alert: PessimistMissedNight
         expr: >
-          time() - max(pessimist_run_success_timestamp_seconds) > 30 * 3600
-          and time() - max(pessimist_schedule_set_timestamp_seconds) > 30 * 3600
+          time() - max by (task) (pessimist_run_success_timestamp_seconds) > 30 * 3600
+          and time() - max by (task) (pessimist_schedule_set_timestamp_seconds) > 30 * 3600
         annotations:
           summary: No scheduled run has finished with a new version for 30 hours.
           action: Run `pessimist status` and `pessimist runs list`.
       - alert: PessimistRunFailed
-        expr: max(pessimist_run_failed) == 1
+        expr: max by (task) (pessimist_run_failed) == 1
         for: 1m
         annotations:
           summary: The last run failed, or ended without a usable policy.
           action: The run's detail in `pessimist runs list` names the cause.
       - alert: PessimistRefusedRounds
         expr: >
-          max(pessimist_run_refused_rounds) >= 4
-          and max(pessimist_run_refused_rounds / (pessimist_run_refused_rounds + pessimist_run_published_rounds)) > 0.25
+          max by (task) (pessimist_run_refused_rounds) >= 4
+          and max by (task) (pessimist_run_refused_rounds / (pessimist_run_refused_rounds + pessimist_run_published_rounds)) > 0.25
         for: 5m
         annotations:
           summary: The last run refused {{ $value }} rounds, more than a quarter.

@@ -36,7 +36,7 @@ def test_proposal_changes_no_run_until_it_is_named_or_activated(cluster):
     (cluster.root / "task/task.toml").write_text(OTHER_TASK)
     tasks = cluster.run_command("tasks", "propose", "task/task.toml")
     active, [proposed] = tasks["active"], tasks["proposed"]
-    assert read_run_task("--task", proposed["name"]) == proposed["task_hash"]
+    assert read_run_task("--proposed") == proposed["task_hash"]
     assert read_run_task() == active["task_hash"] != proposed["task_hash"]
     assert 'no task is named "absent"' in cluster.run_process("runs", "start", "--task", "absent").stderr
 
@@ -95,12 +95,12 @@ def test_default_run_continues_the_task_that_an_earlier_run_released(cluster):
     assert [row.split()[0] for row in rows if row.endswith("new start")] == ["0", "4"]
 
 
-def test_second_task_is_refused_while_the_plants_use_the_policy_of_the_first(cluster):
+def test_first_task_keeps_its_name_while_the_plants_use_its_policy(cluster):
     cluster.add_site("north")
     policy = cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     name = cluster.run_command("tasks", "show")["active"]["name"]
     (cluster.root / "task/chiller.toml").write_text(TASK.replace(f'name = "{name}"', 'name = "chiller"'))
-    cluster.run_command("tasks", "propose", "task/chiller.toml")
+    cluster.run_command("tasks", "propose", "task/chiller.toml", "--task", name)
     for result in [
         cluster.run_process("runs", "start", "--task", "task/chiller.toml"),
         cluster.run_process("runs", "start", "--task", "chiller"),

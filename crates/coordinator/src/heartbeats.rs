@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pessimist_ledger::{Site, SiteActivity, SiteId, SiteProgress};
+use pessimist_ledger::{Site, SiteActivity, SiteId, SiteProgress, TaskId};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{SiteHealth, SiteReport};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ const MAX_INSTANCE_COUNT: usize = 8;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub site: SiteId,
+    pub task: TaskId,
     pub age_ms: u64,
     pub progress: Option<SiteProgress>,
     pub health: SiteHealth,
@@ -45,6 +46,7 @@ struct Table {
 }
 
 struct Detail {
+    task: TaskId,
     seen_at: Instant,
     activity: SiteActivity,
     /// Numbers the heartbeats that sites sent to this node, from 1.
@@ -86,7 +88,7 @@ impl InstanceHistory {
 impl Heartbeats {
     /// Records `heartbeat`, unless a newer one is known.
     pub fn record_heartbeat(&self, heartbeat: Heartbeat, is_direct: bool) {
-        let Heartbeat { site, age_ms, progress, mut health, instance_id } = heartbeat;
+        let Heartbeat { site, task, age_ms, progress, mut health, instance_id } = heartbeat;
         health.truncate_texts();
         let mut table = self.table.lock();
         let Some(seen_at) = Instant::now().checked_sub(Duration::from_millis(age_ms)) else { return };
@@ -97,7 +99,7 @@ impl Heartbeats {
             let sequence_number = is_direct.then_some(table.direct_count);
             let mut instances = table.details.remove(&site).map(|detail| detail.instances).unwrap_or_default();
             instances.record_instance(instance_id, seen_at);
-            table.details.insert(site, Detail { seen_at, activity, sequence_number, health, instances });
+            table.details.insert(site, Detail { task, seen_at, activity, sequence_number, health, instances });
         }
     }
 
@@ -112,6 +114,7 @@ impl Heartbeats {
             .filter(|(_, detail)| detail.sequence_number > cursor && now - detail.seen_at <= max_age);
         let heartbeats = recent.map(|(site, detail)| Heartbeat {
             site: site.clone(),
+            task: detail.task,
             age_ms: (now - detail.seen_at).as_millis() as u64,
             progress: detail.activity.progress,
             health: detail.health.clone(),
@@ -127,10 +130,10 @@ impl Heartbeats {
         read(&activity)
     }
 
-    /// Counts the sites that were seen within `max_age`.
-    pub fn count_live_sites(&self, max_age: Duration) -> u32 {
+    /// Counts the sites of `task` that were seen within `max_age`.
+    pub fn count_live_sites(&self, task: TaskId, max_age: Duration) -> u32 {
         let (table, now) = (self.table.lock(), Instant::now());
-        table.details.values().filter(|detail| now - detail.seen_at <= max_age).count() as u32
+        table.details.values().filter(|detail| detail.task == task && now - detail.seen_at <= max_age).count() as u32
     }
 
     pub fn create_report(&self, site: Site) -> SiteReport {
@@ -157,7 +160,14 @@ mod tests {
 
     fn create_heartbeat(site: &str, age_ms: u64, problem: &str) -> Heartbeat {
         let health = SiteHealth { problem: Some(problem.to_owned()), ..SiteHealth::default() };
-        Heartbeat { site: site.parse().unwrap(), age_ms, progress: None, health, instance_id: None }
+        Heartbeat {
+            site: site.parse().unwrap(),
+            task: TaskId::FIRST,
+            age_ms,
+            progress: None,
+            health,
+            instance_id: None,
+        }
     }
 
     #[test]
@@ -199,6 +209,6 @@ mod tests {
         assert_eq!([cursor, cursor + 1].map(|cursor| list_heartbeats(Some(cursor)).0.len()), [0, 1]);
         assert_eq!(forwarded.len(), 1);
         assert_eq!(forwarded[0].health.problem, Some("€".repeat(333)));
-        assert_eq!(heartbeats.count_live_sites(Duration::from_secs(1800)), 2);
+        assert_eq!(heartbeats.count_live_sites(TaskId::FIRST, Duration::from_secs(1800)), 2);
     }
 }

@@ -4,27 +4,26 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pessimist_consensus::LedgerView;
-use pessimist_ledger::{Hash, Queries, SiteId, StoreError, StoreResult, Upload};
+use pessimist_ledger::{Hash, Queries, SiteId, StoreError, StoreResult, TaskQueries, Upload};
 use pessimist_protocol::runtime::run_blocking;
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, TaskLedger};
 
 impl Coordinator {
     /// Like [`Self::read_ledger`], which fails if this node lacks a history file. The error is `not_found` only if no
     /// node has that file.
     pub async fn read_history<T: Send + 'static>(
         self: &Arc<Self>,
-        query: impl FnOnce(&LedgerView) -> StoreResult<T> + Send + 'static,
+        query: impl FnOnce(&TaskLedger) -> StoreResult<T> + Send + 'static,
     ) -> Result<T> {
         let coordinator = self.clone();
         run_blocking(move || coordinator.read_history_blocking(query)).await
     }
 
     /// It must run on a blocking thread of the runtime.
-    pub fn read_history_blocking<T>(self: &Arc<Self>, query: impl FnOnce(&LedgerView) -> StoreResult<T>) -> Result<T> {
+    pub fn read_history_blocking<T>(self: &Arc<Self>, query: impl FnOnce(&TaskLedger) -> StoreResult<T>) -> Result<T> {
         // A query reads each file in several consecutive ranges.
         let last_fetch = Arc::new(Mutex::new(None::<(Hash, Result<Bytes>)>));
         let (coordinator, cache) = (self.clone(), last_fetch.clone());
@@ -34,8 +33,10 @@ impl Coordinator {
             let load_file = || (hash, tokio::runtime::Handle::current().block_on(coordinator.load_history_file(hash)));
             cache.get_or_insert_with(load_file).1.as_ref().ok().cloned()
         };
-        match (self.read_ledger(|ledger| Ok(query(&ledger.with_history_source(fetch_file))))?, last_fetch.lock().take())
-        {
+        match (
+            self.read_ledger(|ledger| Ok(query(&ledger.store.with_history_source(fetch_file).select_task(self.task))))?,
+            last_fetch.lock().take(),
+        ) {
             (Err(StoreError::MissingHistory(hash)), Some((_, Err(error)))) => {
                 Err(Error::new(error.get_code(), format!("cannot read the history file {hash}: {error}")))
             }

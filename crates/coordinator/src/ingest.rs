@@ -68,7 +68,7 @@ impl Coordinator {
             return Err(Error::new(ErrorCode::TooLarge, message));
         }
 
-        let (key, start) = (BlobKey::for_upload(round, hash), Instant::now());
+        let (key, start) = (BlobKey::for_upload(self.task, round, hash), Instant::now());
         let mut body = body.into_data_stream();
         let staged =
             self.partial_uploads.receive_upload(&self.blobs, &site, key, size_bytes, offset, &mut body).await?;

@@ -28,6 +28,7 @@ mod run_context;
 mod scoring;
 mod server;
 mod state;
+mod task_handles;
 mod tasks;
 
 pub use allocator::{SplitAllocator, configure_allocator};

@@ -3,14 +3,14 @@
 //! Counters and histograms describe this process. Gauges are read from the local ledger at each scrape, so every node
 //! reports the same values, and a failover or a restart loses nothing.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use pessimist_consensus::LedgerView;
-use pessimist_ledger::{Queries, RunStatus, SiteStatus, StoreResult};
+use pessimist_ledger::{Queries, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteReport;
-use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -18,7 +18,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::health::{UNREADY_KINDS, WARNING_KINDS};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, TaskLedger};
 
 /// How many of the latest runs are searched for one that succeeded.
 const RECENT_RUN_COUNT: usize = 100;
@@ -139,12 +139,25 @@ impl Scrape {
     ) {
         let family = Family::<[(&'static str, String); 1], Gauge<f64, AtomicU64>>::default();
         for (label_value, value) in values {
-            // The encoder writes label values as they are.
-            let escaped = label_value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-            family.get_or_create(&[(label, escaped)]).set(value);
+            family.get_or_create(&[(label, label_value.to_owned())]).set(value);
         }
         self.0.register(name, help, family);
     }
+}
+
+/// OpenMetrics requires one block for each family, which the registries of several tasks each contribute to.
+fn encode_scrapes(scrapes: impl Iterator<Item = Scrape>) -> String {
+    let mut families = BTreeMap::<String, String>::new();
+    for Scrape(registry) in scrapes {
+        let mut text = String::from("\n");
+        encode_registry(&mut text, &registry).expect("writing to a string succeeds");
+        for block in text.split("\n# HELP ").skip(1) {
+            let (comments, samples): (Vec<_>, Vec<_>) = block.lines().skip(1).partition(|line| line.starts_with('#'));
+            let header = format!("# HELP {}\n{}\n", block.lines().next().unwrap_or_default(), comments.join("\n"));
+            families.entry(header).or_default().extend(samples.into_iter().flat_map(|line| [line, "\n"]));
+        }
+    }
+    families.into_iter().flat_map(<[String; 2]>::from).chain(["# EOF\n".into()]).collect()
 }
 
 fn convert_to_seconds(milliseconds: u64) -> f64 {
@@ -156,14 +169,18 @@ impl Coordinator {
         let mut scrape = Scrape(Registry::with_prefix("pessimist"));
         self.add_node_metrics(&mut scrape);
         // A recovering node has no readable ledger, and still reports on itself.
-        self.read_ledger(|ledger| {
-            add_run_metrics(&mut scrape, ledger)?;
-            self.add_site_metrics(&mut scrape, ledger)
-        })
-        .ok();
-        let mut text = String::new();
-        encode(&mut text, &scrape.0).expect("writing to a string succeeds");
-        text
+        let tasks = self.list_tasks().unwrap_or_default();
+        let task_scrapes = tasks.iter().filter_map(|task| task.read_ledger(|ledger| task.scrape_task(ledger)).ok());
+        encode_scrapes([scrape].into_iter().chain(task_scrapes))
+    }
+
+    /// The series of a further task have the label `task`.
+    fn scrape_task(&self, ledger: &TaskLedger) -> StoreResult<Scrape> {
+        let label = ("task".into(), ledger.get_task_name()?.into());
+        let labels = (self.task != TaskId::FIRST).then_some(label).into_iter();
+        let mut scrape = Scrape(Registry::with_prefix_and_labels("pessimist", labels));
+        add_run_metrics(&mut scrape, ledger)?;
+        self.add_site_metrics(&mut scrape, ledger).map(|()| scrape)
     }
 
     fn add_node_metrics(&self, scrape: &mut Scrape) {
@@ -217,7 +234,7 @@ impl Coordinator {
         );
     }
 
-    fn add_site_metrics(&self, scrape: &mut Scrape, ledger: &LedgerView) -> StoreResult<()> {
+    fn add_site_metrics(&self, scrape: &mut Scrape, ledger: &TaskLedger) -> StoreResult<()> {
         let sites = ledger.list_sites(None, usize::MAX)?.into_iter().filter(|site| site.status == SiteStatus::Active);
         let reports: Vec<_> = sites.map(|site| self.heartbeats.create_report(site)).collect();
         let now_seconds = convert_to_seconds(get_now_ms());
@@ -246,7 +263,7 @@ impl Coordinator {
     }
 }
 
-fn add_run_metrics(scrape: &mut Scrape, ledger: &LedgerView) -> StoreResult<()> {
+fn add_run_metrics(scrape: &mut Scrape, ledger: &TaskLedger) -> StoreResult<()> {
     let state = ledger.get_state()?;
     scrape.add_gauge("roster_sites", "Active sites", f64::from(state.roster_size));
     scrape.add_gauge("run_active", "1 during a run", f64::from(state.active_run.is_some()));

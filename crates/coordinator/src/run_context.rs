@@ -89,7 +89,8 @@ impl Coordinator {
             None => self.require_active_task().await?,
         };
         if revision.name != name {
-            let message = format!("no task is named {name:?}; `pessimist tasks show` lists the tasks");
+            let message =
+                format!("the selected task has no revision named {name:?}; the query parameter `task` selects another");
             return Err(Error::from_invalid_input(message));
         }
         Ok(revision)

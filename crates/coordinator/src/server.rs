@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use crate::blob::BlobStore;
 use crate::maintenance::{self, MembershipHook};
 use crate::state::Coordinator;
-use crate::{CoordinatorConfig, NodeConfig, allocator, api, driver, health, peers};
+use crate::{CoordinatorConfig, NodeConfig, allocator, api, health, peers, task_handles};
 
 /// Runs a node until `shutdown` completes or one of its parts fails.
 ///
@@ -46,7 +46,7 @@ pub async fn run_coordinator(
     let consensus = Consensus::start_node(create_consensus_config(&config, &credentials, bootstrap)?, Arc::new(hook))?;
     crate::backup::record_cluster_id(&config.data_directory, &credentials.compute_cluster_id());
     let listener = TlsListener::new(listener, &credentials);
-    let coordinator = Arc::new(Coordinator::new(config, credentials, authority, blobs, consensus)?);
+    let coordinator = Coordinator::new(config, credentials, authority, blobs, consensus)?;
     // A killed node leaves the directories of its reference commands.
     std::fs::remove_dir_all(coordinator.config.create_sandbox().scratch_directory).ok();
     tracing::info!(name = coordinator.config.name, %address, "coordinator started");
@@ -54,11 +54,9 @@ pub async fn run_coordinator(
     let router = api::create_router(coordinator.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(health::serve_probes(coordinator.clone(), probe_listener));
-    tasks.spawn(api::signal_long_polls(coordinator.clone()));
+    tasks.spawn(task_handles::run_task_loops(coordinator.clone()));
     tasks.spawn(peers::monitor_peers(coordinator.clone()));
     tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
-    tasks.spawn(driver::drive_while_leader(coordinator.clone()));
-    tasks.spawn(maintenance::decide_candidates(coordinator.clone()));
     tasks.spawn(maintenance::deliver_notifications(coordinator.clone()));
     tasks.spawn(maintenance::report_stale_archive(coordinator.clone()));
     tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));
@@ -67,9 +65,6 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::maintain_archive(coordinator.clone()));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
-    tasks.spawn(maintenance::maintain_own_copies(coordinator.clone()));
-    tasks.spawn(maintenance::maintain_upload_copies(coordinator.clone()));
-    tasks.spawn(maintenance::move_old_rounds(coordinator.clone()));
     tasks.spawn(maintenance::maintain_history_copies(coordinator.clone()));
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));

@@ -1,13 +1,14 @@
-//! What the tasks of one node share, and their access to the ledger.
+//! The state of a node and of each task on it, and their access to the ledger.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::ops::Deref;
 use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView};
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, Version};
+use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, TaskId, TaskView, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use tokio::sync::watch;
@@ -22,25 +23,21 @@ use crate::ingest::IngestBatchers;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::run_context::{Reference, RunContext};
-use crate::scoring::Scorer;
+use crate::scoring::{Scorer, ScoringPool};
 
 /// Memory for uploads that are being validated and copied: 4 of 20 MB, each of which keeps two disks busy.
 const INGEST_BUDGET_BYTES: u32 = 80 << 20;
 /// Memory for blobs that are being read for sites and other nodes.
 const READ_BUDGET_BYTES: u32 = 64 << 20;
 
+/// One task on one node. It reads and proposes in that task's view of the ledger. Its queues and their memory
+/// budgets are its own, so that its uploads never wait behind those of a larger task.
 pub struct Coordinator {
-    pub config: CoordinatorConfig,
-    pub credentials: Credentials,
-    /// Absent on a node without the issuing key.
-    pub authority: Option<Authority>,
-    pub consensus: Consensus,
-    pub admission: Admission,
-    pub blobs: BlobStore,
-    pub partial_uploads: PartialUploads,
+    pub node: Arc<NodeState>,
+    pub task: TaskId,
     pub ingest_buffers: BufferPool,
+    pub admission: Admission,
     pub ingest_batchers: IngestBatchers,
-    pub read_buffers: BufferPool,
     pub version_blobs: RecentCache<Hash, Bytes>,
     /// The models that were served since the last repair pass, which verifies their files.
     pub served_models: Mutex<HashSet<Hash>>,
@@ -48,12 +45,8 @@ pub struct Coordinator {
     pub run_contexts: RecentCache<(u64, u64), Arc<RunContext>>,
     /// Keyed by the task's bundle.
     pub references: RecentCache<Hash, Arc<Reference>>,
-    pub peers: Peers,
-    pub heartbeats: Heartbeats,
     /// Changes when the sites' long polls may have a new answer.
     pub poll_signal: watch::Sender<()>,
-    /// Notified whenever a member refuses this node's certificate. A revoked node cannot learn of its removal otherwise.
-    pub refusal_signal: tokio::sync::Notify,
     pub scorer: Scorer,
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
@@ -61,14 +54,43 @@ pub struct Coordinator {
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
     /// How often a version blob has got too few copies since the last successful step of this term's driver.
     pub failed_store_count: AtomicU32,
+    /// Each operator's last change in this node's log.
+    pub logged_changes: Mutex<HashMap<String, u64>>,
+}
+
+/// What all tasks share.
+pub struct NodeState {
+    pub config: CoordinatorConfig,
+    pub credentials: Credentials,
+    /// Absent on a node without the issuing key.
+    pub authority: Option<Authority>,
+    pub consensus: Consensus,
+    pub blobs: BlobStore,
+    pub partial_uploads: PartialUploads,
+    pub read_buffers: BufferPool,
+    pub peers: Peers,
+    pub heartbeats: Heartbeats,
+    /// Notified whenever a member refuses this node's certificate. A revoked node cannot learn of its removal otherwise.
+    pub refusal_signal: tokio::sync::Notify,
     /// Set by `monitor_disk_latency`.
     pub slow_disk_cause: Mutex<Option<String>>,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
-    /// Each operator's last change in this node's log.
-    pub logged_changes: Mutex<HashMap<String, u64>>,
     pub metrics: Metrics,
+    pub scoring_pool: Arc<ScoringPool>,
+    /// The background loops keep each one alive. See `task_handles.rs`.
+    pub task_handles: Mutex<HashMap<TaskId, Weak<Coordinator>>>,
 }
+
+impl Deref for Coordinator {
+    type Target = NodeState;
+
+    fn deref(&self) -> &NodeState {
+        &self.node
+    }
+}
+
+pub type TaskLedger<'a> = TaskView<&'a LedgerView>;
 
 /// Proposes a command and unwraps the `Response` variant that it is documented to return.
 macro_rules! propose_for {
@@ -82,50 +104,62 @@ macro_rules! propose_for {
 pub(crate) use propose_for;
 
 impl Coordinator {
+    /// Returns the first task.
     pub fn new(
         config: CoordinatorConfig,
         credentials: Credentials,
         authority: Option<Authority>,
         blobs: BlobStore,
         consensus: Consensus,
-    ) -> anyhow::Result<Self> {
-        let (peers, scorer) = (Peers::new(&credentials)?, Scorer::new(config.scoring_thread_count)?);
+    ) -> anyhow::Result<Arc<Self>> {
+        let (peers, scoring_pool) = (Peers::new(&credentials)?, ScoringPool::new(config.scoring_thread_count)?);
         let own_peer = peers.get_peer(&config.name, &config.get_own_node()?.api_address);
-        own_peer.set_scoring_thread_count(scorer.get_thread_count());
-        Ok(Self {
+        own_peer.set_scoring_thread_count(scoring_pool.get_thread_count());
+        let node = NodeState {
             peers,
-            scorer,
             config,
             credentials,
             authority,
             consensus,
-            admission: Admission::default(),
             blobs,
             partial_uploads: PartialUploads::default(),
-            ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
-            ingest_batchers: IngestBatchers::default(),
             read_buffers: BufferPool::new(READ_BUDGET_BYTES),
+            heartbeats: Heartbeats::default(),
+            refusal_signal: Default::default(),
+            slow_disk_cause: Mutex::default(),
+            record_offers: Default::default(),
+            metrics: Metrics::default(),
+            scoring_pool: Arc::new(scoring_pool),
+            task_handles: Mutex::default(),
+        };
+        Ok(Self::for_task(Arc::new(node), TaskId::FIRST).select_task(TaskId::FIRST))
+    }
+
+    /// Only for `select_task`.
+    pub(crate) fn for_task(node: Arc<NodeState>, task: TaskId) -> Self {
+        Self {
+            scorer: Scorer::new(node.scoring_pool.clone()),
+            node,
+            task,
+            ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
+            admission: Admission::default(),
+            ingest_batchers: IngestBatchers::default(),
             version_blobs: RecentCache::new(6),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
             // A delayed request can still need that of the previous run.
             references: RecentCache::new(2),
-            heartbeats: Heartbeats::default(),
-            refusal_signal: Default::default(),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
             leadership_transfers: Mutex::default(),
             failed_store_count: AtomicU32::new(0),
-            slow_disk_cause: Mutex::default(),
-            record_offers: Default::default(),
             logged_changes: Mutex::default(),
-            metrics: Metrics::default(),
-        })
+        }
     }
 
     /// Reads one local snapshot of the ledger. It is linearizable only after `wait_for_read_barrier`.
-    pub fn read_ledger<T>(&self, query: impl FnOnce(&LedgerView) -> StoreResult<T>) -> Result<T> {
-        Ok(self.consensus.read_ledger(query)??)
+    pub fn read_ledger<T>(&self, query: impl FnOnce(&TaskLedger) -> StoreResult<T>) -> Result<T> {
+        Ok(self.consensus.read_ledger(|store| query(&TaskView { store, task: self.task }))??)
     }
 
     /// Returns once the local ledger holds every entry that was committed before the call, and has this build's version.
@@ -140,7 +174,7 @@ impl Coordinator {
     }
 
     /// Waits until `condition` holds for the local ledger.
-    pub async fn wait_for_ledger(&self, condition: impl Fn(&LedgerView) -> StoreResult<bool>) {
+    pub async fn wait_for_ledger(&self, condition: impl Fn(&TaskLedger) -> StoreResult<bool>) {
         let mut status = self.consensus.watch_status();
         // A read fails while the node recovers, and the status changes when that ends.
         while !self.read_ledger(&condition).unwrap_or(false) {
@@ -150,7 +184,7 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
-        Ok(self.consensus.propose_command(command).await?.into_result()?)
+        Ok(self.consensus.propose_command(command.with_task(self.task)).await?.into_result()?)
     }
 
     pub fn get_version(&self, version: u64) -> Result<Version> {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pessimist_check::TaskBundle;
 use pessimist_ledger::{
-    Command, Hash, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskQueries, TaskRevision,
+    Command, Hash, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision,
 };
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
@@ -22,10 +23,15 @@ use crate::state::Coordinator;
 const IMPORT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Coordinator {
-    /// Checks that this node can load the bundle's reference log and check, and commits it with enough copies.
     pub async fn store_task(&self, bundle: TaskBundle) -> Result<TaskRevision> {
+        let (revision, bytes) = self.validate_task(bundle).await?;
+        self.commit_task(&revision, bytes).await.map(|()| revision)
+    }
+
+    /// Checks that this node can load the bundle's reference log and check. Returns the archive too.
+    pub async fn validate_task(&self, bundle: TaskBundle) -> Result<(TaskRevision, Bytes)> {
         let (sandbox, bundle) = (self.config.create_sandbox(), Arc::new(bundle));
-        let (revision, bytes) = run_blocking(move || {
+        run_blocking(move || {
             if bundle.get_task().reference.command.is_some() {
                 sandbox.check_support().map_err(Error::from_invalid_input)?;
             }
@@ -39,7 +45,11 @@ impl Coordinator {
             };
             Ok::<_, Error>((revision, bytes))
         })
-        .await?;
+        .await
+    }
+
+    /// Commits the revision with enough copies of its archive.
+    pub async fn commit_task(&self, revision: &TaskRevision, bytes: Bytes) -> Result<()> {
         let archive = Box::pin(self.store_version_blob(bytes.clone())).await?;
         self.propose_command(Command::Task(TaskCommand::Store { revision: revision.clone(), archive })).await?;
         // The sweep deletes a blob that the ledger has not named when a round opens. Repair spreads this copy.
@@ -47,7 +57,7 @@ impl Coordinator {
         if self.blobs.confirm_copy(key).await.is_err() {
             self.blobs.write_blob(key, bytes).await.ok();
         }
-        Ok(revision)
+        Ok(())
     }
 
     pub async fn load_bundle(&self, revision: &TaskRevision) -> Result<TaskBundle> {
@@ -70,10 +80,21 @@ impl Coordinator {
         run_blocking(move || TaskBundle::from_archive(&bytes).map_err(Error::from_invalid_input)).await
     }
 
+    /// Like `require_active_task`, but a cluster without any task is no error.
+    pub async fn find_active_task(&self) -> Result<Option<TaskRevision>> {
+        match self.require_active_task().await {
+            Err(error) if error.get_code() == ErrorCode::InvalidRequest => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Returns the active task. A ledger without one first imports the `initial_task` of a majority of the replicas.
     pub async fn require_active_task(&self) -> Result<TaskRevision> {
         if let Some(revision) = self.read_ledger(|ledger| ledger.get_active_task())? {
             return Ok(revision);
+        }
+        if self.task != TaskId::FIRST {
+            return Err(Error::from_invalid_input("the task has no active revision; run `pessimist tasks activate`"));
         }
         self.require_own_version()?;
         let bundle = Box::pin(self.import_initial_task()).await.map_err(|error| match error.get_code() {
@@ -89,7 +110,7 @@ impl Coordinator {
 
     async fn import_initial_task(&self) -> Result<Hash> {
         let mut bundle = self.load_archive(self.find_majority_task().await?).await?;
-        if let Some(text) = self.read_ledger(find_text_in_use)? {
+        if let Some(text) = self.read_ledger(|ledger| find_text_in_use(ledger))? {
             bundle = bundle.replace_text(text).map_err(Error::from_invalid_input)?;
         }
         Ok(self.store_task(bundle).await?.bundle)

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, pending};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, ReadPolicy};
-use pessimist_ledger::{BlobKind, Command, Hash, Queries};
+use pessimist_ledger::{BlobKind, Command, Hash, Queries, TaskQueries};
 use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
@@ -209,8 +209,8 @@ impl Leadership<'_> {
                 let hashes = view.list_blobs(kind, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
                 models.extend(hashes.filter(|hash| !archived.contains(hash)).map(|hash| (kind, hash)));
             }
-            let merge_state = view.get_state()?.merge_state.map(|hash| (BlobKind::MergeState, hash));
-            ArchiveResult::Ok((view, merge_state.into_iter().chain(models).collect()))
+            let merge_states = view.list_merge_states()?.into_iter().map(|hash| (BlobKind::MergeState, hash));
+            ArchiveResult::Ok((view, merge_states.chain(models).collect()))
         })
         .await?;
         self.write_blobs(history, blobs).await?;
@@ -230,9 +230,9 @@ impl Leadership<'_> {
         let (storage, view) = (&self.session.storage, self.session.storage.state_machine.create_view()?);
         let first_index = view.get_applied_state()?.last_log_id.map_or(0, |log_id| log_id.index);
         let named = list_named_blobs(&storage.log.list_entries(first_index..=u64::MAX));
-        let current = view.get_state()?.merge_state;
+        let current = view.list_merge_states()?;
         drop(view);
-        merge_states.retain(|&hash| Some(hash) != current && !named.contains(&(BlobKind::MergeState, hash)));
+        merge_states.retain(|&hash| !current.contains(&hash) && !named.contains(&(BlobKind::MergeState, hash)));
         history.delete_objects(first_segment, merge_states).await.map(|()| None)
     }
 }

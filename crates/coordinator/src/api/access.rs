@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::Method;
 use axum::http::request::Parts;
-use pessimist_ledger::{CommandError, Hash, Queries, RecoveryQueries, Revision, Site, SiteId, SiteStatus};
+use pessimist_ledger::{CommandError, Hash, Queries, RecoveryQueries, Revision, Site, SiteId, SiteStatus, TaskQueries};
 use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
@@ -52,7 +52,11 @@ fn may_be_lost_site(coordinator: &Coordinator, Peer { certificate, has_rotated_i
             return ledger.has_returned_key(&id, Hash(certificate.key_hash));
         }
         let is_unknown = ledger.get_site(&id)?.is_none_or(|site| site.status == SiteStatus::Invited);
-        Ok(ledger.get_state()?.restore.is_some() || is_unknown && ledger.can_skip_numbers()?)
+        let mut can_skip_numbers = false;
+        for task in ledger.list_task_ids()?.into_iter().filter(|_| is_unknown) {
+            can_skip_numbers |= ledger.select_task(task).can_skip_numbers()?;
+        }
+        Ok(ledger.get_state()?.restore.is_some() || can_skip_numbers)
     })
 }
 
@@ -61,7 +65,8 @@ pub fn has_pinned_key(coordinator: &Coordinator, certificate: &CertificateInfo) 
         return Ok(false);
     }
     let id = parse_site_id(certificate)?;
-    let pinned = coordinator.read_ledger(|ledger| ledger.get_site(&id))?.and_then(|site| site.certificate);
+    let site = coordinator.read_ledger(|ledger| ledger.select_task(ledger.get_site_task(&id)?).get_site(&id))?;
+    let pinned = site.and_then(|site| site.certificate);
     Ok(pinned.is_some_and(|pinned| pinned.key_hash == Hash(certificate.key_hash)))
 }
 
@@ -85,6 +90,9 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     match coordinator.read_ledger(|ledger| ledger.get_site(&id))? {
         Some(site) if site.accepts_key(Hash(certificate.key_hash)) => Ok(site),
         Some(_) => Err(CommandError::SiteRevoked(id).into()),
+        None if coordinator.read_ledger(|ledger| ledger.get_site_task(&id))? != coordinator.task => {
+            Err(Error::new(ErrorCode::Unavailable, "the node has learned of the site's task during the request"))
+        }
         None => Err(Error::new(ErrorCode::SiteRevoked, CommandError::UnknownSite(id))),
     }
 }

@@ -50,7 +50,7 @@ async fn create_token(
     Path(site): Path<SiteId>,
     Json(request): Json<TokenRequest>,
 ) -> Result<Json<TokenReply>> {
-    let addresses = coordinator.read_ledger(list_addresses)?;
+    let addresses = coordinator.read_ledger(|ledger| list_addresses(ledger))?;
     let lifetime = Duration::from_secs(request.lifetime_seconds);
     let seed = operator.request_id.map_or_else(rand::random, |id| id.0);
     let token = EnrolmentToken::issue_for_site(get_authority(&coordinator)?, site.as_str(), addresses, lifetime, seed);

@@ -11,8 +11,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use pessimist_consensus::{Member, Peer, Role, Status};
 use pessimist_ledger::{
-    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, StagingQueries, StoreError, WebhookQueries,
-    export_ledger, list_undone_releases,
+    Node, NodeRequest, NodeRole, Queries, RecoveryQueries, RoundTiming, StagingQueries, StoreError, TaskQueries,
+    WebhookQueries, export_ledger, list_undone_releases,
 };
 use pessimist_protocol::pki::{self, Identity};
 use pessimist_protocol::runtime::run_blocking;
@@ -25,6 +25,7 @@ use tokio_util::io::ReaderStream;
 use utoipa_axum::routes;
 
 use super::access::{MonitoringCaller, OperatorCaller};
+use super::tasks::list_task_summaries;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::maintenance::require_no_last_copy;
@@ -115,6 +116,8 @@ async fn get_status(
         }
         let webhook = ledger.get_webhook()?;
         Ok(ClusterStatus {
+            task_name: ledger.get_task_name()?,
+            tasks: list_task_summaries(ledger)?,
             applied_index,
             leader,
             revision: (state.version.ledger >= 3).then_some(ledger.get_request_revision()?.to_string()),
@@ -138,7 +141,8 @@ async fn get_status(
         })
     })?;
     let timing = status.run.as_ref().map_or_else(RoundTiming::default, |run| run.timing);
-    status.live_site_count = coordinator.heartbeats.count_live_sites(Duration::from_millis(timing.liveness_timeout_ms));
+    status.live_site_count =
+        coordinator.heartbeats.count_live_sites(coordinator.task, Duration::from_millis(timing.liveness_timeout_ms));
     Ok(Json(status))
 }
 

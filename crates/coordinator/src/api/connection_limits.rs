@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use pessimist_ledger::TaskQueries;
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
@@ -43,7 +44,10 @@ fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issu
         return (None, SITE_LIMIT);
     }
     let is_site_revoked = || {
-        find_authorized_site(coordinator, certificate).is_err_and(|error| error.get_code() == ErrorCode::SiteRevoked)
+        let site = certificate.identity.name.parse().ok();
+        let task = site.and_then(|site| coordinator.read_ledger(|ledger| ledger.get_site_task(&site)).ok());
+        find_authorized_site(&coordinator.select_task(task.unwrap_or_default()), certificate)
+            .is_err_and(|error| error.get_code() == ErrorCode::SiteRevoked)
     };
     let limit = match certificate.identity.role {
         _ if coordinator.credentials.is_revoked(&certificate.identity) => REFUSED_KEY_LIMIT,

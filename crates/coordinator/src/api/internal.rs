@@ -47,7 +47,7 @@ async fn answer_ping(
         health: coordinator.get_health(),
         heartbeats,
         heartbeat_cursor: Some(cursor),
-        scoring_thread_count: coordinator.scorer.get_thread_count(),
+        scoring_thread_count: coordinator.scoring_pool.get_thread_count(),
         clock: Some(ClockReading::read_own_clocks()),
         reachable_names: coordinator.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
         is_shard: coordinator.config.shard,
@@ -116,6 +116,7 @@ async fn compute_scores(
     _: NodeCaller,
     Json(ScoreBatch { key, uploads }): Json<ScoreBatch>,
 ) -> Result<Vec<u8>> {
+    let coordinator = coordinator.select_task(key.task);
     if coordinator.read_ledger(|ledger| ledger.get_round(key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
@@ -135,5 +136,5 @@ async fn run_health_check(
     _: NodeCaller,
     Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
-    coordinator.run_health_check(request).await.map(Json)
+    coordinator.select_task(request.task).run_health_check(request).await.map(Json)
 }

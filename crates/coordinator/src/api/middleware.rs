@@ -64,7 +64,12 @@ fn wrap_body(body: Body, has_failed: Arc<AtomicBool>) -> Body {
     Body::from_stream(chunks.inspect_err(move |_| has_failed.store(true, Ordering::Relaxed)))
 }
 
-fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<Response> {
+/// For a request that is answered before it reaches `handle_request`.
+pub fn discard_body(body: Body) {
+    drop(DrainingBody(Some(body.into_data_stream())));
+}
+
+pub fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<Response> {
     // TLS checks expiry only at the handshake. A holder that has renewed since then succeeds on a new connection.
     if !get_certificate(parts).is_valid_now() {
         let error = Error::new(ErrorCode::Unavailable, "the certificate of this connection has expired");

@@ -19,6 +19,7 @@ mod releases;
 mod runs;
 mod sites;
 mod staging;
+mod task_routing;
 mod tasks;
 mod uploads;
 mod versions;
@@ -73,11 +74,14 @@ pub struct ApiRouter {
 }
 
 pub fn create_router(coordinator: Arc<Coordinator>) -> ApiRouter {
-    let router = Router::from(create_public_routes())
+    ApiRouter { router: task_routing::route_by_task(coordinator.clone(), create_task_router), coordinator }
+}
+
+fn create_task_router(coordinator: Arc<Coordinator>) -> Router {
+    Router::from(create_public_routes())
         .merge(internal::create_routes())
         .layer(axum::middleware::from_fn_with_state(coordinator.clone(), middleware::handle_request))
-        .with_state(coordinator.clone());
-    ApiRouter { router, coordinator }
+        .with_state(coordinator)
 }
 
 fn clamp_page_size(limit: Option<usize>) -> usize {

@@ -1,9 +1,11 @@
 //! The parts of the OpenAPI description that no single handler owns.
 
 use pessimist_ledger::MergedUpload;
-use pessimist_protocol::wire::{ApiError, REVISION_HEADER};
+use pessimist_protocol::wire::{ApiError, REVISION_HEADER, TaskQuery};
 use serde_json::json;
-use utoipa::OpenApi;
+use utoipa::{IntoParams, OpenApi};
+
+use super::task_routing::is_cluster_path;
 
 /// Raw bytes.
 #[derive(utoipa::ToSchema)]
@@ -31,7 +33,7 @@ pub fn create_base_document() -> utoipa::openapi::OpenApi {
     BaseDocument::openapi()
 }
 
-/// Adds mutual TLS and the error response to every operation, the revision to an operator's changes, and the viewer
+/// Adds mutual TLS and the error response to every operation, the task to an operator's calls, the revision to an operator's changes, and the viewer
 /// role to an operator's reads.
 pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
     let mut document = serde_json::to_value(document).expect("the description serializes");
@@ -41,12 +43,20 @@ pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
         "description": "An error. `ErrorCode` gives the HTTP status of each code.",
         "content": {"application/json": {"schema": {"$ref": "#/components/schemas/ApiError"}}},
     });
-    let paths = document["paths"].as_object_mut().into_iter().flat_map(|paths| paths.values_mut());
+    let paths = document["paths"].as_object_mut().into_iter().flatten();
     let revision_parameter = json!({
         "name": REVISION_HEADER, "in": "header", "required": false, "schema": {"type": "string"},
         "description": "The `revision` of `GET /v1/status`, read before the first attempt and sent with each one.",
     });
-    for (method, operation) in paths.filter_map(|path| path.as_object_mut()).flatten() {
+    let task_parameters = serde_json::to_value(TaskQuery::into_params(|| None)).expect("a parameter serializes");
+    let operations =
+        paths.flat_map(|(path, item)| item.as_object_mut().into_iter().flatten().map(move |entry| (path, entry)));
+    for (path, (method, operation)) in operations {
+        if !is_cluster_path(path) && operation["tags"].as_array().is_some_and(|tags| tags.contains(&json!("operator")))
+        {
+            let parameters = operation["parameters"].as_array().into_iter().flatten();
+            operation["parameters"] = parameters.chain([&task_parameters[0]]).cloned().collect();
+        }
         if method != "get" && operation["tags"] == json!(["operator"]) {
             let parameters = operation["parameters"].as_array().into_iter().flatten();
             operation["parameters"] = parameters.chain([&revision_parameter]).cloned().collect();

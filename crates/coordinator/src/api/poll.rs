@@ -40,7 +40,7 @@ pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
         let key = state.map(|state| {
             (SiteView::compute_revision(&state, SiteStatus::Active), state.roster_size, state.lost_decision)
         });
-        let key = (key, coordinator.read_ledger(list_addresses).ok(), is_removed(&coordinator));
+        let key = (key, coordinator.read_ledger(|ledger| list_addresses(ledger)).ok(), is_removed(&coordinator));
         if key != previous_key {
             previous_key = key;
             coordinator.poll_signal.send_replace(());
@@ -88,7 +88,8 @@ async fn poll_cluster(
     }
     let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
     if !is_from_command {
-        let heartbeat = Heartbeat { site: caller.id.clone(), age_ms: 0, progress, health, instance_id };
+        let heartbeat =
+            Heartbeat { site: caller.id.clone(), task: coordinator.task, age_ms: 0, progress, health, instance_id };
         coordinator.heartbeats.record_heartbeat(heartbeat, true);
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use pessimist_ledger::{
     ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, Hash, LedgerState, LostDecision,
     Queries, RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, SiteId, Statement,
-    StoreResult, UploadStatus, decode_value,
+    StoreResult, TaskQueries, UploadStatus, decode_value,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
@@ -198,6 +198,8 @@ async fn return_decisions(
         let command = RecoveryCommand::OfferSignedTexts { texts: signed_texts, now_ms: get_now_ms() };
         coordinator.propose_command(Command::Recovery(command)).await?;
     }
+    // Its own statements can have told the recovery the site's task.
+    let coordinator = coordinator.select_task(coordinator.read_ledger(|ledger| ledger.get_site_task(&site))?);
     let LedgerState { epoch, latest_version, .. } = coordinator.read_ledger(|ledger| ledger.get_state())?;
     let uploads = coordinator.read_ledger(|ledger| ledger.list_recent_site_uploads(&site, RECENT_UPLOAD_COUNT))?;
     let pending_uploads = uploads.into_iter().filter(|upload| is_report_due && upload.status == UploadStatus::Pending);

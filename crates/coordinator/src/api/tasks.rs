@@ -1,19 +1,23 @@
 //! Routes for the tasks in the ledger.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use pessimist_check::TaskBundle;
-use pessimist_ledger::{Command, Hash, TaskCommand, TaskQueries, TaskRevision};
+use pessimist_ledger::{Command, Hash, Queries, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{ActivateTaskRequest, ErrorCode, NextTask, ProposalQuery, TaskList};
+use pessimist_protocol::wire::{
+    ActivateTaskRequest, ErrorCode, NextTask, ProposalQuery, TaskList, TaskQuery, TaskSummary,
+};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, TaskLedger};
 
 /// The only route whose body may exceed axum's default limit.
 pub const TASKS_PATH: &str = "/v1/tasks";
@@ -24,13 +28,15 @@ pub fn create_routes() -> Routes {
         .layer(DefaultBodyLimit::max(TaskBundle::MAX_BYTES))
         .routes(routes!(get_task, discard_task))
         .routes(routes!(download_task))
+        .routes(routes!(remove_task))
         .routes(routes!(activate_task))
         .routes(routes!(get_next_task))
 }
 
 /// Propose a task
 ///
-/// It replaces the proposal with the same name, and the agents check it. The answering node first loads its reference log and check.
+/// It replaces the proposal with the same name, and that task's agents check it. A name that no task has creates a further
+/// task, whose first revision is active at once. With `task`, the first task can get another name. The answering node first loads its reference log and check.
 #[utoipa::path(
     post, path = "/v1/tasks", tag = "operator", params(ProposalQuery),
     request_body(content = Vec<u8>, content_type = "application/x-tar", description = "task.toml and the reference files, up to 256 MiB"),
@@ -40,6 +46,7 @@ async fn propose_task(
     State(coordinator): CoordinatorState,
     operator: OperatorCaller,
     Query(ProposalQuery { approval }): Query<ProposalQuery>,
+    Query(TaskQuery { task }): Query<TaskQuery>,
     archive: Bytes,
 ) -> Result<Json<TaskRevision>> {
     coordinator.require_own_version()?;
@@ -51,13 +58,79 @@ async fn propose_task(
         TaskBundle::from_archive(&archive).map(|bundle| (bundle, is_approved)).map_err(Error::from_invalid_input)
     })
     .await?;
+    let name = bundle.get_task().name.clone();
+    let (coordinator, is_new) = match task {
+        Some(_) => (coordinator, false),
+        None => select_proposed_task(&coordinator, &name).await?,
+    };
     if !is_approved && bundle.get_task().reference.command.is_some() {
         require_active_command(&coordinator, &bundle).await?;
     }
-    let revision = coordinator.store_task(bundle).await?;
-    let command = Command::Task(TaskCommand::Propose { bundle: revision.bundle });
-    coordinator.with_operator(&operator).propose_command(command).await?;
+    let (revision, bytes) = coordinator.validate_task(bundle).await?;
+    if is_new {
+        // Its answer must not be taken for that of the proposal.
+        let creator = OperatorCaller { name: operator.name.clone(), request_id: None, ..operator };
+        let command = Command::Task(TaskCommand::Create { name });
+        coordinator.select_task(TaskId::FIRST).with_operator(&creator).propose_command(command).await?;
+    }
+    let (bundle, is_further) = (revision.bundle, coordinator.task != TaskId::FIRST);
+    coordinator.commit_task(&revision, bytes).await?;
+    let command = match coordinator.read_ledger(|ledger| ledger.get_task_activation())? {
+        None if is_further && revision.name == coordinator.read_ledger(|ledger| ledger.get_task_name())? => {
+            TaskCommand::Activate { bundle }
+        }
+        _ => TaskCommand::Propose { bundle },
+    };
+    coordinator.with_operator(&operator).propose_command(Command::Task(command)).await?;
     Ok(Json(revision))
+}
+
+/// Returns the task that a proposal with `name` belongs to, and whether that task must be created.
+async fn select_proposed_task(first: &Arc<Coordinator>, name: &str) -> Result<(Arc<Coordinator>, bool)> {
+    let has_first = first.find_active_task().await?.is_some()
+        || !first.read_ledger(|ledger| ledger.list_proposed_bundles())?.is_empty();
+    Ok(match first.read_ledger(|ledger| ledger.find_task(name))? {
+        Some(TaskId::FIRST) => (first.clone(), false),
+        None if !has_first => (first.clone(), false),
+        // A repeated creation restores a name that a recovery has lost.
+        Some(task) => {
+            (first.select_task(task), first.select_task(task).read_ledger(|ledger| ledger.get_task_name())? != name)
+        }
+        None => (first.select_task(TaskId::from_name(name)), true),
+    })
+}
+
+/// Lists the first task, and then the further ones by name.
+pub(super) fn list_task_summaries(ledger: &TaskLedger) -> StoreResult<Vec<TaskSummary>> {
+    let mut summaries = Vec::new();
+    for task in ledger.list_task_ids()? {
+        let view = ledger.select_task(task);
+        let state = view.get_state()?;
+        summaries.push(TaskSummary {
+            name: view.get_task_name()?,
+            roster_size: state.roster_size,
+            run: view.list_runs(None, 1)?.pop(),
+            latest_version: state.latest_version,
+            release: view.get_release()?,
+            release_held: state.release_held,
+            start_time: view.get_schedule()?.map(|schedule| format!("{} {}", schedule.start_time, schedule.time_zone)),
+        });
+    }
+    summaries[1..].sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(summaries)
+}
+
+/// Remove a further task
+///
+/// It is refused for a task that has had a run or an enrolled site.
+#[utoipa::path(delete, path = "/v1/task-names/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
+async fn remove_task(
+    State(coordinator): CoordinatorState,
+    operator: OperatorCaller,
+    Path(name): Path<String>,
+) -> Result<StatusCode> {
+    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Remove { name })).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// An operator's key alone must not run new code on the replicas.

@@ -91,7 +91,7 @@ async fn get_transfer(
     Query(query): Query<TransferQuery>,
 ) -> Result<Json<TransferStatus>> {
     caller.require_own_site(&site)?;
-    let key = BlobKey::for_upload(round, query.hash);
+    let key = BlobKey::for_upload(coordinator.task, round, query.hash);
     let received_bytes = coordinator.partial_uploads.get_resume_offset(&site, key).await;
     Ok(Json(TransferStatus { received_bytes, upload: coordinator.get_upload(&site, round).await? }))
 }

@@ -8,7 +8,6 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use pessimist_consensus::LedgerView;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Evidence, EvidenceQueries, MergedUpload, Queries, SiteId, StoreResult, Version, is_stale};
 use pessimist_nn::TensorMap;
@@ -21,7 +20,7 @@ use super::access::{OperatorCaller, ReadCaller, find_authorized_site};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, wait_for_change};
+use crate::state::{Coordinator, TaskLedger, wait_for_change};
 
 /// A page up to this size, such as an agent needs in a run, does not wait behind audits.
 const SMALL_PAGE_SIZE: u64 = 64;
@@ -57,7 +56,7 @@ async fn read_version_page<T: Serialize + 'static>(
     coordinator: Arc<Coordinator>,
     caller: ReadCaller,
     page: PageQuery,
-    convert_versions: fn(&LedgerView, Vec<Version>) -> StoreResult<T>,
+    convert_versions: fn(&TaskLedger, Vec<Version>) -> StoreResult<T>,
 ) -> Result<impl IntoResponse> {
     let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
     let create_reply = move |coordinator: &Arc<Coordinator>| {
@@ -76,7 +75,7 @@ async fn read_upload_list(
     coordinator: &Arc<Coordinator>,
     caller: &ReadCaller,
     version: u64,
-    get_bytes: fn(&LedgerView, u64) -> StoreResult<Option<Vec<u8>>>,
+    get_bytes: fn(&TaskLedger, u64) -> StoreResult<Option<Vec<u8>>>,
 ) -> Result<Bytes> {
     let is_site = matches!(caller, ReadCaller::Site(_));
     run_queued_read(coordinator, caller, move |coordinator| {

@@ -106,19 +106,23 @@ async fn copy_blobs(
     ledger: &impl ReadStore,
     mut copy_blob: impl AsyncFnMut(Hash) -> anyhow::Result<bool>,
 ) -> anyhow::Result<BackupSummary> {
-    let state = ledger.get_state()?;
+    let (state, tasks) = (ledger.get_state()?, ledger.list_task_ids()?);
     // A running cluster deletes the merge state after the next round. Without it, the merge starts afresh.
-    if let Some(hash) = state.merge_state {
+    for hash in ledger.list_merge_states()? {
         copy_blob(hash).await?;
     }
     let mut summary = BackupSummary { epoch: state.epoch, latest_version: state.latest_version, ..Default::default() };
     for blob in ledger.list_blobs(BlobKind::Model, None, usize::MAX)? {
         if !copy_blob(blob.hash).await? {
             summary.missing_models.push(blob.hash);
-        } else if ledger.get_task_revision(blob.hash)?.is_none() {
-            // The same table holds the tasks' archives.
-            summary.model_count += 1;
+            continue;
         }
+        // The same table holds the tasks' archives.
+        let mut is_archive = false;
+        for &task in &tasks {
+            is_archive |= ledger.select_task(task).get_task_revision(blob.hash)?.is_some();
+        }
+        summary.model_count += usize::from(!is_archive);
     }
     for blob in ledger.list_blobs(BlobKind::History, None, usize::MAX)? {
         match copy_blob(blob.hash).await? {
@@ -140,9 +144,11 @@ fn list_lost_models(
     if missing_models.is_empty() || state.restore.is_some() || state.epoch == 0 {
         return Ok(Vec::new());
     }
-    for Version { manifest, .. } in ledger.list_versions(0, usize::MAX)? {
-        if manifest.epoch == state.epoch {
-            absent_hashes.remove(&manifest.model_hash);
+    for task in ledger.list_task_ids()? {
+        for Version { manifest, .. } in ledger.select_task(task).list_versions(0, usize::MAX)? {
+            if manifest.epoch == state.epoch {
+                absent_hashes.remove(&manifest.model_hash);
+            }
         }
     }
     Ok(missing_models.iter().copied().filter(|hash| absent_hashes.contains(hash)).collect())

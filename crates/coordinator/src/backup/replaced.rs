@@ -132,6 +132,13 @@ impl Coordinator {
     /// Supplies each model that the ledger lacks and a replaced state has.
     pub async fn offer_replaced_models(&self) -> Result<()> {
         self.wait_for_read_barrier().await?;
+        for task in self.list_tasks()? {
+            task.offer_task_models().await?;
+        }
+        Ok(())
+    }
+
+    async fn offer_task_models(&self) -> Result<()> {
         let paths = self.list_replaced_states()?;
         for version in self.read_ledger(|ledger| ledger.list_versions(0, usize::MAX))? {
             let (version, hash) = (version.manifest.version, version.manifest.model_hash);

@@ -16,29 +16,71 @@ mod sweep;
 mod tests;
 mod writer;
 
-use std::io;
+use std::num::ParseIntError;
+use std::str::FromStr;
+use std::{fmt, io};
 
 pub use buffers::{BufferPool, LoadedBlob};
 pub use disk::DiskFault;
 pub use partial::PartialUploads;
-use pessimist_ledger::Hash;
+use pessimist_ledger::{Hash, TaskId};
 pub use segments::{MAX_SEGMENT_UPLOAD_BYTES, SegmentUploads, encode_header};
 use serde::{Deserialize, Serialize};
 pub use store::BlobStore;
 pub use sweep::RoundUsage;
 pub use writer::{BlobWriter, StagedBlob};
 
+/// Names a round among those of all tasks. Its text is the name of the directory with its uploads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct RoundKey {
+    pub task: TaskId,
+    pub number: u64,
+}
+
+impl fmt::Display for RoundKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.task {
+            TaskId::FIRST => write!(formatter, "{}", self.number),
+            task => write!(formatter, "{}-{task}", self.number),
+        }
+    }
+}
+
+impl FromStr for RoundKey {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let (number, task) = text.split_once('-').unwrap_or((text, "0"));
+        Ok(Self { task: TaskId(u64::from_str_radix(task, 16)?), number: number.parse()? })
+    }
+}
+
+impl From<RoundKey> for String {
+    fn from(round: RoundKey) -> Self {
+        round.to_string()
+    }
+}
+
+impl TryFrom<String> for RoundKey {
+    type Error = ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, ParseIntError> {
+        text.parse()
+    }
+}
+
 /// Names a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlobKey {
     pub hash: Hash,
     /// The round of an upload. It is `None` for the model or the merge state of a version.
-    pub round: Option<u64>,
+    pub round: Option<RoundKey>,
 }
 
 impl BlobKey {
-    pub fn for_upload(round: u64, hash: Hash) -> Self {
-        Self { hash, round: Some(round) }
+    pub fn for_upload(task: TaskId, number: u64, hash: Hash) -> Self {
+        Self { hash, round: Some(RoundKey { task, number }) }
     }
 
     pub fn for_version(hash: Hash) -> Self {

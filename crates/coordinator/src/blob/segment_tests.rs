@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::segments::WRITER_COUNT;
 use super::*;
 
-const ROUND: u64 = 7;
+const ROUND: RoundKey = RoundKey { task: TaskId::FIRST, number: 7 };
 const UPLOAD_BYTES: usize = 100;
 
 struct Fixture {
@@ -23,7 +23,7 @@ struct Fixture {
 
 fn create_upload(index: u8) -> (BlobKey, Bytes) {
     let bytes = Bytes::from(vec![index; UPLOAD_BYTES]);
-    (BlobKey::for_upload(ROUND, Hash::digest_bytes(&bytes)), bytes)
+    (BlobKey::for_upload(ROUND.task, ROUND.number, Hash::digest_bytes(&bytes)), bytes)
 }
 
 impl Fixture {
@@ -74,7 +74,7 @@ impl Fixture {
 async fn queued_uploads_share_one_file_for_each_round_and_survive_a_restart() {
     let mut fixture = Fixture::new();
     let (key, bytes) = create_upload(9);
-    let next_key = BlobKey { round: Some(ROUND + 1), ..key };
+    let next_key = BlobKey { round: Some(RoundKey { number: ROUND.number + 1, ..ROUND }), ..key };
     let results = fixture.write_batch((0..5).map(create_upload).chain([(next_key, bytes)])).await;
     assert!(results.iter().all(Result::is_ok));
     assert_eq!(["uploads/7", "uploads/8", "staging"].map(|directory| fixture.list_files(directory).len()), [1, 1, 0]);

@@ -21,7 +21,7 @@ use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::{BlobError, BlobKey, BlobStore};
+use super::{BlobError, BlobKey, BlobStore, RoundKey};
 
 /// A larger upload has its own file, whose fsync costs little beside its bytes.
 pub const MAX_SEGMENT_UPLOAD_BYTES: u64 = 256 << 10;
@@ -56,7 +56,7 @@ struct RoundIndex {
 
 pub(super) struct Segments {
     /// Has only segments whose contents are durable.
-    rounds: Mutex<HashMap<u64, RoundIndex>>,
+    rounds: Mutex<HashMap<RoundKey, RoundIndex>>,
     queue: Mutex<Vec<QueuedWrite>>,
     pub writer_slots: Arc<Semaphore>,
 }
@@ -69,7 +69,7 @@ impl Default for Segments {
 
 impl Segments {
     /// `entries` are the hashes and sizes of the segment's header.
-    fn add_segment(&self, round: u64, path: PathBuf, entries: &[(Hash, u64)]) {
+    fn add_segment(&self, round: RoundKey, path: PathBuf, entries: &[(Hash, u64)]) {
         let (path, mut offset) = (Arc::<Path>::from(path), NUMBER_BYTES + ENTRY_BYTES * entries.len() as u64);
         let mut rounds = self.rounds.lock();
         let index = rounds.entry(round).or_default();
@@ -81,7 +81,7 @@ impl Segments {
     }
 
     /// Indexes the segments in `directory`. The uploads of an unreadable one count as missing, and are repaired.
-    pub fn load_directory(&self, round: u64, directory: &Path) {
+    pub fn load_directory(&self, round: RoundKey, directory: &Path) {
         let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
         for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == EXTENSION)) {
             match read_header(&path) {
@@ -109,7 +109,7 @@ impl Segments {
         if remaining_count == Some(0) { super::sweep::remove_if_present(&location.path) } else { Ok(()) }
     }
 
-    pub fn remove_round(&self, round: u64) {
+    pub fn remove_round(&self, round: RoundKey) {
         self.rounds.lock().remove(&round);
     }
 }

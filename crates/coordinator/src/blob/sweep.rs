@@ -12,7 +12,7 @@ use std::{fs, io};
 
 use pessimist_ledger::Hash;
 
-use super::{BlobKey, BlobStore};
+use super::{BlobKey, BlobStore, RoundKey};
 
 /// The uploads of one round on this node.
 #[derive(Clone, Copy, Debug)]
@@ -23,28 +23,28 @@ pub struct RoundUsage {
 }
 
 impl BlobStore {
-    /// Returns the rounds that have a directory of uploads, newest first.
-    pub fn list_upload_rounds(&self) -> io::Result<Vec<u64>> {
-        let mut rounds: Vec<u64> = parse_file_names(&self.0.uploads_directory)?;
+    /// Returns the rounds that have a directory of uploads, by task and then newest first.
+    pub fn list_upload_rounds(&self) -> io::Result<Vec<RoundKey>> {
+        let mut rounds: Vec<RoundKey> = parse_file_names(&self.0.uploads_directory)?;
         rounds.sort_unstable_by(|left, right| right.cmp(left));
         Ok(rounds)
     }
 
-    pub fn measure_round_usage(&self, round: u64) -> io::Result<RoundUsage> {
+    pub fn measure_round_usage(&self, round: RoundKey) -> io::Result<RoundUsage> {
         let directory = self.0.uploads_directory.join(round.to_string());
         let sizes = fs::read_dir(&directory)?.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
         let age = fs::metadata(&directory)?.modified()?.elapsed().unwrap_or_default();
         Ok(RoundUsage { size_bytes: sizes.sum(), age })
     }
 
-    pub fn remove_round(&self, round: u64) -> io::Result<()> {
+    pub fn remove_round(&self, round: RoundKey) -> io::Result<()> {
         self.0.segments.remove_round(round);
         fs::remove_dir_all(self.0.uploads_directory.join(round.to_string()))
     }
 
     /// Deletes an upload, if this node has it. A segment is deleted with the last of its uploads.
-    pub fn remove_upload(&self, round: u64, hash: Hash) -> io::Result<()> {
-        let (key, segments) = (BlobKey::for_upload(round, hash), &self.0.segments);
+    pub fn remove_upload(&self, round: RoundKey, hash: Hash) -> io::Result<()> {
+        let (key, segments) = (BlobKey { hash, round: Some(round) }, &self.0.segments);
         segments.list_locations(key).iter().try_for_each(|location| segments.remove_location(key, location))?;
         remove_if_present(&self.get_path(key))
     }

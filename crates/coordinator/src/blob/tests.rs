@@ -10,6 +10,8 @@ use tempfile::TempDir;
 
 use super::*;
 
+const ROUND: RoundKey = RoundKey { task: TaskId::FIRST, number: 7 };
+
 struct Fixture {
     directory: TempDir,
     store: BlobStore,
@@ -30,7 +32,7 @@ impl Fixture {
             partial_uploads: PartialUploads::default(),
             pool: BufferPool::new(1 << 20),
             site: "a".parse().unwrap(),
-            key: BlobKey::for_upload(7, Hash::digest_bytes(&content)),
+            key: BlobKey::for_upload(ROUND.task, ROUND.number, Hash::digest_bytes(&content)),
             content,
         }
     }
@@ -63,9 +65,9 @@ async fn blob_is_visible_only_after_persist_and_survives_reopening() {
 
     let reopened = BlobStore::open_directory(fixture.directory.path(), 0).unwrap();
     assert_eq!(reopened.read_blob(fixture.key, &fixture.pool).await.unwrap().bytes, fixture.content);
-    assert_eq!(reopened.list_upload_rounds().unwrap(), [7]);
-    assert_eq!(reopened.measure_round_usage(7).unwrap().size_bytes, 700_001);
-    reopened.remove_round(7).unwrap();
+    assert_eq!(reopened.list_upload_rounds().unwrap(), [ROUND]);
+    assert_eq!(reopened.measure_round_usage(ROUND).unwrap().size_bytes, 700_001);
+    reopened.remove_round(ROUND).unwrap();
     assert!(!reopened.contains_file(fixture.key));
 }
 

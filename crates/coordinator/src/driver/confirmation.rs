@@ -88,7 +88,7 @@ impl Driver {
             }
             Err(error) => return Err(error),
         };
-        let request = HealthCheckRequest { run, model_hash: Some(parent.model_hash) };
+        let request = HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(parent.model_hash) };
         self.try_leadership_transfer(request, Some(parent.score), &cause).await?;
         Ok(Some(cause))
     }
@@ -107,7 +107,7 @@ impl Driver {
     async fn count_votes(&self, run: u64, model_hash: Hash, score: f64) -> Result<Option<Dissent>> {
         let (voters, request) = (
             self.coordinator.consensus.get_status().get_voters(),
-            HealthCheckRequest { run, model_hash: Some(model_hash) },
+            HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(model_hash) },
         );
         let others = voters.iter().filter(|voter| voter.peer.name != self.coordinator.config.name);
         let mut replies: FuturesUnordered<_> = others
@@ -147,7 +147,7 @@ impl Driver {
     async fn yield_to_majority(&self, run: u64, model_hash: Hash, dissent: Option<Dissent>) -> Result<Objection> {
         let Some(Dissent { cause, majority_score }) = dissent else { return Ok(None) };
         if majority_score.is_some() {
-            let request = HealthCheckRequest { run, model_hash: Some(model_hash) };
+            let request = HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(model_hash) };
             self.try_leadership_transfer(request, majority_score, &cause).await?;
         }
         Ok(Some(cause))

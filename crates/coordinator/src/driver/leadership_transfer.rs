@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::Member;
-use pessimist_ledger::{Hash, Queries};
+use pessimist_ledger::{Hash, Queries, TaskId};
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Asks a replica to load a run's reference files and to score a model.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HealthCheckRequest {
+    pub task: TaskId,
     pub run: u64,
     /// Without it, the run's untrained model is scored.
     pub model_hash: Option<Hash>,

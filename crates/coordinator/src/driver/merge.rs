@@ -63,8 +63,12 @@ impl Driver {
         let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
         let (mut decision, blobs) = (decision?, blobs?);
         if let Some(cause) = decision.get_check_error().filter(|_| !check.is_fleet()) {
-            self.try_leadership_transfer(HealthCheckRequest { run, model_hash: Some(blobs[0].hash) }, None, cause)
-                .await?;
+            self.try_leadership_transfer(
+                HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(blobs[0].hash) },
+                None,
+                cause,
+            )
+            .await?;
         }
         if let Some(score) = decision.get_score().filter(|_| check.is_command())
             && let Some(cause) = self.confirm_candidate_score(&check, run, &parent, blobs[0].hash, score).await?

@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use pessimist_ledger::{
     Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, RefusalReason, RejectionReason,
-    Response, Round, RoundStatus,
+    Response, Round, RoundStatus, TaskId, TaskQueries,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
+use tracing::{Instrument, Span};
 
 pub use self::leadership_transfer::HealthCheckRequest;
 use crate::cache::RecentCache;
@@ -44,13 +45,18 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
     let mut status = coordinator.consensus.watch_status();
     loop {
         let Ok(term) = status.wait_for(|status| status.is_leader()).await.map(|status| status.term) else { return };
-        tracing::info!(term, "this node is the leader");
+        let is_first = coordinator.task == TaskId::FIRST;
+        if is_first {
+            tracing::info!(term, "this node is the leader");
+        }
         coordinator.failed_store_count.store(0, Ordering::Relaxed);
         let driver = Driver { coordinator: coordinator.clone(), collector: RecentCache::new(1) };
+        let name = coordinator.read_ledger(|ledger| ledger.get_task_name()).unwrap_or_default();
+        let span = if is_first { Span::none() } else { tracing::info_span!("task", name) };
         tokio::select! {
-            () = driver.execute_actions() => {}
+            () = driver.execute_actions().instrument(span) => {}
             () = driver.score_arrivals() => {}
-            () = coordinator.import_task_when_ready().then(|()| std::future::pending()) => {}
+            () = coordinator.import_task_when_ready().then(|()| std::future::pending()), if is_first => {}
             _ = status.wait_for(|status| !status.is_leader() || status.term != term) => {}
         }
         *coordinator.driver_phase.lock() = None;
@@ -96,14 +102,17 @@ impl Driver {
     }
 
     async fn execute_next_action(&self, planner: &mut Planner) -> Result<()> {
-        self.upgrade_ledger().await?;
+        match self.coordinator.task {
+            TaskId::FIRST => self.upgrade_ledger().await?,
+            _ => self.coordinator.require_own_version()?,
+        }
         let active_run = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_run;
         let result = self.plan_and_execute(planner, active_run).await;
         match (result, active_run) {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
                 if error.get_code() == ErrorCode::InvalidRequest {
-                    let request = HealthCheckRequest { run, model_hash: None };
+                    let request = HealthCheckRequest { task: self.coordinator.task, run, model_hash: None };
                     self.try_leadership_transfer(request, None, &error.to_string()).await?;
                 }
                 self.commit_command(self.fail_run(run, error)).await

@@ -67,7 +67,8 @@ impl Coordinator {
             return Some(cause);
         }
         // Pings are small, so they can pass a link that loses every large packet.
-        let failure_count = self.failed_store_count.load(Ordering::Relaxed);
+        let tasks = self.list_tasks().unwrap_or_default();
+        let failure_count = tasks.iter().map(|task| task.failed_store_count.load(Ordering::Relaxed)).max().unwrap_or(0);
         if failure_count > MAX_FAILED_STORE_COUNT {
             return Some(format!("it has failed {failure_count} times to copy a model to a majority of the replicas"));
         }

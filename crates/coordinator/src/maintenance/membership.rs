@@ -115,7 +115,10 @@ async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> R
     synchronize_voters(coordinator, nodes, FileSet::Versions).await?;
     synchronize_voters(coordinator, nodes, FileSet::History).await?;
     coordinator.wait_for_read_barrier().await?;
-    coordinator.repair_uploads(coordinator.read_ledger(|ledger| ledger.list_pending_uploads())?, nodes).await
+    for task in coordinator.list_tasks()? {
+        task.repair_uploads(task.read_ledger(|ledger| ledger.list_pending_uploads())?, nodes).await?;
+    }
+    Ok(())
 }
 
 /// Waits until a majority of the future voters has all `files`. If this node is one of them, it must be part of that

@@ -12,6 +12,13 @@ impl Coordinator {
     /// Returns the command that ends the recovery.
     pub async fn prepare_recovery_finish(&self, force: bool) -> Result<Command> {
         self.collect_replaced_states(force).await?;
+        for task in self.list_tasks()? {
+            task.confirm_needed_models().await?;
+        }
+        Ok(Command::Recovery(RecoveryCommand::Finish { force, now_ms: get_now_ms() }))
+    }
+
+    async fn confirm_needed_models(&self) -> Result<()> {
         let state = self.read_ledger(|ledger| ledger.get_state())?;
         if state.restore.is_some() {
             // Without the latest model, the recovery skips numbers.
@@ -27,7 +34,7 @@ impl Coordinator {
                 }
             }
         }
-        Ok(Command::Recovery(RecoveryCommand::Finish { force, now_ms: get_now_ms() }))
+        Ok(())
     }
 
     /// Makes every replica offer its replaced states. A silent one is an error, since only it may have a decision.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, count_required_copies};
+use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, TaskQueries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 
@@ -37,7 +37,7 @@ impl Coordinator {
         let hashes = run_blocking(move || {
             coordinator.read_ledger(|ledger| {
                 let models = ledger.list_blobs(BlobKind::Model, None, usize::MAX)?.into_iter().map(|blob| blob.hash);
-                Ok(ledger.get_state()?.merge_state.into_iter().chain(models).collect::<Vec<_>>())
+                Ok(ledger.list_merge_states()?.into_iter().chain(models).collect::<Vec<_>>())
             })
         });
         let missing = self.repair_blobs(hashes.await?.into_iter().map(BlobKey::for_version).collect()).await?;
@@ -70,7 +70,7 @@ impl Coordinator {
             let mut keys = Vec::new();
             for receipt in ledger.list_pending_uploads()? {
                 if ledger.get_blob(receipt.hash)?.is_some_and(|blob| blob.holders.contains(&node_id)) {
-                    keys.push(BlobKey::for_upload(receipt.round, receipt.hash));
+                    keys.push(BlobKey::for_upload(self.task, receipt.round, receipt.hash));
                 }
             }
             Ok(keys)
@@ -85,7 +85,7 @@ impl Coordinator {
     }
 
     async fn repair_upload(&self, receipt: Receipt, nodes: &[Node]) -> Result<()> {
-        let key = BlobKey::for_upload(receipt.round, receipt.hash);
+        let key = BlobKey::for_upload(self.task, receipt.round, receipt.hash);
         let Some(blob) = self.read_ledger(|ledger| ledger.get_blob(key.hash))? else { return Ok(()) };
         let required_count = count_required_copies(nodes);
         let peers = self.select_holder_candidates(nodes, key.hash, &blob.holders, required_count);
@@ -124,7 +124,10 @@ pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
         };
         let scrub_blobs = async {
             coordinator.wait_for_read_barrier().await?;
-            let mut missing = coordinator.repair_blobs(coordinator.list_held_uploads()?).await?;
+            let mut missing = Vec::new();
+            for task in coordinator.list_tasks()? {
+                missing.extend(task.repair_blobs(task.list_held_uploads()?).await?);
+            }
             if !coordinator.is_worker() {
                 missing.extend(coordinator.scrub_version_blobs().await?);
             }

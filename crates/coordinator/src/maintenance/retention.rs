@@ -9,20 +9,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{HISTORY_MAGIC, Queries, UploadStatus};
+use pessimist_ledger::{HISTORY_MAGIC, Queries, StoreResult, TaskQueries, UploadStatus};
 use pessimist_protocol::runtime::run_blocking;
 
 use crate::StorageConfig;
-use crate::blob::{BlobKey, RoundUsage};
+use crate::blob::{BlobKey, RoundKey, RoundUsage};
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
+use crate::state::{Coordinator, TaskLedger};
 
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const VERSION_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 const PARTIAL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
 /// The usage of settled rounds, which no longer changes, and when it was measured.
-type UsageCache = HashMap<u64, (RoundUsage, Instant)>;
+type UsageCache = HashMap<RoundKey, (RoundUsage, Instant)>;
 
 pub async fn sweep_uploads(coordinator: Arc<Coordinator>) {
     let mut cache = UsageCache::new();
@@ -39,20 +39,23 @@ pub async fn sweep_uploads(coordinator: Arc<Coordinator>) {
 /// Returns the usage of the settled rounds that remain.
 fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Result<UsageCache> {
     coordinator.partial_uploads.remove_idle_uploads(PARTIAL_UPLOAD_TIMEOUT);
-    let last_round = coordinator.read_ledger(|ledger| ledger.get_state())?.last_round;
     let mut rounds = Vec::new();
     for round in coordinator.blobs.list_upload_rounds()? {
+        let task = coordinator.select_task(round.task);
         let measure_usage = || skip_failure(round, coordinator.blobs.measure_round_usage(round));
-        if !cache.contains_key(&round) && coordinator.read_ledger(|ledger| ledger.is_round_settled(round))? {
+        if !cache.contains_key(&round) && task.read_ledger(|ledger| ledger.is_round_settled(round.number))? {
             let Some(usage) = measure_usage() else { continue };
             cache.insert(round, (usage, Instant::now()));
         }
         if let Some((usage, measured_at)) = cache.get(&round) {
             rounds.push((round, RoundUsage { age: usage.age + measured_at.elapsed(), ..*usage }));
-        } else if round < last_round {
+        } else if round.number < task.read_ledger(|ledger| ledger.get_state())?.last_round {
             rounds.extend(measure_usage().map(|usage| (round, usage)));
         }
     }
+    // The tasks share the limits, and each one's newest round comes first.
+    let mut task_counts = HashMap::new();
+    rounds.sort_by_cached_key(|(round, _)| *task_counts.entry(round.task).and_modify(|count| *count += 1).or_insert(0));
     let kept_count = count_kept_rounds(&rounds, &coordinator.config.storage, coordinator.blobs.measure_free_bytes()?);
     for &(round, _) in &rounds[kept_count..] {
         if cache.remove(&round).is_some() {
@@ -60,7 +63,8 @@ fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Re
             continue;
         }
         // While candidates are refused, no round settles, because late uploads do not go stale.
-        for upload in coordinator.read_ledger(|ledger| ledger.list_round_uploads(round, None, usize::MAX))? {
+        let task = coordinator.select_task(round.task);
+        for upload in task.read_ledger(|ledger| ledger.list_round_uploads(round.number, None, usize::MAX))? {
             if upload.status != UploadStatus::Pending {
                 skip_failure(round, coordinator.blobs.remove_upload(round, upload.receipt.hash));
             }
@@ -70,19 +74,19 @@ fn remove_expired_rounds(coordinator: &Coordinator, mut cache: UsageCache) -> Re
 }
 
 /// One unreadable or undeletable directory must not let the other rounds fill the disk.
-fn skip_failure<T>(round: u64, result: std::io::Result<T>) -> Option<T> {
-    result.inspect_err(|error| tracing::debug!(round, %error, "cannot sweep the uploads of a round")).ok()
+fn skip_failure<T>(round: RoundKey, result: std::io::Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::debug!(%round, %error, "cannot sweep the uploads of a round")).ok()
 }
 
 /// Returns how many of the closed `rounds`, which are sorted newest first, fit the limits.
-fn count_kept_rounds(rounds: &[(u64, RoundUsage)], limits: &StorageConfig, free_bytes: u64) -> usize {
+fn count_kept_rounds<K>(rounds: &[(K, RoundUsage)], limits: &StorageConfig, free_bytes: u64) -> usize {
     // Resolved uploads are only a convenience, so they get at most a quarter of the space that new ones could use.
     let used_bytes: u64 = rounds.iter().map(|(_, usage)| usage.size_bytes).sum();
     let usable_bytes = (free_bytes + used_bytes).saturating_sub(limits.reserved_bytes);
     let max_bytes = limits.upload_retention_bytes.min(usable_bytes / 4);
     let max_age = Duration::from_secs(u64::from(limits.upload_retention_hours) * 3600);
     let mut kept_bytes = 0;
-    let is_kept = |(_, usage): &&(u64, RoundUsage)| {
+    let is_kept = |(_, usage): &&(K, RoundUsage)| {
         kept_bytes += usage.size_bytes;
         kept_bytes <= max_bytes && usage.age < max_age
     };
@@ -99,7 +103,7 @@ pub async fn sweep_version_blobs(coordinator: Arc<Coordinator>) {
 }
 
 /// A copy that was counted before the marking belongs to a round that had opened by then, or to the preparation of a
-/// run that had started. Once a later round has opened, no such entry can be committed any more.
+/// run that had started. Once each task has opened a later round or ended that run, no such entry can be committed.
 async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> {
     let marker = coordinator.clone();
     let hashes = run_blocking(move || {
@@ -114,10 +118,21 @@ async fn remove_unreferenced_blobs(coordinator: Arc<Coordinator>) -> Result<()> 
     })
     .await?;
     coordinator.wait_for_read_barrier().await?;
-    let marked_round = coordinator.read_ledger(|ledger| ledger.get_state())?.last_round;
-    coordinator
-        .wait_for_ledger(|ledger| Ok(ledger.get_state()?.active_round.is_some_and(|round| round > marked_round)))
-        .await;
+    let list_states = |ledger: &TaskLedger| -> StoreResult<HashMap<_, _>> {
+        ledger.list_task_ids()?.into_iter().map(|task| Ok((task, ledger.select_task(task).get_state()?))).collect()
+    };
+    let marked_states = coordinator.read_ledger(list_states)?;
+    let have_tasks_advanced = |ledger: &TaskLedger| {
+        let (mut has_later_round, mut has_marked_work) = (false, false);
+        for (task, state) in list_states(ledger)? {
+            let marked = marked_states.get(&task).cloned().unwrap_or_default();
+            has_later_round |= state.active_round.is_some_and(|round| round > marked.last_round);
+            has_marked_work |= state.active_run.is_some()
+                && (state.active_run, state.last_round) == (marked.active_run, marked.last_round);
+        }
+        Ok(has_later_round && !has_marked_work)
+    };
+    coordinator.wait_for_ledger(have_tasks_advanced).await;
     run_blocking(move || {
         for hash in hashes {
             if coordinator.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {

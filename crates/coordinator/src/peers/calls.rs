@@ -277,8 +277,10 @@ mod tests {
         );
         let peer = Peers::new(&credentials.unwrap()).unwrap().get_peer("a", &addresses[0]);
         for timeout_seconds in [1.0, 3600.0, 1e19] {
-            let request =
-                peer.build_health_check(&HealthCheckRequest { run: 1, model_hash: None }, Some(timeout_seconds));
+            let request = peer.build_health_check(
+                &HealthCheckRequest { task: Default::default(), run: 1, model_hash: None },
+                Some(timeout_seconds),
+            );
             assert!(request.build().unwrap().timeout().unwrap().as_secs_f64() > timeout_seconds, "{timeout_seconds}");
         }
     }

@@ -9,7 +9,8 @@ mod progress;
 mod shards;
 
 use std::collections::HashMap;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 pub use calls::{BlobCopy, CopyQuery, CopyReply, PingQuery, PingReply};
@@ -18,7 +19,7 @@ pub use health::{Health, collect_successes};
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
 use pessimist_consensus::Member;
-use pessimist_ledger::Node;
+use pessimist_ledger::{Node, TaskId};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
@@ -49,8 +50,9 @@ pub struct Peer {
     pub health: Arc<Health>,
     pub last_ping: Mutex<Option<AnsweredPing>>,
     /// Limits the score requests that this node, as the leader, has open at the peer.
-    pub scoring_slots: Semaphore,
-    scoring_slots_sized: Once,
+    scoring_slots: Mutex<HashMap<(TaskId, usize), Arc<Semaphore>>>,
+    /// 0 until it is known.
+    scoring_thread_count: AtomicUsize,
     /// Limits the concurrent copies of uploads. Dozens of connections on a slow link starve each other and the pings.
     copy_permits: Semaphore,
     /// The progress of all copies to the peer.
@@ -74,9 +76,15 @@ impl PartialEq for Peer {
 }
 
 impl Peer {
-    /// Adds a scoring slot for each of the peer's threads, the first time that their number is known.
     pub fn set_scoring_thread_count(&self, thread_count: usize) {
-        self.scoring_slots_sized.call_once(|| self.scoring_slots.add_permits(thread_count * PERMITS_PER_SCORING_SLOT));
+        self.scoring_thread_count.store(thread_count, Ordering::Relaxed);
+    }
+
+    /// Each task has a slot for each of the peer's threads, and the spare ones.
+    pub fn get_scoring_slots(&self, task: TaskId) -> Arc<Semaphore> {
+        let slot_count = self.scoring_thread_count.load(Ordering::Relaxed) + SPARE_SCORING_SLOT_COUNT;
+        let create_slots = || Arc::new(Semaphore::new(slot_count * PERMITS_PER_SCORING_SLOT));
+        self.scoring_slots.lock().entry((task, slot_count)).or_insert_with(create_slots).clone()
     }
 }
 
@@ -102,8 +110,8 @@ impl Peers {
             http: self.http.clone(),
             health: Arc::default(),
             last_ping: Mutex::default(),
-            scoring_slots: Semaphore::new(SPARE_SCORING_SLOT_COUNT * PERMITS_PER_SCORING_SLOT),
-            scoring_slots_sized: Once::new(),
+            scoring_slots: Mutex::default(),
+            scoring_thread_count: AtomicUsize::new(0),
             copy_permits: Semaphore::new(calls::COPY_PERMIT_COUNT),
             copy_progress: Progress::default(),
         };

@@ -71,6 +71,7 @@ impl ScoreCollector {
             merge_state_hash = None;
         }
         let key = EvaluationKey {
+            task: coordinator.task,
             run: round.run,
             round: round.round,
             roster_size: round.roster_size,
@@ -89,8 +90,10 @@ impl ScoreCollector {
     /// Starts scoring `receipt`, unless that has begun.
     pub fn request_scores(&self, receipt: &Receipt) -> Shared<BoxFuture<'static, Outcome>> {
         let spawn_task = || {
-            let request =
-                ScoreRequest { site: receipt.site.clone(), upload: BlobKey::for_upload(receipt.round, receipt.hash) };
+            let request = ScoreRequest {
+                site: receipt.site.clone(),
+                upload: BlobKey::for_upload(self.collection.key.task, receipt.round, receipt.hash),
+            };
             let task = tokio::spawn(obtain_scores(self.collection.clone(), request));
             let reject_panic = |error: tokio::task::JoinError| {
                 Err(Rejection { reason: RejectionReason::Malformed, detail: Some(error.to_string()) })
@@ -180,8 +183,9 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
     let is_holder = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
     // The choice is made when a slot is free, not on arrival, so faster nodes take more and all finish together.
     let candidates = ranked_peers.iter().enumerate().filter(|(_, peer)| is_holder(peer) && peer.health.is_reachable());
-    let acquire_slot =
-        candidates.map(|(index, peer)| peer.scoring_slots.acquire_many(permit_count).map(move |slot| (index, slot)));
+    let acquire_slot = candidates.map(|(index, peer)| {
+        peer.get_scoring_slots(coordinator.task).acquire_many_owned(permit_count).map(move |slot| (index, slot))
+    });
     let slot = acquire_slot.collect::<FuturesUnordered<_>>().next().await;
     let mut peers = ranked_peers.clone();
     if let Some((index, _)) = slot {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
 use pessimist_learn::{EvaluationStates, GlobalModel, LEARNER_VERSION, MergeState};
-use pessimist_ledger::{Hash, Rejection, SiteId};
+use pessimist_ledger::{Hash, Rejection, SiteId, TaskId};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::score_upload;
@@ -37,6 +37,7 @@ const RESULT_BUDGET_BYTES: usize = 40 << 20;
 /// Everything that determines a round's evaluation states.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EvaluationKey {
+    pub task: TaskId,
     pub run: u64,
     pub round: u64,
     pub roster_size: u32,
@@ -64,11 +65,17 @@ pub type ScoreOutcome = Result<Bytes, Rejection>;
 /// The outcome, or why the answering node has none.
 pub type ScoreReply = Result<ScoreOutcome, String>;
 
-pub struct Scorer {
+/// The threads and the memory that all tasks share.
+pub struct ScoringPool {
     threads: rayon::ThreadPool,
+    buffers: BufferPool,
+}
+
+/// Each task has its own queue, so a small task's upload waits for at most one job of a large task on each thread.
+pub struct Scorer {
+    pool: Arc<ScoringPool>,
     /// One for each thread. Requests queue here, where they hold no memory and can be cancelled.
     slots: Arc<Semaphore>,
-    buffers: BufferPool,
     current_round: RecentCache<EvaluationKey, Arc<RoundScores>>,
 }
 
@@ -84,6 +91,12 @@ fn get_software_version() -> String {
 }
 
 impl Scorer {
+    pub fn new(pool: Arc<ScoringPool>) -> Self {
+        Self { slots: Arc::new(Semaphore::new(pool.get_thread_count())), pool, current_round: RecentCache::new(1) }
+    }
+}
+
+impl ScoringPool {
     pub fn new(thread_count: Option<NonZeroUsize>) -> anyhow::Result<Self> {
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count.map_or(0, NonZeroUsize::get))
@@ -91,12 +104,7 @@ impl Scorer {
             // On Linux this affects only the calling thread. It fails if the process is already nicer, which is fine.
             .start_handler(|_| _ = rustix::process::setpriority_process(None, SCORING_NICE_VALUE))
             .build()?;
-        Ok(Self {
-            slots: Arc::new(Semaphore::new(threads.current_num_threads())),
-            threads,
-            buffers: BufferPool::new(SCORING_BUDGET_BYTES),
-            current_round: RecentCache::new(1),
-        })
+        Ok(Self { threads, buffers: BufferPool::new(SCORING_BUDGET_BYTES) })
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -161,7 +169,7 @@ impl Coordinator {
             return Ok(outcome);
         }
         let slot = self.scorer.slots.clone().acquire_owned().await;
-        let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.buffers).await {
+        let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.pool.buffers).await {
             Ok(blob) => (blob.bytes.clone(), Some(blob)),
             Err(error) => (self.fetch_blob(key, error).await?, None),
         };
@@ -178,7 +186,7 @@ impl Coordinator {
     ) -> Option<ScoreOutcome> {
         let (round, site, (sender, receiver)) = (round.clone(), request.site.clone(), oneshot::channel());
         let duration_histogram = self.metrics.scoring_seconds.clone();
-        self.scorer.threads.spawn(move || {
+        self.scorer.pool.threads.spawn(move || {
             let Some(upload) = (!sender.is_closed()).then(load_upload).flatten() else { return };
             let start = Instant::now();
             let result = score_upload(&upload.0, &site, &round.evaluation_states, &round.context.task);

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pessimist_site::audit::{audit_cluster, audit_site};
+use pessimist_protocol::Client;
+use pessimist_protocol::wire::TaskSummary;
+use pessimist_site::audit::{AuditReport, audit_cluster, audit_site};
 use pessimist_site::{SiteConfig, create_client};
 
 use super::Session;
@@ -20,13 +22,33 @@ pub struct Arguments {
     session: Session,
 }
 
+/// Covers every task, unless `client` has selected one.
+async fn audit_tasks(client: &Client, first_version: u64) -> anyhow::Result<AuditReport> {
+    let mut report = audit_cluster(client, first_version).await?;
+    if client.get_selected_task().is_some() {
+        return Ok(report);
+    }
+    for TaskSummary { name, .. } in client.get_status().await?.tasks.into_iter().skip(1) {
+        let further = audit_cluster(&client.select_task(Some(&name)), first_version).await?;
+        let add_name = |text: String| format!("task {name}: {text}");
+        report.version_count += further.version_count;
+        report.upload_count += further.upload_count;
+        report.warnings.extend(further.warnings.into_iter().map(add_name));
+        report.violations.extend(further.violations.into_iter().map(add_name));
+        report.unaudited_replicas.extend(further.unaudited_replicas);
+    }
+    report.unaudited_replicas.sort();
+    report.unaudited_replicas.dedup();
+    Ok(report)
+}
+
 pub async fn run_audit(Arguments { config, from, session }: Arguments) -> anyhow::Result<()> {
     let report = match config {
         Some(path) => {
             let config = SiteConfig::load_file(&path)?;
             audit_site(&create_client(&config)?, &config.data_directory, from).await?
         }
-        None => audit_cluster(&session.connection.create_client().await?, from).await?,
+        None => audit_tasks(&session.create_client().await?, from).await?,
     };
     session.output.print_result(&report, || {
         let warnings = report.warnings.iter().map(|warning| format!("warning: {warning}\n"));

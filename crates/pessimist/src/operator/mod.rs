@@ -49,7 +49,7 @@ pub enum Command {
     Keys(Group<keys::Command>),
     /// Invite, list, tag, suspend, resume and revoke sites
     Sites(Group<sites::Command>),
-    /// Propose, check and activate the task
+    /// List, propose, check and activate tasks
     Tasks(Group<tasks::Command>),
     /// Start, cancel and inspect runs
     Runs(Group<runs::Command>),
@@ -81,6 +81,9 @@ pub struct Group<C: clap::Subcommand> {
 pub struct Session {
     #[command(flatten)]
     connection: Connection,
+    /// The task's name. `runs start` and `schedule set` also take a file that replaces its task.toml [default: the first task]
+    #[arg(long, global = true, value_name = "NAME")]
+    task: Option<String>,
     #[command(flatten)]
     output: Output,
 }
@@ -139,8 +142,12 @@ async fn renew_certificate(client: &Client) {
 }
 
 impl Session {
+    async fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(self.connection.create_client().await?.select_task(self.task.as_deref()))
+    }
+
     fn run_with_client(self, run: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        run_to_completion(async { run(&self.connection.create_client().await?, self.output).await })
+        run_to_completion(async { run(&self.create_client().await?, self.output).await })
     }
 }
 

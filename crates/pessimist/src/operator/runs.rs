@@ -9,9 +9,11 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score};
+use pessimist_task::Task;
 use serde_json::json;
 
 use super::changes::{fetch_changes_since, format_change};
+use super::tasks::select_revision;
 use super::values::parse_duration;
 use crate::DEFAULT_ROUND_COUNT;
 use crate::output::{Output, format_option, format_reason, format_table, format_time, format_variant};
@@ -78,9 +80,9 @@ pub struct ParameterArguments {
     /// The number of rounds, refused ones included
     #[arg(long, default_value_t = DEFAULT_ROUND_COUNT)]
     rounds: u32,
-    /// The name of a proposed task, or a file that replaces the active task's task.toml [default: the active task]
-    #[arg(long, value_name = "NAME")]
-    task: Option<String>,
+    /// Use the task's proposed revision instead of the active one
+    #[arg(long)]
+    proposed: bool,
     /// Learner settings as a JSON object; see docs/method.md
     #[arg(long, value_name = "JSON")]
     settings: Option<String>,
@@ -96,7 +98,8 @@ pub struct ParameterArguments {
 }
 
 impl ParameterArguments {
-    fn load_parameters(self) -> anyhow::Result<RunParameters> {
+    /// Also returns the client for the run's task. A file in `--task` selects the task of its name, or else the first.
+    async fn load_parameters(self, client: &Client) -> anyhow::Result<(Client, RunParameters)> {
         let read_file = |path: &Path| {
             pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
         };
@@ -108,15 +111,24 @@ impl ParameterArguments {
         ] {
             *field = value.map_or(*field, |duration| duration.as_millis() as u64);
         }
-        let task_file = self.task.as_deref().map(Path::new).filter(|path| path.exists() && !path.is_dir());
+        let task_file = client.get_selected_task().map(Path::new).filter(|path| path.exists() && !path.is_dir());
         let task_text = task_file.map(read_file).transpose()?;
-        Ok(RunParameters {
-            task: self.task.filter(|_| task_text.is_none()),
-            task_text,
-            learner_settings: self.settings,
-            round_count: self.rounds,
-            timing,
-        })
+        let client = match &task_text {
+            Some(text) => {
+                let (client, name) = (client.select_task(None), Task::parse_toml(text).ok().map(|task| task.name));
+                let tasks = client.get_status().await?.tasks;
+                client.select_task(name.as_deref().filter(|name| tasks.iter().any(|task| task.name == *name)))
+            }
+            None => client.clone(),
+        };
+        let task = match self.proposed || client.get_selected_task().is_some() {
+            true => select_revision(&client, self.proposed).await?.1,
+            false => None,
+        };
+        Ok((
+            client,
+            RunParameters { task, task_text, learner_settings: self.settings, round_count: self.rounds, timing },
+        ))
     }
 }
 
@@ -124,7 +136,8 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     match command {
         Command::Start { parameters, finish_within, wait } => {
             let finish_by_ms = finish_within.map(|duration| get_now_ms() + duration.as_millis() as u64);
-            let run = client.start_run(parameters.load_parameters()?, finish_by_ms).await?;
+            let (ref client, parameters) = parameters.load_parameters(client).await?;
+            let run = client.start_run(parameters, finish_by_ms).await?;
             if wait { wait_for_run(client, run.run, output).await } else { print_run(client, run, output).await }
         }
         Command::Cancel { run } => {
@@ -155,7 +168,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
 pub async fn run_schedule_command(command: ScheduleCommand, client: &Client, output: Output) -> anyhow::Result<()> {
     let schedule = match command {
         ScheduleCommand::Set { start_time, time_zone, finish_by, parameters } => {
-            let parameters = parameters.load_parameters()?;
+            let (client, parameters) = parameters.load_parameters(client).await?;
             let request = ScheduleRequest { start_time, finish_by_time: finish_by, time_zone, parameters };
             Some(client.set_schedule(&request).await?)
         }

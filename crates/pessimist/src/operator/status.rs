@@ -17,6 +17,7 @@ use super::releases::describe_release;
 use super::runs::{describe_schedule, format_runs};
 use super::sites::Rollout;
 use super::staging::{assess_candidate, format_assessment};
+use super::tasks::format_tasks;
 use super::webhook::describe_webhook;
 use crate::output::{Output, format_table};
 
@@ -115,6 +116,10 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
 fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
     let status = &report.status;
     let mut text = status.run.clone().map_or("No run has started yet.\n".into(), |run| format_runs(&[run]));
+    if status.tasks.len() > 1 {
+        let (table, name) = (format_tasks(&status.tasks), &status.task_name);
+        text = format!("{table}\nTask {name:?} follows; `pessimist status --task NAME` shows another.\n{text}");
+    }
     if let Some(round) = status.round.as_ref().filter(|round| round.closed_at_ms.is_none()) {
         let (reported, roster, quorum) = (round.reported_count, round.roster_size, round.quorum_size);
         writeln!(text, "Round {}: {reported} of {roster} sites have reported; the quorum is {quorum}.", round.round)?;

@@ -6,18 +6,20 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use pessimist_check::TaskBundle;
-use pessimist_ledger::TaskRevision;
+use pessimist_ledger::{Run, TaskRevision};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::Authority;
-use pessimist_protocol::wire::TaskList;
+use pessimist_protocol::wire::{TaskList, TaskSummary};
 use serde_json::json;
 
 use self::readiness::{TaskReport, wait_for_checks};
-use crate::output::Output;
+use crate::output::{Output, format_option, format_table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Store a task with its reference files in the ledger, and have the agents check it
+    /// List the tasks with their sites, last runs and releases
+    List,
+    /// Store a task with its reference files in the ledger, and have its agents check it; a new name adds a task
     Propose {
         /// The task file, or the directory with task.toml
         path: PathBuf,
@@ -25,9 +27,9 @@ pub enum Command {
         #[arg(long, value_name = "DIRECTORY")]
         authority: Option<PathBuf>,
     },
-    /// Show the active and the proposed tasks, the sites that are ready for each, and what the others lack
+    /// Show a task's active and proposed revision, the sites that are ready for each, and what the others lack
     Show,
-    /// Make a task the default of runs and of the schedule
+    /// Make a proposal the default of its task's runs and schedule
     Activate {
         /// [default: the only proposed task, or else the active one]
         name: Option<String>,
@@ -37,17 +39,28 @@ pub enum Command {
     },
     /// Remove a proposal
     Discard { name: String },
+    /// Remove a further task that has had no run and no enrolled site
+    Remove { name: String },
     /// Write a task's files into a new directory
     Export {
         directory: PathBuf,
-        /// A proposed task [default: the active one]
-        #[arg(long, value_name = "NAME")]
-        task: Option<String>,
+        /// Write the proposed revision instead of the active one
+        #[arg(long)]
+        proposed: bool,
     },
 }
 
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
+    let mut client = client.clone();
     match command {
+        Command::List => return print_tasks(&client, output).await,
+        Command::Remove { name } => {
+            let client = client.select_task(None);
+            let has_task = client.get_status().await?.tasks.iter().any(|task| task.name == name);
+            ensure!(has_task, "no task is named {name:?}; `pessimist tasks list` lists the tasks");
+            client.remove_task(&name).await?;
+            return print_tasks(&client, output).await;
+        }
         Command::Propose { path, authority } => {
             let bundle = TaskBundle::from_path(&path)?;
             let default_directory =
@@ -56,29 +69,38 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
                 Some(directory) => Some(Authority::load_directory(&directory)?),
                 None => default_directory.and_then(|directory| Authority::load_directory(&directory).ok()),
             };
-            client.propose_task(bundle.to_archive(), authority.as_ref()).await?;
+            let revision = client.propose_task(bundle.to_archive(), authority.as_ref()).await?;
+            client = client.select_task(Some(&revision.name));
         }
         Command::Show => {}
         Command::Activate { name, force } => {
+            let task_name = match name.as_deref().or(client.get_selected_task()) {
+                Some(name) => Some(name.to_owned()),
+                None => find_task_with_proposal(&client).await?,
+            };
+            client = client.select_task(task_name.as_deref());
             let tasks = client.list_tasks().await?;
             let active = tasks.active.clone();
             let revision = select_task(tasks, name.as_deref())?;
             // Without an active task no run could start anyway.
             if !force && active.is_some_and(|active| active != revision) {
-                wait_for_checks(client, &revision).await?.require_quorum()?;
+                wait_for_checks(&client, &revision).await?.require_quorum()?;
             }
             client.activate_task(revision.bundle).await?;
+            client = client.select_task(Some(&revision.name));
         }
         Command::Discard { name } => {
+            client = client.select_task(Some(&name));
+            // The first task loses a name with its proposal.
+            let task_name = client.get_status().await?.task_name;
             let proposal = client.list_tasks().await?.proposed.into_iter().find(|task| task.name == name);
             client
                 .discard_task(proposal.with_context(|| format!("no task named {name:?} is proposed"))?.bundle)
                 .await?;
+            client = client.select_task(Some(&task_name));
         }
-        Command::Export { directory, task } => {
-            let mut tasks = client.list_tasks().await?;
-            tasks.proposed.retain(|_| task.is_some());
-            let revision = select_task(tasks, task.as_deref())?;
+        Command::Export { directory, proposed } => {
+            let revision = select_revision(&client, proposed).await?.0;
             let bundle = TaskBundle::from_archive(&client.download_task(revision.bundle).await?.into())?;
             ensure!(
                 !directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()),
@@ -102,12 +124,58 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     })
 }
 
+async fn print_tasks(client: &Client, output: Output) -> anyhow::Result<()> {
+    let tasks = client.get_status().await?.tasks;
+    output.print_result(&tasks, || format_tasks(&tasks))
+}
+
+pub fn format_tasks(tasks: &[TaskSummary]) -> String {
+    let rows = tasks.iter().map(|task| {
+        let hold = if task.release_held { " (held)" } else { "" };
+        [
+            task.name.clone(),
+            task.roster_size.to_string(),
+            format_option(task.start_time.as_ref()),
+            format_option(task.release.map(|release| release.version)) + hold,
+            format_option(task.run.as_ref().map(Run::describe_outcome)),
+        ]
+    });
+    format_table(["task", "active sites", "schedule", "released version", "last run"], rows)
+}
+
+async fn find_task_with_proposal(client: &Client) -> anyhow::Result<Option<String>> {
+    let mut names = Vec::new();
+    for TaskSummary { name, .. } in client.get_status().await?.tasks {
+        if !client.select_task(Some(&name)).list_tasks().await?.proposed.is_empty() {
+            names.push(name);
+        }
+    }
+    ensure!(names.len() < 2, "{} tasks have a proposal; name one", names.len());
+    Ok(names.pop())
+}
+
+/// Returns the active revision of the client's task, or else the proposal and its name. A name that only a proposal has
+/// selects that one without `is_proposed`.
+pub async fn select_revision(client: &Client, is_proposed: bool) -> anyhow::Result<(TaskRevision, Option<String>)> {
+    let (mut tasks, name) = (client.list_tasks().await?, client.get_selected_task());
+    match tasks.active.take().filter(|active| !is_proposed && name.is_none_or(|name| name == active.name)) {
+        Some(active) => Ok((active, None)),
+        None => {
+            ensure!(
+                !is_proposed || !tasks.proposed.is_empty(),
+                "the task has no proposal; run `pessimist tasks propose`"
+            );
+            select_task(tasks, name).map(|proposal| (proposal.clone(), Some(proposal.name)))
+        }
+    }
+}
+
 /// A proposal takes precedence over the active revision with the same name.
 fn select_task(TaskList { active, proposed, .. }: TaskList, name: Option<&str>) -> anyhow::Result<TaskRevision> {
     ensure!(name.is_some() || proposed.len() < 2, "{} tasks are proposed; name one", proposed.len());
     let revision = proposed.into_iter().chain(active).find(|task| name.is_none_or(|name| task.name == name));
     revision.with_context(|| match name {
-        Some(name) => format!("no task is named {name:?}; `pessimist tasks show` lists the tasks"),
+        Some(name) => format!("no task is named {name:?}; `pessimist tasks list` lists the tasks"),
         None => "the cluster has no task; run `pessimist tasks propose`".into(),
     })
 }

@@ -63,7 +63,11 @@ impl Activity {
 
 impl Client {
     pub(super) fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
-        self.http.lock().expect("lock is not poisoned").request(method, format!("https://{address}{path}"))
+        self.http
+            .lock()
+            .expect("lock is not poisoned")
+            .request(method, format!("https://{address}{path}"))
+            .query(&self.task)
     }
 
     /// Passes each chunk of a successful response to `receive_chunk`.

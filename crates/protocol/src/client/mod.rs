@@ -18,7 +18,7 @@ use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 use crate::pki::{Credentials, PkiError};
-use crate::wire::{ApiError, ErrorCode};
+use crate::wire::{ApiError, ErrorCode, TaskQuery};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// To each node: one for a site's poll and one for its transfers.
@@ -99,6 +99,7 @@ pub struct Client {
     pinned_address: Option<String>,
     /// See `begin_change`.
     revision: Option<String>,
+    task: TaskQuery,
 }
 
 impl Client {
@@ -120,6 +121,7 @@ impl Client {
             shard_addresses: Arc::default(),
             pinned_address: None,
             revision: None,
+            task: TaskQuery::default(),
         })
     }
 
@@ -131,6 +133,15 @@ impl Client {
 
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
+    }
+
+    /// Returns a client whose calls apply to the task `name`, or without one to the default.
+    pub fn select_task(&self, name: Option<&str>) -> Self {
+        Self { task: TaskQuery { task: name.map(str::to_owned) }, ..self.clone() }
+    }
+
+    pub fn get_selected_task(&self) -> Option<&str> {
+        self.task.task.as_deref()
     }
 
     /// Returns a client that asks only the node at `address`, and does not retry.

@@ -1,6 +1,7 @@
 //! The calls for the tasks in the ledger.
 
 use bytes::Bytes;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use pessimist_ledger::{Hash, TaskRevision};
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
@@ -43,6 +44,11 @@ impl Client {
 
     pub async fn discard_task(&self, bundle: Hash) -> Result<(), ClientError> {
         self.begin_change().await?.send_command(Method::DELETE, &format!("/v1/tasks/{bundle}"), &()).await
+    }
+
+    pub async fn remove_task(&self, name: &str) -> Result<(), ClientError> {
+        let path = format!("/v1/task-names/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
+        self.begin_change().await?.send_command(Method::DELETE, &path, &()).await
     }
 
     pub async fn activate_task(&self, bundle: Hash) -> Result<(), ClientError> {

@@ -12,6 +12,14 @@ use super::{NodeReport, SiteHealth, WebhookStatus};
 /// Carries `ClusterStatus::revision` in an operator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";
 
+/// The query that selects the task of an operator's call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TaskQuery {
+    /// The task's name. The default is the task of the site in the path, or else the first task. A site always gets its own.
+    pub task: Option<String>,
+}
+
 /// The query of `POST /v1/tasks`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -51,9 +59,29 @@ pub struct StatusQuery {
     pub wait_ms: u64,
 }
 
-/// A linearizable summary of the ledger.
+/// One task in the overview of all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskSummary {
+    pub name: String,
+    pub roster_size: u32,
+    /// The last run, active or not.
+    pub run: Option<Run>,
+    pub latest_version: Option<u64>,
+    pub release: Option<Release>,
+    pub release_held: bool,
+    /// The schedule's local time and zone.
+    pub start_time: Option<String>,
+}
+
+/// A linearizable summary of the cluster and of one task.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
+    /// The task that the other fields describe.
+    #[serde(default)]
+    pub task_name: String,
+    /// The first task, and then the further ones by name.
+    #[serde(default)]
+    pub tasks: Vec<TaskSummary>,
     pub applied_index: u64,
     /// The leader's name.
     pub leader: Option<String>,
