@@ -81,3 +81,15 @@ def test_recovery_keeps_the_staging_and_gives_no_candidate_to_a_restored_tag(fle
     for name, number in (("north", 2), ("west", 1)):
         wait_for_release(fleet, name, number)
     assert not show_policy(fleet, "south")["has_policy"]
+
+
+def test_rollback_of_the_first_candidate_returns_the_pilot_to_its_own_controller(deployment):
+    deployment.start_cluster(names="a")
+    deployment.add_site("north")
+    deployment.run_command("sites", "tag", "north", "--add", "pilot")
+    deployment.run_command("releases", "configure", "--first", "pilot")
+    deployment.complete_run(2)
+    wait_for_release(deployment, "north", 1)
+    result = deployment.run_command("releases", "rollback")
+    assert (result["release"], result["candidate"], result["held"]) == (None, None, True)
+    wait_for_own_controller(deployment, "north")

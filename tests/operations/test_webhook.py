@@ -2,6 +2,8 @@
 
 import http.server
 import json
+import ssl
+import subprocess
 import threading
 
 import pytest
@@ -18,6 +20,11 @@ class Receiver(http.server.ThreadingHTTPServer):
         # None closes the connection without an answer.
         self.status: int | None = 204
         self.notifications = {}
+        self.tls_context: ssl.SSLContext | None = None
+
+    def get_request(self):
+        connection, address = super().get_request()
+        return self.tls_context.wrap_socket(connection, server_side=True) if self.tls_context else connection, address
 
     def wait_for_event(self, event):
         def find_notification():
@@ -101,3 +108,21 @@ def test_stale_archive_and_its_return_are_reported(deployment, receiver):
     receiver.wait_for_event("archive_stale")
     moved_directory.rename(directory)
     receiver.wait_for_event("archive_current")
+
+
+def test_https_receiver_needs_a_certificate_that_the_node_trusts(deployment, receiver):
+    for arguments in (
+        "-subj /CN=authority -keyout ca.key -out ca.pem",
+        "-subj /CN=receiver -keyout receiver.key -out receiver.pem -CA ca.pem -CAkey ca.key "
+        "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+    ):
+        command = f"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 {arguments}"
+        subprocess.run(command.split(), cwd=deployment.root, check=True, capture_output=True)
+    receiver.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    receiver.tls_context.load_cert_chain(deployment.root / "receiver.pem", deployment.root / "receiver.key")
+    deployment.start_cluster(names="a")
+    deployment.run_command("webhook", "set", receiver.url.replace("http:", "https:"))
+    wait_for_failure(deployment, "UnknownIssuer")
+    deployment.environment["SSL_CERT_FILE"] = str(deployment.root / "ca.pem")
+    deployment.restart_node("a")
+    receiver.wait_for_event("webhook_set")

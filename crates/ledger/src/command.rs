@@ -292,7 +292,10 @@ impl Command {
         match *self {
             Self::ReleaseVersion { release, .. }
             | Self::RollBackRelease { release, .. }
-            | Self::WithdrawRelease { release, .. } => Some(release),
+            | Self::WithdrawRelease { release, .. }
+            | Self::Staging(StagingCommand::Promote { release, .. } | StagingCommand::Reject { release, .. }) => {
+                Some(release)
+            }
             _ => None,
         }
     }

@@ -292,8 +292,8 @@ pub trait Queries: ReadStore {
 
     /// Lists the withdrawals and trained versions with a model that [`trace_rollback_targets`] finds. It reads all releases and runs.
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
-        let (mut releases, candidate) = (self.list_releases(None, usize::MAX)?, self.get_candidate()?);
-        releases.retain(|release| !release.is_staged || Some(*release) == candidate);
+        let mut releases = self.list_releases(None, usize::MAX)?;
+        releases.retain(|release| !release.is_staged);
         let (runs, changes) = (self.list_runs(None, usize::MAX)?, self.list_changes(None, usize::MAX)?);
         let (mut targets, lost_reversals) = (Vec::new(), self.list_lost_reversals()?);
         for release in trace_rollback_targets(&releases, count_version_1_releases(&releases, &runs, &changes)) {

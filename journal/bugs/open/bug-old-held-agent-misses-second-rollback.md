@@ -17,5 +17,8 @@ after its upgrade, while `status` showed it as current. That took only plain use
 
 Offering the missed rollback first was rejected on paper: the heartbeat does not tell when the agent has stored it.
 
+So was a withdrawal under the missed number, followed by the rollback. An agent that missed nothing would ignore it, and one that did would remove its policy. But the first sends
+the same heartbeat as one that has not applied the withdrawal yet, so only a guessed delay could separate the two offers, and it would delay every such rollback.
+
 **Tests.** `held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged`. The expected failure is
 `held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback`.

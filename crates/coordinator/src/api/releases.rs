@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Queries, Release};
+use pessimist_ledger::{Command, Queries, Release, StagingCommand};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, HoldRequest, MAX_PAGE_SIZE, NextReleaseRequest, PageQuery, ReleaseRequest};
 use utoipa_axum::routes;
@@ -64,13 +64,18 @@ async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()>
 
 /// Undo the last release or withdrawal, and hold releases
 ///
-/// A second rollback goes further back. Untrained versions and lost models are skipped.
+/// A candidate's pilots return to what the other sites have. A second rollback goes further back. Untrained versions and lost models are skipped.
 #[utoipa::path(post, path = "/v1/releases/rollback", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn roll_back_release(
     State(coordinator): CoordinatorState,
     operator: OperatorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
+    let previous = coordinator.read_ledger(|ledger| ledger.list_releases(Some(release), 1))?.pop();
+    if previous.is_some_and(|previous| previous.is_staged) {
+        let command = StagingCommand::Reject { release, cause: None, now_ms: coordinator.get_reversal_time_ms()? };
+        return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), Command::Staging(command))));
+    }
     let (last_release, existing, targets) = coordinator.read_ledger(|ledger| {
         let existing = ledger.list_releases(release.checked_add(1), 1)?.pop();
         Ok((ledger.get_state()?.last_release, existing, ledger.list_rollback_targets(MAX_PAGE_SIZE)?))

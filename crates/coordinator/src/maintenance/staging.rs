@@ -55,5 +55,5 @@ fn plan_decision(coordinator: &Coordinator) -> Result<Option<StagingCommand>> {
         return Ok(Some(StagingCommand::PromoteOnEvidence { release, revocation_count, now_ms }));
     }
     let Some(cause) = assessment.alarm else { return Ok(None) };
-    Ok(Some(StagingCommand::Reject { release, cause, now_ms: coordinator.get_reversal_time_ms()? }))
+    Ok(Some(StagingCommand::Reject { release, cause: Some(cause), now_ms: coordinator.get_reversal_time_ms()? }))
 }

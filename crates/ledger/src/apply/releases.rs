@@ -144,7 +144,11 @@ impl Ledger<'_> {
     }
 
     /// Returns the result of an earlier attempt of an operator's command, or checks that `number` can be released now.
-    fn find_repeated_release(&self, number: u64, is_same: impl Fn(&Release) -> bool) -> Outcome<Option<Release>> {
+    pub(super) fn find_repeated_release(
+        &self,
+        number: u64,
+        is_same: impl Fn(&Release) -> bool,
+    ) -> Outcome<Option<Release>> {
         if let Some(existing) = RELEASES.get_record(self.store, &number)?.filter(is_same) {
             return Ok(Some(existing));
         }

@@ -73,14 +73,19 @@ impl Ledger<'_> {
         Ok(sites.iter().try_for_each(|site| SITES.put_record(self.store, &site.id, site))?)
     }
 
-    /// Returns the candidate that the release `number` can end.
+    /// Returns the candidate that the release `number` ends, or has ended.
     fn load_candidate(&self, number: u64) -> Outcome<Release> {
-        require!(number == self.state.last_release + 1, Outdated, "release {number} is not the next release");
-        Ok(self.store.get_candidate()?.ok_or_else(|| CommandError::Outdated("the pilots have no candidate".into()))?)
+        let previous = self.store.list_releases(Some(number), 1)?.pop().filter(|release| release.is_staged);
+        Ok(previous.ok_or_else(|| CommandError::Outdated("the pilots have no candidate".into()))?)
     }
 
     fn promote_candidate(&mut self, number: u64, now_ms: u64) -> Outcome<Response> {
         let candidate = self.load_candidate(number)?;
+        if let Some(existing) =
+            self.find_repeated_release(number, |release| !release.is_staged && !release.is_reversal())?
+        {
+            return Ok(Response::Release(existing));
+        }
         self.check_releasable(candidate.version)?;
         self.append_release(Release { release: number, released_at_ms: now_ms, is_staged: false, ..candidate })
             .map(Response::Release)
@@ -88,6 +93,9 @@ impl Ledger<'_> {
 
     fn reject_candidate(&mut self, number: u64, now_ms: u64) -> Outcome<Release> {
         self.load_candidate(number)?;
+        if let Some(existing) = self.find_repeated_release(number, Release::is_reversal)? {
+            return Ok(existing);
+        }
         let Some(target) = self.store.get_fleet_decision()? else { return self.withdraw_release(number, now_ms) };
         let is_undone = self.store.list_lost_reversals()?.iter().any(|lost| lost.undoes_earlier_release(&target));
         if target.is_withdrawal || is_undone || self.store.is_withheld(&target)? || !self.has_model(target.version)? {

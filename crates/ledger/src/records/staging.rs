@@ -48,7 +48,8 @@ pub enum StagingCommand {
     /// Returns the pilots to what the other sites have, and holds releases. Returns `Release`.
     Reject {
         release: u64,
-        cause: String,
+        /// Absent in an operator's rollback.
+        cause: Option<String>,
         now_ms: u64,
     },
 }
@@ -84,10 +85,10 @@ impl StagingCommand {
                     format!("changed the tags of {}{suffix}:{}", names.join(", "), String::from_iter(tags)),
                 )
             }
-            (Self::Reject { release, cause, .. }, Response::Release(_)) => (
-                ChangeKind::RollBackRelease,
-                format!("rolled back release {} at the pilots, since {cause}", release - 1),
-            ),
+            (Self::Reject { release, cause, .. }, _) => {
+                let suffix = cause.as_ref().map(|cause| format!(", since {cause}")).unwrap_or_default();
+                (ChangeKind::RollBackRelease, format!("rolled back release {} at the pilots{suffix}", release - 1))
+            }
             (_, Response::Release(Release { version, .. })) => {
                 (ChangeKind::PromoteRelease, format!("promoted version {version} to all sites"))
             }

@@ -27,11 +27,7 @@ fn create_promotion(ledger: &Harness) -> Command {
 }
 
 fn create_rejection(ledger: &Harness) -> Command {
-    Command::Staging(StagingCommand::Reject {
-        release: ledger.get_state().last_release + 1,
-        cause: "of a loss".into(),
-        now_ms: 0,
-    })
+    Command::Staging(StagingCommand::Reject { release: ledger.get_state().last_release + 1, cause: None, now_ms: 0 })
 }
 
 #[test]
@@ -60,7 +56,8 @@ fn rejection_restores_what_the_fleet_has_and_no_rollback_returns_to_a_candidate(
         ledger.apply_valid(Command::SetReleaseHold { held: false });
         ledger.run_night(&[score]);
         assert_eq!(ledger.get_last_run().release_outcome, Some(ReleaseOutcome::Staged));
-        ledger.apply_valid(if is_promoted { create_promotion(&ledger) } else { create_rejection(&ledger) });
+        let command = if is_promoted { create_promotion(&ledger) } else { create_rejection(&ledger) };
+        assert_eq!(ledger.apply_valid(command.clone()), ledger.apply_valid(command));
         assert_eq!((ledger.get_released_version(), ledger.get_state().release_held), (expected, !is_promoted));
     }
     let targets = ledger.store.list_rollback_targets(10).unwrap();
