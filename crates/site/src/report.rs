@@ -75,7 +75,8 @@ impl Report {
             source_problem: self.source_problem.clone(),
             problem: problems.into_iter().chain(policy_problems).find_map(Clone::clone),
             release: installed.map(|record| record.release.release),
-            adoption: latest.map(|_| adoption),
+            // `released/` is written before `latest/`.
+            adoption: latest.or(installed).map(|_| adoption),
             task_checks: (self.task_problems.iter())
                 .map(|(&bundle, problem)| TaskCheck { bundle, problem: problem.clone() })
                 .collect(),
