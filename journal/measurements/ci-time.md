@@ -56,3 +56,6 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | "run 1 ended completed after 36 rounds" | The run ended between a backup and the loss of all disks. The sites return the run, but no round's record | The checker counts the rounds that it saw after the backup, and the manual lists that loss. A second reader showed that this credited the next run's lost round to a short run, so the run's own counts now bound it |
 | A revoked key had five open connections instead of four | Inferred: a new connection was answered before the oldest was aborted | It is served only afterwards |
 | A fuzzed page extended a recovery's chain | Inferred: the mutation only changed the encoding of a valid signature. A probe found such bytes: the format byte, trailing bytes, and four DER tags of the certificate. The failing mutation was not recorded | Such a page is sent without its last record, and the chain is checked after every page |
+| A health message was not in the reply | The test searched the raw JSON, which escapes a quoted path | It decodes the reply |
+| A heartbeat had a release, but no adoption | `released/` is written before `latest/` | An installed policy always has one |
+| `resume_memory_snapshots`: no publication within 30 s, at a load of 300 | **Not established.** The leader logged its merge, and the reference command never reached its first write | An unmet expectation now saves each replica's phase and thread states |

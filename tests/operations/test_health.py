@@ -1,5 +1,6 @@
 """`status`, `nodes list`, readiness and the metrics name the same cause."""
 
+import json
 import os
 import re
 
@@ -21,7 +22,9 @@ def check_problem(cluster, name, kind, is_ready):
     for command in (["status"], ["nodes", "list"]):
         assert re.search(f"^{name} .*{re.escape(message[:12])}", cluster.run_process(*command).stdout, re.MULTILINE)
     status, body = cluster.call_node(name, "/v1/ready")
-    assert (status, message in body) == ((204, False) if is_ready else (503, True))
+    assert (status, bool(body) and message in json.loads(body)["message"]) == (
+        (204, False) if is_ready else (503, True)
+    )
     metrics = cluster.call_node(name, "/metrics")[1]
     assert f'node_problem{{kind="{kind}"}} 1' in metrics and f"node_ready {int(is_ready)}." in metrics
     return message

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -57,7 +58,15 @@ class Injector:
         except (TimeoutError, RuntimeError) as error:
             message = f"{self.fault_name}: expected {description} within {timeout_seconds} s, but got {error!r}"
             self.workload.recorder.record_event("unmet", promise=promise, message=message)
+            await self._save_diagnostics()
             raise UnmetExpectation(message) from error
+
+    async def _save_diagnostics(self) -> None:
+        """Writes each replica's health and the state of its threads beside its log, since a stall logs nothing."""
+        for replica in self.replicas:
+            reply = await self.workload.operator.call_node(replica.name, "GET", "/v1/health")
+            lines = [json.dumps(reply.body), *replica.list_thread_states()]
+            (self.deployment.directory / f"{replica.name}.stall.txt").write_text("\n".join(lines))
 
     async def find_leader(self) -> Replica:
         async with self.expect_completion("liveness", "a leader"):

@@ -81,6 +81,16 @@ class Process:
             self.kill_process()
             self.is_supervised = True
 
+    def list_thread_states(self) -> list[str]:
+        """Returns the kernel's status line and wait channel of each thread, and of those of the child processes."""
+        lines, pid = [], str(self.child and self.child.pid)
+        for process in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                parent = Path("/proc", process, "stat").read_text().rpartition(")")[2].split()[1]
+                for thread in Path("/proc", process, "task").iterdir() if pid in (process, parent) else ():
+                    lines.append(f"{(thread / 'wchan').read_text()} {(thread / 'stat').read_text().strip()}")
+        return lines
+
     def read_output(self) -> str:
         return self._cluster.read_output(self._machine)
 
