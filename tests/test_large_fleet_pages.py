@@ -1,11 +1,12 @@
-"""`status`, the dashboard and `/metrics` with thousands of sites."""
+"""`status`, the dashboard and `/metrics` with thousands of sites, and the dashboard with several tasks."""
 
 import json
 
 import test_dashboard
 from deployment import Deployment
 from playwright.sync_api import Page, expect
-from test_dashboard import LONG_SITE, MARKUP, check_layout, serve_dashboard
+from test_dashboard import LONG_SITE, MARKUP, check_answer, check_layout, follow_link, serve_dashboard
+from test_several_tasks import CHILLER, NAME, add_chiller_site, add_chiller_task
 
 from tools.harness.https import send_request
 
@@ -62,3 +63,26 @@ def test_replies_stay_small_and_every_site_can_be_found(binary, tmp_path, page):
             search_plants(page, f'">{MARKUP}&offset=1', "No plant matches")
             expect(page.get_by_role("searchbox")).to_have_value(f'">{MARKUP}&offset=1')
             check_layout(page)
+
+
+def test_each_task_has_its_own_pages(binary, tmp_path, page):
+    with Deployment(binary, tmp_path) as fleet:
+        fleet.start_cluster(names="a")
+        add_chiller_task(fleet)
+        add_chiller_site(fleet)
+        fleet.start_run(3, *CHILLER, "--wait")
+        with serve_dashboard(binary, fleet.root) as url:
+            page.goto(url)
+            check_answer(page, "night", "neutral", "No run has started")
+            expect(page.locator("#tasks tr", has_text=NAME)).to_contain_text("A new policy was released")
+            follow_link(page, "#tasks", NAME, "Pessimist")
+            check_answer(page, "night", "success", "A new policy was released")
+            follow_link(page, "nav", "Plants", "Plants")
+            follow_link(page, "#sites", "cold", "Plant cold")
+            expect(page.locator("#task")).to_have_text(NAME)
+            expect(page.locator("#uploads")).to_contain_text("merged into version 3")
+            follow_link(page, "nav", "Overview", "Pessimist")
+            follow_link(page, "#tasks", "tank", "Pessimist")
+            check_answer(page, "night", "neutral", "No run has started")
+            for path in ["tasks/6e6f/", "tasks/x/runs", "sites/cold"]:
+                assert page.goto(url + path).status == 404

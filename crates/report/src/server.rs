@@ -14,7 +14,7 @@ use pessimist_protocol::Client;
 use pessimist_protocol::wire::PageQuery;
 use pessimist_site::SiteConfig;
 
-use crate::cluster::{Dashboard, Listing};
+use crate::cluster::{Listing, TaskDashboards};
 use crate::page::{render_page, render_sentence};
 use crate::plant::render_plant_document;
 
@@ -24,7 +24,7 @@ const PLANT_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 type Response = (StatusCode, Html<String>);
 
 pub fn create_dashboard_router(client: Client, secret: &str) -> Router {
-    let handler = get(serve_cluster_page).with_state(Arc::new(Dashboard::new(client, format!("/{secret}/"))));
+    let handler = get(serve_cluster_page).with_state(Arc::new(TaskDashboards::new(client, format!("/{secret}/"))));
     create_router(secret, handler.clone()).route(&format!("/{secret}/{{*path}}"), handler)
 }
 
@@ -46,7 +46,7 @@ fn render_error(status: StatusCode, title: &str, message: &str) -> Response {
 }
 
 async fn serve_cluster_page(
-    State(dashboard): State<Arc<Dashboard>>,
+    State(dashboard): State<Arc<TaskDashboards>>,
     path: Result<Option<Path<String>>, PathRejection>,
     query: Result<Query<PageQuery>, QueryRejection>,
     listing: Result<Query<Listing>, QueryRejection>,
@@ -55,7 +55,7 @@ async fn serve_cluster_page(
         (Ok(path), Ok(query), Ok(Query(listing))) => {
             dashboard.render_path(&path.map(|path| path.0).unwrap_or_default(), query.from, listing).await
         }
-        _ => dashboard.render_missing_page("the URL is malformed"),
+        _ => dashboard.default.render_missing_page("the URL is malformed"),
     };
     (status, Html(document))
 }

@@ -26,7 +26,7 @@ const NAVIGATION: [(&str, &str); 6] = [
     ("changes", "Changes"),
 ];
 /// After this long, a request gets the page's last known contents.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_CACHED_PAGE_COUNT: usize = 100;
 
@@ -54,7 +54,12 @@ impl Dashboard {
     /// `root` is the path of the overview.
     pub fn new(client: Client, root: String) -> Self {
         Self {
-            navigation: html! { nav { @for (path, name) in NAVIGATION { a href={ (root) (path) } { (name) } } } },
+            navigation: html! {
+                nav {
+                    @if let Some(name) = client.get_selected_task() { b.message #task { (name) } }
+                    @for (path, name) in NAVIGATION { a href={ (root) (path) } { (name) } }
+                }
+            },
             local_output: client.get_credentials().get_directory().and_then(LocalOutput::from_credentials),
             renderer: PageRenderer::new(client, Links::Dashboard(root)),
             cache: Mutex::default(),

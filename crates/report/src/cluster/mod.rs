@@ -14,9 +14,10 @@ mod report;
 mod runs;
 mod savings;
 mod sites;
+mod tasks;
 
-pub use dashboard::Dashboard;
 pub use listing::Listing;
 pub use night::Night;
 pub use policy_state::PolicyState;
 pub use report::{Benchmarks, render_report};
+pub use tasks::TaskDashboards;

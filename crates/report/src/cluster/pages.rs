@@ -19,6 +19,7 @@ use super::runs::{render_live_round, render_rounds, render_run_answer, render_sc
 use super::sites::{
     get_search_text, render_agent, render_problem_section, render_problems, render_sites, render_uploads,
 };
+use super::tasks::render_tasks;
 use crate::fetch::{convert_not_found, fetch_changes, fetch_releases, fetch_upload_list};
 use crate::nodes::{NodeReport, inspect_cluster};
 use crate::page::{render_section, render_table};
@@ -125,6 +126,7 @@ impl PageRenderer {
         let night = Night::fetch_from_cluster(client).await?;
         let render_rows = |reports| render_sites(&night, reports, links);
         Ok(html! {
+            (render_tasks(&night.status, links))
             (render_answers(&night, nodes, links))
             (render_live_round(&night, links))
             (render_section("sites", "Plants", links.render_first_items("sites", night.sites.iter().collect(), render_rows)))
