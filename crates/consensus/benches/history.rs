@@ -1,21 +1,29 @@
-//! A replica with a year of history: `cargo bench -p pessimist-consensus --bench history [-- ROUND_COUNT]`.
+//! Writes a year of history as a backup, for `benchmarks/scaling/year.py`:
+//! `cargo bench -p pessimist-consensus --bench history -- DIRECTORY [ROUND_COUNT SITE_COUNT FULL_ROUND_COUNT]`.
 //!
-//! With `--backup=DIRECTORY` it also leaves that history as a backup, for `benchmarks/scaling/year.py`.
+//! Every command goes through Raft and the real ledger. All sites take part only in the last `FULL_ROUND_COUNT`
+//! rounds, and `EARLY_SITE_COUNT` before. A round that has moved to its file takes the same rows with any number of
+//! sites, so the ledger is that of a full year, but most history files are smaller.
 //!
-//! Every command goes through Raft and the real ledger. Linux only, because it reads the memory from /proc.
+//! Linux only, because it reads the memory from /proc.
 
 mod support;
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Instant;
-use std::{fs, io};
 
 use futures::future::join_all;
-use pessimist_consensus::{Config, Consensus, Role, download_ledger};
+use pessimist_consensus::{Consensus, download_ledger};
 use pessimist_ledger::*;
 use support::{create_configs, format_milliseconds, start_node};
 
-const SITE_COUNT: usize = 120;
+const EARLY_SITE_COUNT: usize = 8;
+/// The default of `storage.recent_round_count`.
+const RECENT_ROUND_COUNT: usize = 50;
+const BATCH_SIZE: usize = 250;
+/// One site in this many misses each round.
+const ABSENCE_PERIOD: usize = 20;
 const ROUNDS_PER_RUN: u64 = 40;
 const CHECK_ID: &str = "check";
 const SCORE: f64 = 100.0;
@@ -26,7 +34,10 @@ struct History {
     node: Consensus,
     sites: Vec<SiteId>,
     task_hash: Hash,
-    model_directory: PathBuf,
+    blob_directory: PathBuf,
+    /// The time to write and to commit each history file of the current run, and the size of the last.
+    move_seconds: Vec<f64>,
+    file_bytes: usize,
 }
 
 impl History {
@@ -34,20 +45,44 @@ impl History {
         self.node.propose_command(command).await.unwrap().into_result().unwrap()
     }
 
-    fn create_blob(&self, content: &str) -> Blob {
+    fn create_blob(&self, content: &[u8]) -> Blob {
         let holders = vec![self.node.get_status().node_id.unwrap()];
-        Blob { hash: Hash::digest_bytes(content.as_bytes()), size_bytes: content.len() as u64, holders }
+        Blob { hash: Hash::digest_bytes(content), size_bytes: content.len() as u64, holders }
     }
 
-    fn write_model(&self, round: u64) -> Blob {
-        let content = format!("{round:MODEL_BYTES$}");
-        let blob = self.create_blob(&content);
-        fs::write(self.model_directory.join(blob.hash.to_string()), content).unwrap();
+    fn write_blob(&self, content: &[u8]) -> Blob {
+        let blob = self.create_blob(content);
+        fs::write(self.blob_directory.join(blob.hash.to_string()), content).unwrap();
         blob
     }
 
-    async fn commit_run(&self, run: u64) {
-        let now_ms = 1_800_000_000_000 + run * 86_400_000;
+    fn write_model(&self, round: u64) -> Blob {
+        self.write_blob(format!("{round:MODEL_BYTES$}").as_bytes())
+    }
+
+    /// The names are those of the load generator.
+    async fn register_sites(&mut self, site_count: usize) {
+        let names = (self.sites.len()..site_count).map(|index| format!("site-{index:06}").parse().unwrap());
+        for sites in Vec::from_iter(names).chunks(1000) {
+            self.commit_command(Command::RegisterSites { sites: sites.to_vec() }).await;
+            self.sites.extend_from_slice(sites);
+        }
+    }
+
+    async fn move_old_round(&mut self) {
+        let start = Instant::now();
+        let file = self.node.read_ledger(|ledger| {
+            ledger.create_history_file(&ledger.find_round_to_move(RECENT_ROUND_COUNT).unwrap()?).unwrap()
+        });
+        if let Some((file, bytes)) = file.unwrap() {
+            self.commit_command(Command::MoveRound { file, blob: self.write_blob(&bytes) }).await;
+            self.move_seconds.push(start.elapsed().as_secs_f64());
+            self.file_bytes = bytes.len();
+        }
+    }
+
+    async fn commit_run(&mut self, run: u64) {
+        let now_ms = 1_700_000_000_000 + run * 86_400_000;
         let spec = RunSpec {
             task_text: "#".repeat(2_000),
             task_hash: self.task_hash,
@@ -57,7 +92,7 @@ impl History {
             timing: RoundTiming::default(),
             bundle: None,
         };
-        let trigger = RunTrigger::Manual { request_id: run.to_string() };
+        let trigger = RunTrigger::Manual { request_id: format!("night-{run}") };
         self.commit_command(Command::StartRun { trigger, spec, finish_by_ms: None, now_ms }).await;
         if run == 1 {
             let (model, check_id) = (self.write_model(0), CHECK_ID.into());
@@ -68,6 +103,7 @@ impl History {
         self.commit_command(Command::RecordBaselines { run, version: (run - 1) * ROUNDS_PER_RUN, baselines }).await;
         for round in (run - 1) * ROUNDS_PER_RUN + 1..=run * ROUNDS_PER_RUN {
             self.commit_round(run, round, now_ms).await;
+            self.move_old_round().await;
         }
         self.commit_command(Command::FinishRun { run, status: RunStatus::Completed, detail: None, now_ms }).await;
     }
@@ -75,22 +111,29 @@ impl History {
     async fn commit_round(&self, run: u64, round: u64, now_ms: u64) {
         let response = self.commit_command(Command::OpenRound { run, round, now_ms }).await;
         let Response::Round(Round { base_version, base_hash, .. }) = response else { panic!("{response:?}") };
-        let record_upload = |site: &SiteId| {
-            let header = UploadHeader { site: site.clone(), round, base_version, base_hash, task_hash: self.task_hash };
-            let blob = self.create_blob(&format!("upload {site} {round}"));
-            self.commit_command(Command::RecordUpload { header, blob, defect: None, now_ms })
+        let is_present = |(index, _): &(usize, _)| !(index + round as usize).is_multiple_of(ABSENCE_PERIOD);
+        let sites: Vec<&SiteId> = self.sites.iter().enumerate().filter(is_present).map(|(_, site)| site).collect();
+        let create_upload = |&site: &&SiteId| ReceivedUpload {
+            header: UploadHeader { site: site.clone(), round, base_version, base_hash, task_hash: self.task_hash },
+            blob: self.create_blob(format!("upload {site} {round}").as_bytes()),
+            defect: None,
+            is_absent_from_file: false,
         };
-        join_all(self.sites.iter().map(record_upload)).await;
+        let record_batch = |(index, batch): (usize, &[&SiteId])| {
+            let uploads = batch.iter().map(create_upload).collect();
+            self.commit_command(Command::RecordUploads { uploads, now_ms: now_ms + index as u64 })
+        };
+        join_all(sites.chunks(BATCH_SIZE).enumerate().map(record_batch)).await;
         self.commit_command(Command::SealRound { round, now_ms }).await;
         let create_evidence = || Evidence { weight: rand::random(), disagreement: rand::random(), flagged: false };
         self.commit_command(Command::Publish(Publication {
             round,
             parent_hash: base_hash,
             model: self.write_model(round),
-            merge_state: Some(self.create_blob(&format!("merge state {round}"))),
+            merge_state: None,
             check_id: CHECK_ID.into(),
             score: SCORE,
-            used: self.sites.iter().map(|site| (site.clone(), create_evidence())).collect(),
+            used: sites.iter().map(|&site| (site.clone(), create_evidence())).collect(),
             rejected: Vec::new(),
             now_ms,
         }))
@@ -104,101 +147,43 @@ fn read_memory_megabytes(field: &str) -> u64 {
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() * 1024 / 1_000_000
 }
 
-async fn measure_step<T>(label: &str, step: impl Future<Output = T>) -> T {
-    let start = Instant::now();
-    let result = step.await;
-    println!("{label}: {:.2?}, peak memory so far {} MB", start.elapsed(), read_memory_megabytes("VmHWM"));
-    result
-}
-
-/// The reads of `GET /v1/status`.
-async fn measure_status(node: &Consensus) -> String {
-    let mut latencies = Vec::new();
-    for _ in 0..1_000 {
-        let start = Instant::now();
-        node.wait_for_read_barrier().await.unwrap();
-        node.read_ledger(|ledger| {
-            let round = ledger.get_round(ledger.get_state()?.last_round)?;
-            StoreResult::Ok((round, ledger.list_runs(None, 1)?, ledger.get_latest_version()?, ledger.get_release()?))
-        })
-        .unwrap()
-        .unwrap();
-        latencies.push(start.elapsed().as_secs_f64());
-    }
-    format_milliseconds(latencies)
-}
-
-/// Verifies the manifest chain, the hash of each upload list, and the record of each merged upload.
-fn audit_ledger(ledger: &impl ReadStore) -> usize {
-    let (mut parent, mut upload_count) = (None, 0);
-    for number in 0..=ledger.get_state().unwrap().latest_version.unwrap() {
-        let version = ledger.get_version(number).unwrap().unwrap();
-        version.check_parent(parent.as_ref()).unwrap();
-        for merged in version.parse_upload_list(&ledger.get_upload_list_bytes(number).unwrap().unwrap()).unwrap() {
-            let upload = ledger.get_upload(&merged.site, merged.round).unwrap().unwrap();
-            assert_eq!((upload.receipt.hash, upload.version), (merged.hash, Some(number)));
-            upload_count += 1;
-        }
-        parent = Some(version);
-    }
-    upload_count
-}
-
-/// Restarts from a copy of the open files, which is what a killed process leaves.
-async fn measure_crash_restart(node: Consensus, config: &Config) -> Consensus {
-    let (state_directory, copy) = (config.data_directory.join("consensus"), config.data_directory.join("copy"));
-    fs::create_dir(&copy).unwrap();
-    for entry in fs::read_dir(&state_directory).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
-        fs::File::open(copy.join(entry.file_name())).unwrap().sync_all().unwrap();
-    }
-    node.stop_node().await;
-    fs::remove_dir_all(&state_directory).unwrap();
-    fs::rename(copy, state_directory).unwrap();
-    measure_step("restart after a crash", start_node(config)).await
-}
-
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let round_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(15_000u64);
-    let run_count = round_count.div_ceil(ROUNDS_PER_RUN);
+    let arguments: Vec<_> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    let backup_directory = PathBuf::from(arguments.first().expect("the first argument is the backup's directory"));
+    let parse_argument = |index: usize, default| arguments.get(index).map_or(default, |text| text.parse().unwrap());
+    let (round_count, site_count) = (parse_argument(1, 14_600u64), parse_argument(2, 15_000) as usize);
+    let [run_count, full_run_count] = [round_count, parse_argument(3, 160)].map(|count| count.div_ceil(ROUNDS_PER_RUN));
     let directory = tempfile::tempdir().unwrap();
-    let configs = create_configs(directory.path(), 2, 1);
-    let sites: Vec<SiteId> = (0..SITE_COUNT).map(|index| format!("plant-{index:03}").parse().unwrap()).collect();
-    let backup_argument = std::env::args().find_map(|argument| argument.strip_prefix("--backup=").map(PathBuf::from));
-    let backup_directory = backup_argument.unwrap_or(directory.path().join("backup"));
-    let model_directory = backup_directory.join("blobs/versions");
-    fs::create_dir_all(&model_directory).unwrap();
-    let history =
-        History { model_directory, node: start_node(&configs[0]).await, sites, task_hash: Hash::digest_bytes(b"task") };
-    history.commit_command(Command::RegisterSites { sites: history.sites.clone() }).await;
+    let config = &create_configs(directory.path(), 1, 1)[0];
+    let mut history = History {
+        node: start_node(config).await,
+        sites: Vec::new(),
+        task_hash: Hash::digest_bytes(b"task"),
+        blob_directory: backup_directory.join("blobs/versions"),
+        move_seconds: Vec::new(),
+        file_bytes: 0,
+    };
+    fs::create_dir_all(&history.blob_directory).unwrap();
     for run in 1..=run_count {
+        let is_full = run + full_run_count > run_count;
+        history.register_sites(if is_full { site_count } else { EARLY_SITE_COUNT.min(site_count) }).await;
         let start = Instant::now();
         history.commit_run(run).await;
-        if run == 1 || run.is_multiple_of(run_count.div_ceil(5)) {
+        let move_seconds = std::mem::take(&mut history.move_seconds);
+        if (is_full || run.is_multiple_of(run_count.div_ceil(4))) && !move_seconds.is_empty() {
             println!(
-                "{} rounds: {:.2?} per round, memory {} MB, ledger file {} MB, status {}",
+                "{} rounds, {} sites: {:.2?} a round, memory {} MB, ledger {} MB, last file {} kB, move {}",
                 run * ROUNDS_PER_RUN,
+                history.sites.len(),
                 start.elapsed() / ROUNDS_PER_RUN as u32,
                 read_memory_megabytes("VmRSS"),
-                fs::metadata(configs[0].data_directory.join("consensus/ledger.redb")).unwrap().len() / 1_000_000,
-                measure_status(&history.node).await,
+                fs::metadata(config.data_directory.join("consensus/ledger.redb")).unwrap().len() / 1_000_000,
+                history.file_bytes / 1000,
+                format_milliseconds(move_seconds),
             );
         }
     }
-
-    let node = measure_crash_restart(history.node, &configs[0]).await;
-    node.stop_node().await;
-    let node = measure_step("restart after a shutdown", start_node(&configs[0])).await;
-    let upload_count = measure_step("audit", async { node.read_ledger(audit_ledger).unwrap() }).await;
-    assert_eq!(upload_count as u64, run_count * ROUNDS_PER_RUN * SITE_COUNT as u64);
-    measure_step("export", async { node.read_ledger(|ledger| export_ledger(ledger, io::sink())).unwrap().unwrap() })
-        .await;
-    let backup_path = backup_directory.join("ledger.redb");
-    measure_step("backup", download_ledger(&configs[0], &backup_path)).await.unwrap();
-
-    node.admit_node(configs[1].node.clone(), Role::Voter).await.unwrap();
-    let joined = measure_step("snapshot to a new replica, and its promotion", start_node(&configs[1])).await;
-    assert_eq!(joined.read_ledger(audit_ledger).unwrap(), upload_count);
-    join_all([node.stop_node(), joined.stop_node()]).await;
+    download_ledger(config, &backup_directory.join("ledger.redb")).await.unwrap();
+    history.node.stop_node().await;
 }

@@ -25,7 +25,7 @@ static ALLOCATOR: pessimist_coordinator::SplitAllocator = pessimist_coordinator:
 
 #[derive(Parser)]
 struct Arguments {
-    /// Written by `pessimist cluster create`; the cluster must be running, and have had no run
+    /// Written by `pessimist cluster create`; the cluster must be running, without an active run
     cluster_directory: PathBuf,
     /// Holds one directory of recorded uploads for each agent
     uploads_directory: PathBuf,
@@ -52,6 +52,8 @@ async fn main() -> Result<()> {
     let credentials = Credentials::load_directory(&arguments.cluster_directory.join("operator"))?;
     let addresses = credentials.get_replica_addresses();
     let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
+    let operator = Client::new(credentials, ClientOptions::default())?;
+    let initial_state = &*Box::leak(Box::new(operator.get_status().await?.state));
     let directory = tempfile::tempdir()?;
     let create_site = |index: usize| {
         let name = format!("site-{index:06}");
@@ -59,11 +61,10 @@ async fn main() -> Result<()> {
         authority.issue_credentials(&credentials_directory, &identity, &addresses, Duration::from_hours(24))?;
         let replica_addresses = arguments.addresses.clone();
         let client = create_client(&SiteConfig { credentials_directory, replica_addresses, ..SiteConfig::default() })?;
-        Ok(Site::new(name.parse()?, client, Profile::draw_profile(arguments.seed, index, traces)))
+        Ok(Site::new(name.parse()?, client, Profile::draw_profile(arguments.seed, index, traces), initial_state))
     };
     let indices = (arguments.generator_index..arguments.site_count).into_par_iter().step_by(arguments.generator_count);
     let sites = indices.map(create_site).collect::<Result<Vec<_>>>()?;
-    let operator = Client::new(credentials, ClientOptions::default())?;
     for sites in sites.chunks(1000) {
         operator.register_sites(sites.iter().map(|site| site.id.clone()).collect()).await?;
     }

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{Hash, Receipt, Round, RunSpec, SiteId, UploadHeader, UploadStatus};
+use pessimist_ledger::{ChainHead, Hash, LedgerState, Receipt, Round, RunSpec, SiteId, UploadHeader, UploadStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
-    DecisionCursor, DecisionUpdate, PageQuery, PollRequest, SiteHealth, SiteView, StatementBody,
+    DecisionCursor, DecisionUpdate, PageQuery, PollRequest, RecoveryReport, SiteHealth, SiteView, StatementBody,
 };
 use pessimist_protocol::{Client, ClientError};
 use pessimist_site::progress::{ProgressTracker, TrainingTimer};
@@ -86,14 +86,16 @@ pub struct Site {
     pub id: SiteId,
     client: Client,
     profile: Profile,
+    /// The ledger before the night. The site behaves as if it had followed that history.
+    initial_state: &'static LedgerState,
     shared: Mutex<Shared>,
 }
 
 type Prefetch = Option<(u64, AbortOnDropHandle<Option<Vec<u8>>>)>;
 
 impl Site {
-    pub fn new(id: SiteId, client: Client, profile: Profile) -> Self {
-        Self { id, client, profile, shared: Mutex::default() }
+    pub fn new(id: SiteId, client: Client, profile: Profile, initial_state: &'static LedgerState) -> Self {
+        Self { id, client, profile, initial_state, shared: Mutex::default() }
     }
 
     /// Returns the site's measurements, and the error if an answer was wrong.
@@ -135,7 +137,9 @@ impl Site {
 
     /// Returns the version or the rejection's reason for each cycle, and fails if a receipt has no outcome (P3).
     async fn fetch_outcomes(&self) -> Result<Vec<serde_json::Value>> {
-        let uploads = self.retry_call(|| self.client.list_site_uploads(&self.id, PageQuery::default())).await?;
+        let query = PageQuery { from: None, limit: Some(self.shared.lock().cycles.len() + 1) };
+        let mut uploads = self.retry_call(|| self.client.list_site_uploads(&self.id, query)).await?;
+        uploads.retain(|upload| upload.receipt.round > self.initial_state.last_round);
         let shared = self.shared.lock();
         ensure!(uploads.len() == shared.cycles.len(), "the ledger has {} uploads of this site", uploads.len());
         let find_outcome = |Cycle { receipt, .. }: &Cycle| {
@@ -160,7 +164,14 @@ impl Site {
             learner_version: Some(LEARNER_VERSION),
             ..SiteHealth::default()
         };
-        let (decisions, instance_id) = (Some(DecisionCursor::default()), Some(rand::random()));
+        if let epoch @ 1.. = self.initial_state.epoch {
+            let report =
+                RecoveryReport { epoch, highest_seen: None, history: Default::default(), outcomes: Vec::new() };
+            self.retry_call(|| self.client.report_to_recovery(&report)).await?;
+        }
+        let ChainHead { generation, index, hash, records, .. } = self.initial_state.chain;
+        let cursor = DecisionCursor { generation, index, hash, records, roster_index: 0 };
+        let (decisions, instance_id) = (Some(cursor), Some(rand::random()));
         let mut request = PollRequest { health, decisions, instance_id, ..PollRequest::default() };
         loop {
             let start = Instant::now();
@@ -235,7 +246,7 @@ impl Site {
                     self.apply_records([Record::Release { release, epoch: view.epoch }])?;
                 }
                 Step::Train(round) => self.run_cycle(&round, noticed.1, &views, prefetch.take()).await?,
-                Step::Wait if view.active_run.is_none() && view.latest_version.is_some() => {
+                Step::Wait if view.active_run.is_none() && view.latest_version > self.initial_state.latest_version => {
                     self.shared.lock().finished_ms = Some(get_now_ms());
                     return Ok(());
                 }
