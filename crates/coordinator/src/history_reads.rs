@@ -5,21 +5,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_ledger::{Hash, Queries, SiteId, StoreError, StoreResult, TaskQueries, Upload};
-use pessimist_protocol::runtime::run_blocking;
 
+use crate::api::ReadQueue;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::state::{Coordinator, TaskLedger};
 
 impl Coordinator {
-    /// Like [`Self::read_ledger`], which fails if this node lacks a history file. The error is `not_found` only if no
-    /// node has that file.
+    /// Like [`Self::read_ledger`], but a query that needs a history file runs again in `queue`, since a page can need a
+    /// thousand of them. The error is `not_found` only if no node has a file.
     pub async fn read_history<T: Send + 'static>(
         self: &Arc<Self>,
-        query: impl FnOnce(&TaskLedger) -> StoreResult<T> + Send + 'static,
+        queue: &ReadQueue,
+        query: impl Fn(&TaskLedger) -> StoreResult<T> + Send + 'static,
     ) -> Result<T> {
+        match self.read_ledger(|ledger| Ok(query(&ledger.store.without_history().select_task(self.task))))? {
+            Err(StoreError::MissingHistory(_)) => {}
+            result => return Ok(result?),
+        }
         let coordinator = self.clone();
-        run_blocking(move || coordinator.read_history_blocking(query)).await
+        queue.run_query(move || coordinator.read_history_blocking(query)).await
     }
 
     /// It must run on a blocking thread of the runtime.
@@ -44,15 +49,9 @@ impl Coordinator {
         }
     }
 
-    /// Every upload begins with this query, so it takes a blocking thread only to fetch a file.
     pub async fn get_upload(self: &Arc<Self>, site: &SiteId, round: u64) -> Result<Option<Upload>> {
-        match self.read_ledger(|ledger| Ok(ledger.get_upload(site, round)))? {
-            Err(StoreError::MissingHistory(_)) => {
-                let site = site.clone();
-                self.read_history(move |ledger| ledger.get_upload(&site, round)).await
-            }
-            result => Ok(result?),
-        }
+        let site = site.clone();
+        self.read_history(&self.admission.site_reads, move |ledger| ledger.get_upload(&site, round)).await
     }
 
     /// Reading the whole file deletes a damaged one, which `maintain_history_copies` then replaces.

@@ -9,8 +9,8 @@ use axum::body::Body;
 use bytes::Bytes;
 use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
-    Blob, Command, CommandError, NodeId, Queries, ReceivedUpload, Rejection, RejectionReason, RunStatus, SiteId,
-    Upload, UploadHeader,
+    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RejectionReason,
+    RunStatus, SiteId, Upload, UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
@@ -52,6 +52,8 @@ impl Coordinator {
         query: UploadQuery,
         body: Body,
     ) -> Result<Upload> {
+        // This precedes the search, which then reads the file too.
+        let is_absent_from_file = self.read_ledger(|ledger| ledger.is_round_moved(round))?;
         match self.get_upload(&site, round).await? {
             Some(upload) if upload.receipt.hash == query.hash => return Ok(upload),
             Some(upload) => return Err(CommandError::UploadConflict(Box::new(upload)).into()),
@@ -107,7 +109,7 @@ impl Coordinator {
         // A slow transfer can outlast the replacement of the site's key.
         find_authorized_site(self, certificate)?;
         let (site, coordinator) = (header.site.clone(), self.clone());
-        let upload = ReceivedUpload { header, blob: Blob { hash, size_bytes, holders }, defect };
+        let upload = ReceivedUpload { header, blob: Blob { hash, size_bytes, holders }, defect, is_absent_from_file };
         let commit_batch = move |(), uploads| coordinator.clone().commit_uploads(uploads);
         self.ingest_batchers.commits.submit_item((), upload, commit_batch).await?;
         self.metrics.record_upload_stage("commit", start);

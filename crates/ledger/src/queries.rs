@@ -1,6 +1,7 @@
 //! Typed reads. The cost of each depends on its `limit` or on the site count, never on the number of rounds.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, get_moved_record, get_version_record, list_moved_range};
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
@@ -132,21 +133,10 @@ pub trait Queries: ReadStore {
 
     /// Lists all uploads by round, then by site.
     fn list_uploads(&self, after: Option<(u64, SiteId)>, limit: usize) -> StoreResult<Vec<Upload>> {
-        let (mut uploads, mut round) = (Vec::new(), after.as_ref().map_or(0, |(round, _)| *round));
-        while uploads.len() < limit
-            && let Some(file) = HISTORY_FILES.list_from(self, &round, 1)?.pop()
-        {
-            let site = after.as_ref().filter(|(round, _)| *round == file.round).map(|(_, site)| site);
-            uploads.extend(self.list_round_uploads(file.round, site, limit - uploads.len())?);
-            round = file.round + 1;
-        }
-        // A round that a recovery has lost is never moved, but can have rejected uploads.
-        uploads.extend(tables::UPLOADS.list_after(self, after.as_ref(), limit)?);
-        uploads.sort_by(|Upload { receipt: left, .. }, Upload { receipt: right, .. }| {
-            (left.round, left.site.as_str()).cmp(&(right.round, right.site.as_str()))
-        });
-        uploads.truncate(limit);
-        Ok(uploads)
+        let start = after.as_ref().map(|key| tables::UPLOADS.encode_successor(key));
+        let (first_round, start) =
+            (after.map_or(0, |(round, _)| round), start.unwrap_or(tables::UPLOADS.encode_key(&0)));
+        list_upload_range(self, first_round..=u64::MAX, start, limit)
     }
 
     /// Lists the uploads that were trained in `round`, by site.
@@ -154,11 +144,7 @@ pub trait Queries: ReadStore {
         let table = tables::UPLOADS;
         let start =
             after.map_or_else(|| table.encode_key(&round), |site| table.encode_successor(&(round, site.clone())));
-        let end = round.checked_add(1).map(|next_round| table.encode_key(&next_round));
-        match HISTORY_FILES.get_record(self, &round)?.zip(end.as_ref()) {
-            Some((file, end)) => list_moved_range(self, &file, (&start, end), limit),
-            None => table.list_range(self, Some(start), end, Order::Ascending, limit),
-        }
+        list_upload_range(self, round..=round, start, limit)
     }
 
     /// Lists a site's uploads, last recorded first. The next page starts at the last entry's `previous_round`.
@@ -341,6 +327,30 @@ pub trait Queries: ReadStore {
 }
 
 impl<S: ReadStore + ?Sized> Queries for S {}
+
+/// Lists the uploads of `rounds` from the key `start` on, from the history files and the ledger.
+fn list_upload_range(
+    store: &(impl ReadStore + ?Sized),
+    rounds: RangeInclusive<u64>,
+    start: Vec<u8>,
+    limit: usize,
+) -> StoreResult<Vec<Upload>> {
+    let (table, mut round, mut uploads) = (tables::UPLOADS, *rounds.start(), Vec::<Upload>::new());
+    // No site's name starts with this byte.
+    let end = [table.encode_key(rounds.end()), vec![u8::MAX]].concat();
+    while uploads.len() < limit
+        && let Some(file) = HISTORY_FILES.list_from(store, &round, 1)?.pop().filter(|file| rounds.contains(&file.round))
+    {
+        uploads.extend(list_moved_range(store, &file, (&start, &end), limit - uploads.len())?);
+        round = file.round + 1;
+    }
+    uploads.extend(table.list_range(store, Some(start), Some(end), Order::Ascending, limit)?);
+    uploads.sort_by(|Upload { receipt: left, .. }, Upload { receipt: right, .. }| {
+        (left.round, left.site.as_str()).cmp(&(right.round, right.site.as_str()))
+    });
+    uploads.truncate(limit);
+    Ok(uploads)
+}
 
 fn get_recent_upload(store: &(impl ReadStore + ?Sized), site: &SiteId, round: u64) -> StoreResult<Option<Upload>> {
     match tables::UPLOADS.get_record(store, &(round, site.clone()))? {

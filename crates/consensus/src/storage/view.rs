@@ -48,6 +48,11 @@ impl LedgerView {
         Self { fetch_history: Some(Arc::new(fetch_file)), ..self.clone() }
     }
 
+    /// Returns a view whose queries fail as soon as they need a history file.
+    pub fn without_history(&self) -> Self {
+        Self { blob_directory: None, fetch_history: None, ..self.clone() }
+    }
+
     fn read_own_history(&self, hash: Hash, range: &FileRange) -> Option<Vec<u8>> {
         let mut bytes = vec![0; range.size_bytes as usize];
         let file = File::open(self.blob_directory.as_ref()?.join(hash.to_string())).ok()?;

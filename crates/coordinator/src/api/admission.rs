@@ -9,6 +9,7 @@ use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::access::ReadCaller;
 use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
 
@@ -38,6 +39,13 @@ impl Default for Admission {
 }
 
 impl Admission {
+    pub(super) fn get_read_queue(&self, caller: &ReadCaller) -> &ReadQueue {
+        match caller {
+            ReadCaller::Operator => &self.operator_reads,
+            ReadCaller::Site(_) => &self.site_reads,
+        }
+    }
+
     pub async fn admit_upload(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
         let permit_count = size_bytes.clamp(MIN_UPLOAD_BYTES, MAX_SEGMENT_UPLOAD_BYTES) as u32;
         wait_in_queue(acquire_permits(&self.upload_bytes, permit_count)).await
@@ -65,6 +73,12 @@ impl ReadQueue {
     fn new(thread_count: usize) -> Self {
         let [threads, reply_bytes] = [thread_count, REPLY_BUDGET_BYTES as usize].map(Semaphore::new).map(Arc::new);
         Self { threads, reply_bytes }
+    }
+
+    /// Like `run_read`, for a result of bounded size.
+    pub async fn run_query<T: Send + 'static>(&self, query: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let thread = wait_in_queue(acquire_permits(&self.threads, 1)).await?;
+        run_blocking(move || query().map(|result| (result, thread))).await.map(|(result, _)| result)
     }
 
     /// Runs `create_reply` outside the async workers, so that the node keeps answering pings and polls.

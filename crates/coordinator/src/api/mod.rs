@@ -28,7 +28,7 @@ mod webhook;
 use std::sync::Arc;
 
 pub use access::find_authorized_site;
-pub use admission::Admission;
+pub use admission::{Admission, ReadQueue};
 use axum::Router;
 use axum::extract::State;
 pub use connections::serve_connections;

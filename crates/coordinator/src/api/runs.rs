@@ -109,7 +109,8 @@ async fn list_rounds(
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Round>>> {
     let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
-    coordinator.read_history(move |ledger| ledger.list_complete_rounds(from, limit)).await.map(Json)
+    let queue = &coordinator.admission.operator_reads;
+    coordinator.read_history(queue, move |ledger| ledger.list_complete_rounds(from, limit)).await.map(Json)
 }
 
 /// Schedule a nightly run

@@ -114,7 +114,8 @@ async fn list_site_uploads(
         .read_ledger(|ledger| ledger.get_site(&site))?
         .ok_or_else(|| Error::from_missing_item(format!("site {site}")))?;
     let limit = clamp_page_size(page.limit);
-    coordinator.read_history(move |ledger| ledger.list_site_uploads(&site, page.from, limit)).await.map(Json)
+    let queue = coordinator.admission.get_read_queue(&caller);
+    coordinator.read_history(queue, move |ledger| ledger.list_site_uploads(&site, page.from, limit)).await.map(Json)
 }
 
 /// List the uploads whose training began in a round
@@ -129,5 +130,9 @@ async fn list_round_uploads(
     Query(page): Query<SitePageQuery>,
 ) -> Result<Json<Vec<Upload>>> {
     let limit = clamp_page_size(page.limit);
-    coordinator.read_history(move |ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit)).await.map(Json)
+    let queue = &coordinator.admission.operator_reads;
+    coordinator
+        .read_history(queue, move |ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit))
+        .await
+        .map(Json)
 }

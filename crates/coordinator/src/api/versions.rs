@@ -43,10 +43,7 @@ async fn run_queued_read(
     caller: &ReadCaller,
     create_reply: impl FnOnce(&Arc<Coordinator>) -> Result<Vec<u8>> + Send + 'static,
 ) -> Result<Bytes> {
-    let queue = match caller {
-        ReadCaller::Operator => &coordinator.admission.operator_reads,
-        ReadCaller::Site(_) => &coordinator.admission.site_reads,
-    };
+    let queue = coordinator.admission.get_read_queue(caller);
     let coordinator = coordinator.clone();
     queue.run_read(move || create_reply(&coordinator)).await
 }

@@ -49,8 +49,11 @@ async fn move_oldest_round(coordinator: &Arc<Coordinator>) -> Result<bool> {
         return Ok(false);
     }
     let kept_count = coordinator.config.storage.recent_round_count as usize;
-    let file = coordinator.read_history(move |ledger| {
-        ledger.find_round_to_move(kept_count)?.map_or(Ok(None), |round| ledger.create_history_file(&round))
+    let reader = coordinator.clone();
+    let file = run_blocking(move || {
+        reader.read_ledger(|ledger| {
+            ledger.find_round_to_move(kept_count)?.map_or(Ok(None), |round| ledger.create_history_file(&round))
+        })
     });
     let Some((file, bytes)) = file.await? else { return Ok(false) };
     let (key, bytes) = (BlobKey::for_version(file.hash), &Bytes::from(bytes));
@@ -100,10 +103,13 @@ pub async fn maintain_history_copies(coordinator: Arc<Coordinator>) {
             if coordinator.is_worker() {
                 return Ok(());
             }
-            let scrubbed = coordinator.read_history(move |ledger| {
-                let file_count = ledger.list_blobs(BlobKind::History, None, usize::MAX)?.len();
-                let count = file_count.div_ceil(PASSES_PER_DAY).max(MIN_SCRUBBED_COUNT);
-                Ok((file_count, count, ledger.list_blobs(BlobKind::History, last_hash, count)?))
+            let reader = coordinator.clone();
+            let scrubbed = run_blocking(move || {
+                reader.read_ledger(|ledger| {
+                    let file_count = ledger.list_blobs(BlobKind::History, None, usize::MAX)?.len();
+                    let count = file_count.div_ceil(PASSES_PER_DAY).max(MIN_SCRUBBED_COUNT);
+                    Ok((file_count, count, ledger.list_blobs(BlobKind::History, last_hash, count)?))
+                })
             });
             let (1.., count, blobs) = scrubbed.await? else { return Ok(()) };
             last_hash = blobs.last().filter(|_| blobs.len() == count).map(|blob| blob.hash);

@@ -10,7 +10,7 @@ use crate::{
 impl Ledger<'_> {
     pub(super) fn move_round(&mut self, file: HistoryFile, blob: Blob) -> Outcome<()> {
         let number = file.round;
-        if HISTORY_FILES.get_record(self.store, &number)?.is_some() {
+        if self.store.is_round_moved(number)? {
             return Ok(());
         }
         require!(blob.hash == file.hash, InvalidArgument, "blob {} is not the file {}", blob.hash, file.hash);
@@ -44,12 +44,5 @@ impl Ledger<'_> {
         ROUNDS.put_record(self.store, &number, &round)?;
         HISTORY_FILES.put_record(self.store, &number, &file)?;
         self.save_blob(BlobKind::History, blob)
-    }
-
-    /// Only the file shows whether a site has an upload for a moved round, so the ledger cannot record another.
-    pub(super) fn require_unmoved_round(&self, round: u64) -> Outcome<()> {
-        let is_moved = HISTORY_FILES.get_record(self.store, &round)?.is_some();
-        require!(!is_moved, Outdated, "round {round} ended long ago, and records no more uploads");
-        Ok(())
     }
 }

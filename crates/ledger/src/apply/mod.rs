@@ -30,8 +30,8 @@ use std::collections::BTreeSet;
 
 use self::chain::RecordingStore;
 use crate::{
-    Command, CommandError, HoldReason, LedgerState, Queries, RecoveryCommand, Response, Store, StoreError, StoreResult,
-    TaskId, TaskView, tables,
+    Command, CommandError, HoldReason, LedgerState, Queries, ReceivedUpload, RecoveryCommand, Response, Store,
+    StoreError, StoreResult, TaskId, TaskView, tables,
 };
 
 /// Applies one command. The result depends only on the store's contents and the command.
@@ -168,7 +168,8 @@ impl Ledger<'_> {
                 return self.open_round(run, round, now_ms).map(Response::Round);
             }
             Command::RecordUpload { header, blob, defect, now_ms } => {
-                return self.record_upload(header, blob, defect, now_ms).map(Response::Upload);
+                let upload = ReceivedUpload { header, blob, defect, is_absent_from_file: false };
+                return self.record_upload(upload, now_ms).map(Response::Upload);
             }
             Command::RecordUploads { uploads, now_ms } => {
                 return self.record_uploads(uploads, now_ms).map(Response::RefusedUploads);

@@ -6,8 +6,8 @@
 use super::{Failure, Ledger, Outcome, truncate_detail};
 use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
 use crate::{
-    Blob, BlobKind, CommandError, Evidence, Queries, Receipt, ReceivedUpload, Rejection, RejectionReason, Round,
-    RoundStatus, Site, SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
+    BlobKind, CommandError, Evidence, HistoryQueries, Queries, Receipt, ReceivedUpload, Rejection, RejectionReason,
+    Round, RoundStatus, Site, SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
 };
 
 pub(super) enum Resolution {
@@ -38,8 +38,8 @@ impl Ledger<'_> {
         now_ms: u64,
     ) -> Outcome<Vec<(usize, CommandError)>> {
         let mut refusals = Vec::new();
-        for (index, ReceivedUpload { header, blob, defect }) in uploads.into_iter().enumerate() {
-            match self.record_upload(header, blob, defect, now_ms) {
+        for (index, upload) in uploads.into_iter().enumerate() {
+            match self.record_upload(upload, now_ms) {
                 Err(Failure::Command(error)) => refusals.push((index, error)),
                 result => drop(result?),
             }
@@ -47,19 +47,17 @@ impl Ledger<'_> {
         Ok(refusals)
     }
 
-    pub(super) fn record_upload(
-        &mut self,
-        header: UploadHeader,
-        blob: Blob,
-        defect: Option<Rejection>,
-        now_ms: u64,
-    ) -> Outcome<Upload> {
+    pub(super) fn record_upload(&mut self, upload: ReceivedUpload, now_ms: u64) -> Outcome<Upload> {
+        let ReceivedUpload { header, blob, defect, is_absent_from_file } = upload;
         let key = (header.round, header.site.clone());
         if let Some(existing) = UPLOADS.get_record(self.store, &key)? {
             let is_retry = existing.receipt.hash == blob.hash;
             return if is_retry { Ok(existing) } else { Err(CommandError::UploadConflict(Box::new(existing)).into()) };
         }
-        self.require_unmoved_round(header.round)?;
+        // The round has moved since the node looked for an earlier upload. The repeated request looks in the file.
+        if !is_absent_from_file && self.store.is_round_moved(header.round)? {
+            return Err(CommandError::ConcurrentUpdate.into());
+        }
         let mut site = self.load_site(&header.site)?;
         if !(1..=self.state.last_round).contains(&header.round) {
             return Err(CommandError::UnknownRound(header.round).into());

@@ -110,6 +110,11 @@ pub trait HistoryQueries: ReadStore {
         list_movable_rows(self, round)?.map(|rows| HistoryFile::encode_file(round.round, &rows)).transpose()
     }
 
+    /// The ledger itself then has only those uploads for `round` that arrived, and were rejected, after the move.
+    fn is_round_moved(&self, round: u64) -> StoreResult<bool> {
+        Ok(HISTORY_FILES.get_record(self, &round)?.is_some())
+    }
+
     fn list_history_files(&self) -> StoreResult<Vec<HistoryFile>> {
         HISTORY_FILES.list_from(self, &0, usize::MAX)
     }

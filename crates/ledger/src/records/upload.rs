@@ -23,6 +23,8 @@ pub struct ReceivedUpload {
     pub header: UploadHeader,
     pub blob: Blob,
     pub defect: Option<Rejection>,
+    /// The node has found that the round's history file, which never changes, has no upload of this site.
+    pub is_absent_from_file: bool,
 }
 
 /// The acknowledgement of an upload. It never changes.

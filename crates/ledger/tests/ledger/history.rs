@@ -173,5 +173,13 @@ fn round_stays_while_it_can_change_or_a_voter_lacks_its_file() {
     let store = move_rounds(&mut ledger);
     assert_eq!(store.list_round_uploads(1, None, 9).unwrap().len(), 4);
     // The ledger would otherwise reject the repetition of an upload that was merged.
-    ledger.assert_outdated(ledger.create_upload(ledger.create_header(0, 1)));
+    assert_eq!(ledger.apply_invalid(ledger.create_upload(ledger.create_header(0, 1))), CommandError::ConcurrentUpdate);
+
+    let (header, blob) = (ledger.create_header(3, 1), create_blob("late"));
+    let uploads = vec![ReceivedUpload { header, blob, defect: None, is_absent_from_file: true }];
+    assert_eq!(ledger.apply_valid(Command::RecordUploads { uploads, now_ms: 0 }), Response::RefusedUploads(Vec::new()));
+    let store = StoreWithFiles { rows: ledger.store, ..store };
+    let uploads = store.list_round_uploads(1, None, 9).unwrap();
+    assert!(uploads.iter().map(|upload| upload.receipt.site.clone()).eq((0..5).map(get_site_id)));
+    assert_eq!((uploads[3].reason, store.list_uploads(None, 5).unwrap()), (Some(RejectionReason::Stale), uploads));
 }

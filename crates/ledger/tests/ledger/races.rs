@@ -35,8 +35,12 @@ fn other_bytes_under_the_same_key_get_a_conflict_with_the_first_receipt() {
 #[test]
 fn batch_checks_each_upload_by_itself_and_counts_a_duplicate_once() {
     let mut ledger = Harness::with_open_round(5);
-    let create_upload =
-        |site, name| ReceivedUpload { header: ledger.create_header(site, 1), blob: create_blob(name), defect: None };
+    let create_upload = |site, name| ReceivedUpload {
+        header: ledger.create_header(site, 1),
+        blob: create_blob(name),
+        defect: None,
+        is_absent_from_file: false,
+    };
     let mut uploads = [(0, "a"), (0, "a"), (0, "b"), (1, "c"), (2, "d")].map(|(site, name)| create_upload(site, name));
     uploads[3].blob.holders.truncate(1);
     let response = ledger.apply_valid(Command::RecordUploads { uploads: uploads.into(), now_ms: ledger.now_ms });
