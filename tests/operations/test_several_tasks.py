@@ -137,3 +137,26 @@ def test_recovery_returns_every_task(deployment, source):
     assert cluster.start_run(1, *CHILLER, "--wait")["released_version"] == 5
     cluster.wait_for_policy("cold", 5)
     assert cluster.run_command("audit")["violations"] == []
+
+
+def test_experiment_starts_from_the_release_and_production_continues_without_it(cluster):
+    cluster.add_site("north")
+    cluster.complete_run()
+    production_settings = cluster.settings
+    cluster.settings = production_settings | {"policy_widths": [8]}
+    run = cluster.start_run(2, "--experiment", "narrow", "--wait")
+    assert (run["published_count"], run["released_version"], run["release_outcome"]) == (2, None, "experiment")
+    shown = cluster.run_command("runs", "show")
+    assert shown["settings"]["policy_widths"] == [8]
+    assert shown["comparison"]["production_settings"]["policy_widths"] == [16]
+    assert shown["comparison"]["production"] == {"version": 3, "score": 1}
+    assert "against the released version 3" in cluster.run_process("runs", "show").stdout
+    assert "belongs to an experiment" in cluster.run_process("releases", "create", 6).stderr
+
+    cluster.settings = production_settings
+    assert cluster.complete_run(1)["released_version"] == 8
+    manifests = {item["manifest"]["version"]: item["manifest"] for item in cluster.run_command("versions", "list")}
+    assert [version for version in sorted(manifests) if manifests[version].get("experiment")] == [4, 5, 6]
+    assert manifests[3]["model_hash"] == manifests[4]["model_hash"] == manifests[7]["model_hash"]
+    cluster.wait_for_policy("north", 8)
+    assert cluster.run_command("audit")["violations"] == []

@@ -269,7 +269,8 @@ fn add_run_metrics(scrape: &mut Scrape, ledger: &TaskLedger) -> StoreResult<()> 
     scrape.add_gauge("run_active", "1 during a run", f64::from(state.active_run.is_some()));
     scrape.add_gauge("release_held", "1 while releases are held", f64::from(state.release_held));
 
-    let runs = ledger.list_runs(None, RECENT_RUN_COUNT)?;
+    let mut runs = ledger.list_runs(None, RECENT_RUN_COUNT)?;
+    runs.retain(|run| run.get_experiment().is_none());
     let last_run = runs.first();
     let published_count = last_run.map(|run| f64::from(run.published_count));
     scrape.add_gauge("run_published_rounds", "Rounds that the last run published", published_count);

@@ -222,7 +222,7 @@ impl Key for Generation {
 impl Key for RunTrigger {
     fn append_to(&self, bytes: &mut Vec<u8>) {
         let (tag, text) = match self {
-            Self::Manual { request_id } => (0, request_id),
+            Self::Manual { request_id } | Self::Experiment { request_id, .. } => (0, request_id),
             Self::Scheduled { local_time } => (1, local_time),
         };
         bytes.push(tag);

@@ -25,11 +25,12 @@ pub fn rescale_scores(versions: &[Version]) -> Vec<f64> {
 
 /// Returns the two scores that the gate compared, or why it compared none.
 pub fn describe_gate(manifest: &Manifest) -> String {
-    match (manifest.parent_score, manifest.kind) {
+    let text = match (manifest.parent_score, manifest.kind) {
         (Some(parent_score), _) => format!("{} after {}", format_score(manifest.score), format_score(parent_score)),
         (None, VersionKind::Restored) => "restored model".into(),
-        (None, _) => "new start".into(),
-    }
+        (None, _) => manifest.source_version.map_or("new start".into(), |source| format!("copy of version {source}")),
+    };
+    manifest.experiment.iter().fold(text, |text, name| format!("{text} (experiment {name})"))
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ pub fn create_routes() -> Routes {
 
 /// Start a run
 ///
-/// One run is active at a time. It continues the latest version, or records a new start if the task or its check has changed.
+/// One run of each task is active at a time. It continues the latest version, or records a new start if the task or its check has changed.
 /// A run of another task than the active one activates that task by releasing a version.
 #[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn start_run(
@@ -33,14 +33,17 @@ async fn start_run(
     operator: OperatorCaller,
     Json(request): Json<StartRunRequest>,
 ) -> Result<Json<Run>> {
-    let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms } = request;
+    let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms, experiment } = request;
     let finish_by_ms = match finish_within_ms {
         Some(duration_ms) => Some(coordinator.get_confirmed_time_ms()?.saturating_add(duration_ms)),
         None => finish_by_ms,
     };
     let spec = coordinator.create_run_spec(parameters).await?;
-    let command =
-        Command::StartRun { trigger: RunTrigger::Manual { request_id }, spec, finish_by_ms, now_ms: get_now_ms() };
+    let trigger = match experiment {
+        Some(name) => RunTrigger::Experiment { request_id, name },
+        None => RunTrigger::Manual { request_id },
+    };
+    let command = Command::StartRun { trigger, spec, finish_by_ms, now_ms: get_now_ms() };
     Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
 }
 

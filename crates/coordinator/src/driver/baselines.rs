@@ -51,7 +51,9 @@ impl Driver {
 
     /// Returns the previous version's policy as a model of `task`, if `task` can continue from it (P5).
     async fn inherit_policy(&self, task: &Task, check: &ReferenceCheck) -> Result<Option<GlobalModel>> {
-        let previous = self.coordinator.read_ledger(|ledger| ledger.get_latest_version())?;
+        let (state, previous) =
+            self.coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, ledger.get_latest_version()?)))?;
+        let previous = previous.filter(|version| version.manifest.experiment.is_none() || state.production.is_some());
         let Some(Version { manifest, .. }) = previous else { return Ok(None) };
         let indices = (self.find_version_task(&manifest)?)
             // The conversion applies the action ranges, but no constraint. The gate would keep a policy that violates one.

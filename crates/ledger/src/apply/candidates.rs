@@ -158,7 +158,7 @@ impl Ledger<'_> {
 
     /// Keeps what the merge found out about each site. A publication has already counted the flags.
     fn save_diagnostics(&mut self, used: Vec<UsedUpload>, is_refused: bool) -> Outcome<()> {
-        for upload in used {
+        for upload in used.into_iter().filter(|_| self.state.production.is_none()) {
             let mut site = SITES.get_existing(self.store, &upload.site)?;
             if is_refused || site.statistics.last_diagnosis != upload.diagnosis {
                 site.statistics.flagged_count += u64::from(is_refused && upload.evidence.flagged);

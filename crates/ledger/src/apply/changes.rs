@@ -74,7 +74,10 @@ fn describe_request(request: &Command, response: &Response) -> Option<(ChangeKin
         }
         (Command::SetReleaseHold { held: true }, _) => (ChangeKind::HoldReleases, "held releases".into()),
         (Command::SetReleaseHold { held: false }, _) => (ChangeKind::ResumeReleases, "resumed releases".into()),
-        (Command::StartRun { .. }, Response::Run(run)) => (ChangeKind::StartRun, format!("started run {}", run.run)),
+        (Command::StartRun { .. }, Response::Run(run)) => {
+            let suffix = run.get_experiment().map(|name| format!(" as experiment {name}")).unwrap_or_default();
+            (ChangeKind::StartRun, format!("started run {}{suffix}", run.run))
+        }
         (Command::FinishRun { run, .. }, _) => (ChangeKind::CancelRun, format!("cancelled run {run}")),
         (Command::SetSchedule { schedule: Some(schedule) }, _) => (
             ChangeKind::SetSchedule,

@@ -6,6 +6,7 @@
 mod candidates;
 mod chain;
 mod changes;
+mod experiments;
 mod history;
 mod interrupted_uploads;
 mod nodes;

@@ -35,7 +35,9 @@ const CANCELLATION_DETAIL: &str = "the cluster was restored";
 /// Returns the last run whose judgements the sites were told.
 fn find_judged_run(store: &impl ReadStore) -> Outcome<Option<Run>> {
     let runs = store.list_runs(None, usize::MAX)?;
-    Ok(runs.into_iter().find(|run| run.status != RunStatus::Running && run.published_count > 0))
+    Ok(runs
+        .into_iter()
+        .find(|run| run.status != RunStatus::Running && run.published_count > 0 && run.get_experiment().is_none()))
 }
 
 impl Ledger<'_> {
@@ -276,7 +278,7 @@ impl Ledger<'_> {
         let last_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
         self.state.last_release = self.state.last_release.max(last_release.release);
         if self.state.latest_version != latest_version {
-            self.replace_merge_state(None)?;
+            self.set_merge_states(None, None)?;
         }
         Ok(())
     }

@@ -38,6 +38,9 @@ impl Ledger<'_> {
                 ReleaseOutcome::NothingPublished
             });
         };
+        if run.get_experiment().is_some() {
+            return Ok(ReleaseOutcome::Experiment);
+        }
         if self.state.release_held {
             return Ok(ReleaseOutcome::Held);
         }
@@ -163,8 +166,14 @@ impl Ledger<'_> {
         if !self.has_model(version)? {
             return Err(CommandError::UnknownVersion(version).into());
         }
-        let is_releasable =
-            self.has_version_1_rules() || get_existing_version(self.store, version)?.manifest.is_releasable();
+        let manifest = get_existing_version(self.store, version)?.manifest;
+        let is_production = manifest.experiment.is_none();
+        require!(is_production, InvalidArgument, "version {version} belongs to an experiment and cannot be released");
+        if let Some(source) = manifest.source_version.filter(|_| !manifest.is_releasable()) {
+            let message = format!("version {version} only repeats version {source}; release that one");
+            return Err(CommandError::InvalidArgument(message).into());
+        }
+        let is_releasable = self.has_version_1_rules() || manifest.is_releasable();
         require!(is_releasable, InvalidArgument, "version {version} is untrained and cannot be released");
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Ledger<'_> {
         }
         spec.validate_fields()?;
         match &trigger {
-            RunTrigger::Manual { request_id } => {
+            RunTrigger::Manual { request_id } | RunTrigger::Experiment { request_id, .. } => {
                 require!((1..=128).contains(&request_id.len()), InvalidArgument, "request_id must have 1 to 128 bytes");
             }
             RunTrigger::Scheduled { .. } => {
@@ -57,8 +57,12 @@ impl Ledger<'_> {
             return Err(CommandError::RunActive(active_run).into());
         }
         let conflict = self.resolve_task(&mut spec)?;
-        if let (Some(cause), RunTrigger::Manual { .. }) = (&conflict, &trigger) {
+        if let (Some(cause), RunTrigger::Manual { .. } | RunTrigger::Experiment { .. }) = (&conflict, &trigger) {
             return Err(CommandError::InvalidArgument(cause.clone()).into());
+        }
+        match &trigger {
+            RunTrigger::Experiment { name, .. } => self.begin_experiment(name, self.check_experiment(name)?, now_ms)?,
+            _ => self.resume_production(now_ms)?,
         }
 
         let run = Run {
@@ -186,7 +190,9 @@ impl Ledger<'_> {
         run.finished_at_ms = Some(now_ms);
         RUNS.put_record(self.store, &number, &run)?;
         self.state.active_run = None;
-        if let Some(text) = run.describe_failure().filter(|_| status != RunStatus::Cancelled) {
+        if let Some(text) =
+            run.describe_failure().filter(|_| status != RunStatus::Cancelled && run.get_experiment().is_none())
+        {
             self.notify_task_event(crate::NotificationEvent::RunFailed, &text, now_ms)?;
         }
         Ok(run)

@@ -34,7 +34,8 @@ impl Ledger<'_> {
         used: &[UsedUpload],
         effect_signs: Option<&[i8]>,
     ) -> Outcome<()> {
-        if !self.has_version_5_rules() {
+        // An experiment's settings must neither flag nor clear a site.
+        if !self.has_version_5_rules() || self.state.production.is_some() {
             return Ok(());
         }
         let run = RUNS.get_existing(self.store, &self.load_round(round)?.run)?;

@@ -10,8 +10,8 @@ use crate::records::{EVIDENCE_LISTS, encode_upload_list};
 use crate::signing::Keyring;
 use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
-    Baselines, Blob, BlobKind, CommandError, Evidence, Hash, Manifest, MergedUpload, Publication, Queries, Receipt,
-    Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, TaskQueries, Version,
+    Baselines, Blob, BlobKind, CommandError, Evidence, Hash, LedgerState, Manifest, MergedUpload, Publication, Queries,
+    Receipt, Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, TaskQueries, Version,
     VersionKind, is_fleet_check, is_stale, update_step_scale,
 };
 
@@ -33,6 +33,7 @@ fn create_manifest(kind: VersionKind, run: &Run, model: &Blob, check_id: String,
         model_size_bytes: model.size_bytes,
         check_id,
         score,
+        experiment: run.get_experiment().map(str::to_owned),
         ..Manifest::default()
     }
 }
@@ -245,20 +246,22 @@ impl Ledger<'_> {
     }
 
     pub(super) fn replace_merge_state(&mut self, merge_state: Option<Blob>) -> Outcome<()> {
-        if let Some(hash) = std::mem::replace(&mut self.state.merge_state, merge_state.as_ref().map(|blob| blob.hash)) {
-            self.drop_merge_state(hash)?;
-        }
+        self.set_merge_states(merge_state.as_ref().map(|blob| blob.hash), self.state.production_merge_state)?;
         merge_state.map_or(Ok(()), |blob| self.save_blob(BlobKind::MergeState, blob))
     }
 
-    /// The blob stays live if another task has the same bytes.
-    fn drop_merge_state(&mut self, hash: Hash) -> Outcome<()> {
+    /// A replaced merge state stays live while any task names the same bytes.
+    pub(super) fn set_merge_states(&mut self, current: Option<Hash>, production: Option<Hash>) -> Outcome<()> {
+        let list_hashes = |state: &LedgerState| [state.merge_state, state.production_merge_state];
+        let (replaced, mut named) = (list_hashes(&self.state), vec![current, production]);
+        (self.state.merge_state, self.state.production_merge_state) = (current, production);
         for task in self.store.list_task_ids()?.into_iter().filter(|&task| task != self.store.task) {
-            if self.store.select_task(task).get_state()?.merge_state == Some(hash) {
-                return Ok(());
-            }
+            named.extend(list_hashes(&self.store.select_task(task).get_state()?));
         }
-        Ok(get_blob_table(BlobKind::MergeState).delete_record(self.store, &hash)?)
+        for hash in replaced.into_iter().filter(|hash| !named.contains(hash)).flatten() {
+            get_blob_table(BlobKind::MergeState).delete_record(self.store, &hash)?;
+        }
+        Ok(())
     }
 
     pub(super) fn cache_score(&mut self, check_id: &str, model_hash: Hash, score: f64) -> Outcome<()> {

@@ -133,6 +133,12 @@ impl Planner {
         if run.count_closed_rounds() == run.round_count {
             return Ok(finish_run(RunStatus::Completed));
         }
+        if run.get_experiment().is_some()
+            && let Action::Propose(_) = plan_scheduled_run(store, now_ms.saturating_sub(self.max_clock_lead_ms))?
+        {
+            let (status, detail) = (RunStatus::Cancelled, Some("the scheduled run is due".into()));
+            return Ok(Action::Propose(Command::FinishRun { run: run.run, status, detail, now_ms }));
+        }
         let finish_by_ms = self.find_finish_time(&run);
         if finish_by_ms.is_some_and(|finish_by_ms| now_ms >= finish_by_ms) {
             return Ok(finish_run(RunStatus::DeadlineReached));

@@ -49,6 +49,19 @@ pub struct LedgerState {
     /// While set, the cluster serves no site and accepts no change.
     #[serde(default, with = "since_format_5")]
     pub lost_decision: Option<LostDecision>,
+    /// Set from an experiment's start until the next production run's.
+    #[serde(default, with = "since_format_5")]
+    pub production: Option<ProductionHead>,
+    /// The merge state that belongs to `production`.
+    #[serde(default, with = "since_format_5")]
+    pub production_merge_state: Option<Hash>,
+}
+
+/// Where the next production run continues.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProductionHead {
+    pub latest_version: u64,
+    pub best_version: Option<u64>,
 }
 
 impl LedgerState {
@@ -69,7 +82,7 @@ impl LedgerState {
     /// Returns this state with those fields of `local` that are no decisions, and that the chain therefore omits.
     pub(crate) fn with_local_fields(&self, local: &Self) -> Self {
         let Self { epoch, last_round, active_round, merge_state, roster_size, last_allocated_at_ms, .. } = *local;
-        let Self { version, revocation_count, chain, .. } = *local;
+        let Self { version, revocation_count, chain, production_merge_state, .. } = *local;
         let (restore, lost_decision) = (local.restore.clone(), local.lost_decision.clone());
         Self {
             epoch,
@@ -77,6 +90,7 @@ impl LedgerState {
             last_round,
             active_round,
             merge_state,
+            production_merge_state,
             roster_size,
             last_allocated_at_ms,
             version,

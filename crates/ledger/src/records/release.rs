@@ -83,4 +83,5 @@ pub enum ReleaseOutcome {
     Staged,
     /// The pilots still have an earlier candidate.
     Waiting,
+    Experiment,
 }

@@ -90,6 +90,8 @@ pub enum RunTrigger {
     Manual { request_id: String },
     /// `local_time` is the scheduled start, YYYY-MM-DDTHH:MM.
     Scheduled { local_time: String },
+    /// Like `Manual`, but the run starts from the release, releases nothing, and is no later run's parent.
+    Experiment { request_id: String, name: String },
 }
 
 impl Default for RunTrigger {
@@ -182,6 +184,10 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn get_experiment(&self) -> Option<&str> {
+        if let RunTrigger::Experiment { name, .. } = &self.trigger { Some(name) } else { None }
+    }
+
     pub fn count_closed_rounds(&self) -> u32 {
         self.published_count + self.refused_count
     }
@@ -217,6 +223,7 @@ impl Run {
                 format!("no candidate was better than the earlier versions ({rounds}); the current release stays")
             }
             (_, Some(ReleaseOutcome::NotBetter)) => format!("its best version, {best}, does not beat the released one"),
+            (_, Some(ReleaseOutcome::Experiment)) => format!("it is an experiment; its best version is {best}"),
             (_, Some(ReleaseOutcome::Held)) => format!("releases are held; its best version is {best}"),
             (_, Some(ReleaseOutcome::Waiting)) => {
                 format!("the pilots still have a candidate; its best version is {best}")

@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{is_omitted, since_format_2};
+use crate::codec::{is_omitted, since_format_2, since_format_5};
 use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
-    /// A new start: version 0, or the first after a change of the task or its check. Its score is not comparable with its
+    /// A new start: version 0, or the first after a change of the task or its check, or around an experiment. Its score is not comparable with its
     /// parent's, and it is never released.
     #[default]
     Initial,
@@ -47,11 +47,17 @@ pub struct Manifest {
     /// the builds of ledger version 1 compute the same hashes.
     #[serde(default, with = "since_format_2", skip_serializing_if = "is_omitted")]
     pub is_untrained: bool,
+    /// The name of the experiment that the version belongs to. Such a version is never released.
+    #[serde(default, with = "since_format_5", skip_serializing_if = "is_omitted")]
+    pub experiment: Option<String>,
+    /// The version whose model this one repeats, at the start of an experiment or of the production run after one.
+    #[serde(default, with = "since_format_5", skip_serializing_if = "is_omitted")]
+    pub source_version: Option<u64>,
 }
 
 impl Manifest {
     pub fn is_releasable(&self) -> bool {
-        self.kind != VersionKind::Initial && !self.is_untrained
+        self.kind != VersionKind::Initial && !self.is_untrained && self.experiment.is_none()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The gate, the step scale, task changes and the export.
 
+mod experiments;
 mod tasks;
 
 use pessimist_ledger::*;

@@ -1,5 +1,7 @@
 //! `pessimist runs` and `pessimist schedule`.
 
+mod comparison;
+
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use pessimist_report::{fetch_rounds, format_score};
 use pessimist_task::Task;
 use serde_json::json;
 
+use self::comparison::{Comparison, fetch_settings};
 use super::changes::{fetch_changes_since, format_change};
 use super::tasks::select_revision;
 use super::values::parse_duration;
@@ -27,6 +30,9 @@ pub enum Command {
         /// Stop after this long and release the best version so far
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         finish_within: Option<Duration>,
+        /// Try the settings: start from the release, release nothing, and leave the production runs' policy alone
+        #[arg(long, value_name = "NAME")]
+        experiment: Option<String>,
         /// Wait for the end of the run, and fail unless it produced a usable policy
         #[arg(long)]
         wait: bool,
@@ -134,10 +140,10 @@ impl ParameterArguments {
 
 pub async fn run_command(command: Command, client: &Client, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Start { parameters, finish_within, wait } => {
+        Command::Start { parameters, finish_within, experiment, wait } => {
             let finish_by_ms = finish_within.map(|duration| get_now_ms() + duration.as_millis() as u64);
             let (ref client, parameters) = parameters.load_parameters(client).await?;
-            let run = client.start_run(parameters, finish_by_ms).await?;
+            let run = client.start_run_or_experiment(parameters, finish_by_ms, experiment).await?;
             if wait { wait_for_run(client, run.run, output).await } else { print_run(client, run, output).await }
         }
         Command::Cancel { run } => {
@@ -234,6 +240,8 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
     let rounds = fetch_rounds(client, &run).await?;
     let mut changes = fetch_changes_since(client, run.started_at_ms).await?;
     changes.retain(|change| change.run == Some(run.run));
+    let (settings, comparison) =
+        (fetch_settings(client, run.run).await?, Comparison::fetch_for_run(client, &run).await?);
     let rows = rounds.iter().map(|round| {
         let duration_ms = round.closed_at_ms.map(|closed_at_ms| closed_at_ms.saturating_sub(round.opened_at_ms));
         [
@@ -247,10 +255,14 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
         ]
     });
     let header = ["round", "status", "sites", "seconds", "score", "version", "reason"];
-    output.print_result(&json!({"run": run, "rounds": rounds, "changes": changes}), || {
+    let result =
+        json!({"run": run, "rounds": rounds, "changes": changes, "settings": settings, "comparison": comparison});
+    output.print_result(&result, || {
         let table = if rounds.is_empty() { String::new() } else { format_table(header, rows) };
         let changes: String = changes.iter().rev().map(format_change).collect();
-        format!("{}\n{table}{changes}Outcome: {}.", format_runs(std::slice::from_ref(&run)), run.describe_outcome())
+        let summary = format_runs(std::slice::from_ref(&run));
+        let comparison = comparison.as_ref().map(ToString::to_string).unwrap_or_default();
+        format!("{summary}\n{table}{changes}Settings: {settings}\n{comparison}Outcome: {}.", run.describe_outcome())
     })
 }
 
@@ -267,7 +279,7 @@ fn format_round_reason(round: &Round) -> String {
 pub fn format_runs(runs: &[Run]) -> String {
     let rows = runs.iter().map(|run| {
         [
-            run.run.to_string(),
+            run.get_experiment().map_or(run.run.to_string(), |name| format!("{} (experiment {name})", run.run)),
             format_time(run.started_at_ms),
             format!("{}/{}", run.count_closed_rounds(), run.round_count),
             run.refused_count.to_string(),

@@ -146,9 +146,18 @@ impl Client {
 
     /// `finish_by_ms` is on this machine's clock, which may differ from the cluster's.
     pub async fn start_run(&self, parameters: RunParameters, finish_by_ms: Option<u64>) -> Result<Run> {
+        self.start_run_or_experiment(parameters, finish_by_ms, None).await
+    }
+
+    pub async fn start_run_or_experiment(
+        &self,
+        parameters: RunParameters,
+        finish_by_ms: Option<u64>,
+        experiment: Option<String>,
+    ) -> Result<Run> {
         let request_id = format!("{:032x}", rand::random::<u128>());
         let finish_within_ms = finish_by_ms.map(|time_ms| time_ms.saturating_sub(crate::runtime::get_now_ms()));
-        let request = StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms };
+        let request = StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms, experiment };
         self.begin_change().await?.send_json(Method::POST, "/v1/runs", &request).await
     }
 

@@ -220,6 +220,10 @@ pub struct StartRunRequest {
     /// Replaces `finish_by_ms` with a duration on the cluster's clock.
     #[serde(default)]
     pub finish_within_ms: Option<u64>,
+    /// Makes the run an experiment with this name. It starts from the release, releases nothing, and is no later run's
+    /// parent. A scheduled run cancels it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub experiment: Option<String>,
 }
 
 /// The body of `PUT /v1/schedule`.
