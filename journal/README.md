@@ -33,6 +33,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
+- [several-tasks](decisions/cluster/several-tasks.md): Several tasks in one cluster
 - [shards](decisions/cluster/shards.md): Shards
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
@@ -147,6 +148,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [sensor-fault-hides-violations](bugs/open/bug-sensor-fault-hides-violations.md): A constraint's sensor that drifts or loses gain hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
+- [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
 - [spike-or-wrong-reading](bugs/open/bug-spike-or-wrong-reading.md): A cost spike and a wrong reading are charged alike (open)
 - [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)

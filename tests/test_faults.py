@@ -63,6 +63,12 @@ CAMPAIGNS = {
         ["lie_in_fleet_check", "delay_fleet_minority", "withdraw_release", "change_task"],
         {"has_fleet_check": True},
     ),
+    "two_tasks": (
+        3,
+        1,
+        ["kill_leader", "wipe_disk", "hang_reference_command", "recover_from_archive"],
+        {"has_archive": True, "second_task_site_count": 5},
+    ),
     "clocks": (3, -1, ["set_clocks_ahead", "set_clocks_behind", "change_task"], {}),
     "impaired_leader": (3, 1, ["cut_api_links", "stall_fsync"], {}),
     "impaired_minority": (5, 1, ["cut_api_links"], {}),

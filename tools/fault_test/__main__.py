@@ -13,6 +13,7 @@ from .campaign import (
     COMMAND_FAULT_NAMES,
     HISTORY_NAME,
     SCENARIOS,
+    SECOND_TASK_FAULT_NAMES,
     Campaign,
     draw_faults,
     run_campaign,
@@ -42,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--certificate-lifetime", type=int, metavar="SECONDS", help="120 renews them during the faults")
     run.add_argument("--power-loss", type=float, default=0.5, metavar="PROBABILITY", help="for each kill of a replica")
     run.add_argument("--no-archive", action="store_true", help="also omits the faults that need an archive")
+    run.add_argument("--second-task", type=int, default=0, metavar="SITES", help="also omits some faults")
     run.add_argument("--grow", action="store_true", help="grow from 1 replica to 3, and restore its first directory")
     task = commands.add_parser("write-task", help="write DIRECTORY/task, for a cluster on other machines")
     load = commands.add_parser("load", help="record and check runs on the cluster of DIRECTORY/cluster")
@@ -73,6 +75,8 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
         sys.exit("error: every fault in --only needs a reference command, which --fleet-check replaces")
     if arguments.no_archive and not (names := [name for name in names if name not in ARCHIVE_FAULT_NAMES]):
         sys.exit("error: every fault in --only needs an archive")
+    if arguments.second_task and not (names := [name for name in names if name in SECOND_TASK_FAULT_NAMES]):
+        sys.exit("error: no fault in --only runs beside a second task")
     first_names = [GROWTH_FAULT_NAME] if arguments.grow else []
     campaigns = [
         Campaign(
@@ -88,6 +92,7 @@ def run_campaigns(arguments: argparse.Namespace) -> list[Verdict]:
             has_fleet_check=arguments.fleet_check,
             power_loss_probability=arguments.power_loss,
             has_archive=not arguments.no_archive,
+            second_task_site_count=arguments.second_task,
         )
         for seed in range(arguments.seed, arguments.seed + arguments.campaigns)
     ]

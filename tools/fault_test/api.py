@@ -49,6 +49,8 @@ class Client:
         # The number of the site's enrolments before the one that gave this client its key.
         self.key_index = 0
         self.tls_context = tls_context
+        # The query parameter `task` of every request.
+        self.task: str | None = None
         self._recorder = recorder
         self._random = random.Random(name)
         # The nodes at which this client's latest request timed out, and the repeated requests that they still get.
@@ -98,7 +100,7 @@ class Client:
                 self._session.request(
                     method,
                     f"https://{self.addresses[node]}{path}",
-                    params=query,
+                    params=(query or {}) | ({"task": self.task} if self.task else {}),
                     json=request,
                     data=data,
                     headers=headers,

@@ -25,6 +25,13 @@ from .plants import PLANT_SCENARIOS, expect_release_installed
 from .processes import run_command
 from .runtime_record import RECORD_SCENARIOS
 from .scenarios import RECOVERY_SCENARIOS, Scenario, find_missing_requirement
+from .second_task import (
+    SECOND_DIRECTORY_NAME,
+    SECOND_TASK_NAME,
+    create_second_task,
+    create_second_workload,
+    get_control_directory,
+)
 from .silence import REBOOT_SCENARIOS, SILENCE_SCENARIOS
 from .task import read_scores
 from .workload import Workload, list_site_names
@@ -49,6 +56,14 @@ SCENARIO_GROUPS: list[dict[str, Scenario]] = [
 ]
 SCENARIOS = {name: scenario for group in SCENARIO_GROUPS for name, scenario in group.items()}
 ARCHIVE_FAULT_NAMES = {*ARCHIVE_SCENARIOS, "restart_beside_silent_replica"}
+# The scenarios whose expectations hold beside a second task's load.
+SECOND_TASK_FAULT_NAMES = {
+    *RECOVERY_SCENARIOS,
+    *ARCHIVE_SCENARIOS,
+    "withdraw_release",
+    "release_versions",
+    "change_task",
+}
 COMMAND_FAULT_NAMES = {
     "cross_gate_boundary",
     "hang_reference_command",
@@ -72,6 +87,8 @@ class Campaign:
     # The other kills are crashes of a process, which keep its runtime record.
     power_loss_probability: float = 1.0
     has_archive: bool = False
+    # Without sites there is no second task.
+    second_task_site_count: int = 0
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -89,6 +106,10 @@ def run_campaign(campaign: Campaign) -> Verdict:
     counts = asyncio.run(record_campaign(campaign))
     verdict = check_history(read_history(campaign.directory / HISTORY_NAME))
     verdict.counts += counts
+    if campaign.second_task_site_count:
+        second = check_history(read_history(campaign.directory / SECOND_DIRECTORY_NAME / HISTORY_NAME))
+        verdict.violations |= {f"second task: {promise}": messages for promise, messages in second.violations.items()}
+        verdict.counts.update({f"second task: {name}": count for name, count in second.counts.items()})
     return verdict
 
 
@@ -108,6 +129,7 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         await asyncio.wait_for(workload.wait_until_ready(), 60)
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
         await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
+        workload.foreign_task = SECOND_TASK_NAME if campaign.second_task_site_count else None
         workload.start_sites(campaign.seed, campaign.score_sign, list(deployment.replicas))
         if lifetime_seconds := campaign.certificate_lifetime_seconds:
             stack.callback(asyncio.create_task(workload.renew_certificates(lifetime_seconds)).cancel)
@@ -116,14 +138,33 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         injector = Injector(deployment, workload, campaign.seed)
         stack.callback(asyncio.create_task(injector.supervise_processes()).cancel)
         workload.learner_settings["critic_widths"] = [campaign.critic_width] * 2
-        runs = asyncio.create_task(workload.repeat_runs())
+        if campaign.second_task_site_count:
+            injector.workloads.append(await start_second_task(campaign, injector, stack))
+        runs = asyncio.gather(*(each.repeat_runs() for each in injector.workloads))
         with contextlib.suppress(UnmetExpectation):
             await inject_faults(injector, campaign, counts)
         runs.cancel()
         counts.update({f"client fault {name}": count for name, count in (await workload.stop_sites()).items()})
+        await asyncio.gather(*(each.stop_sites() for each in injector.workloads[1:]))
         with contextlib.suppress(UnmetExpectation):
             await audit_cluster(injector)
     return counts
+
+
+async def start_second_task(campaign: Campaign, injector: Injector, stack: contextlib.AsyncExitStack) -> Workload:
+    directory, site_count = campaign.directory / SECOND_DIRECTORY_NAME, campaign.second_task_site_count
+    directory.mkdir()
+    recorder = stack.enter_context(contextlib.closing(Recorder(directory / HISTORY_NAME)))
+    injector.workload.recorder.further_recorders.append(recorder)
+    stack.callback(injector.workload.recorder.further_recorders.clear)
+    # With the opposite sign, a score from the other task's check cannot pass for this one's.
+    workload = create_second_workload(injector.deployment, recorder, site_count, -campaign.score_sign)
+    stack.push_async_callback(workload.close_clients)
+    # A recovery refuses the start of any run.
+    workload.run_lock = injector.workload.run_lock
+    await create_second_task(injector.deployment, site_count)
+    workload.start_sites(campaign.seed, -campaign.score_sign)
+    return workload
 
 
 async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[str]) -> None:
@@ -153,9 +194,11 @@ async def audit_cluster(injector: Injector) -> None:
     async with injector.expect_completion("liveness", "the end of the last run"):
         # The cancelled request of `repeat_runs` can still start a run.
         await asyncio.sleep(1)
-        await workload.cancel_run()
+        await asyncio.gather(*(each.cancel_run() for each in injector.workloads))
     async with injector.expect_completion("P1", "every version from every replica", 300):
         await workload.record_audit(read_scores(deployment.control_directory))
+        for further in injector.workloads[1:]:
+            await further.record_audit(read_scores(get_control_directory(deployment)))
     async with injector.expect_completion("P1", "a successful `pessimist audit` by the operator and the agents", 120):
         await deployment.run_operator_command("audit")
         for agent in deployment.agents.values():

@@ -31,12 +31,12 @@ def allocate_host() -> str:
     return f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}.{1 + next(_host_indices) % 254}"
 
 
-async def enrol_with_new_token(binary: Path, directory: Path, name: str) -> None:
-    token = await run_command(binary, directory, "sites", "invite", name)
+async def enrol_with_new_token(binary: Path, directory: Path, name: str, *options: str) -> None:
+    token = await run_command(binary, directory, "sites", "invite", name, *options)
     await run_command(binary, directory / "sites" / name, "enrol", "--config", "site.toml", input_text=token)
 
 
-async def enrol_sites(binary: Path, directory: Path, names: list[str]) -> None:
+async def enrol_sites(binary: Path, directory: Path, names: list[str], *options: str) -> None:
     """Writes `sites/NAME/credentials` under `directory`, which holds the directory `cluster`."""
     semaphore = asyncio.Semaphore(8)
 
@@ -45,7 +45,7 @@ async def enrol_sites(binary: Path, directory: Path, names: list[str]) -> None:
         site_directory.mkdir(parents=True)
         (site_directory / "site.toml").write_text(SITE_CONFIG)
         async with semaphore:
-            await enrol_with_new_token(binary, directory, name)
+            await enrol_with_new_token(binary, directory, name, *options)
 
     await asyncio.gather(*map(enrol_site, names))
 

@@ -46,7 +46,8 @@ async def start_epoch(injector: Injector, source: Path | str, saved_at: float) -
         if injector.random.random() < 0.5 and not Path(source).is_relative_to(replica.directory):
             replica.wipe_disk()
         injector.deployment.install_epoch(replica)
-    injector.workload.trust_new_authority()
+    for workload in injector.workloads:
+        workload.trust_new_authority()
     injector.workload.recorder.record_event("restore", saved_at=saved_at)
     start_processes(injector.replicas)
     await disturb_replicas(injector, 4)
@@ -74,13 +75,13 @@ async def complete_restore(injector: Injector) -> None:
 
 async def resume_operation(injector: Injector) -> None:
     """Notes what the restore has lost, repeats the release, which it may have lost too, and ends the hold."""
-    workload = injector.workload
     async with injector.expect_completion("restore", "every replica ready, and a release", 60):
-        await workload.wait_until_ready()
-        await workload.find_lost_versions()
-        if versions := await workload.list_trained_versions():
-            await workload.request_release(version=versions[-1])
-        await workload.set_release_hold(False)
+        for workload in injector.workloads:
+            await workload.wait_until_ready()
+            await workload.find_lost_versions()
+            if versions := await workload.list_trained_versions():
+                await workload.request_release(version=versions[-1])
+            await workload.set_release_hold(False)
 
 
 async def kill_all_sites(injector: Injector) -> None:

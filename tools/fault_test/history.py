@@ -31,14 +31,20 @@ from typing import Any
 Json = dict[str, Any]
 
 FORMAT_VERSION = 2
+# These events concern every task.
+CLUSTER_EVENT_TYPES = {"fault", "heal", "restore", "force", "lag"}
 
 
 class Recorder:
     def __init__(self, path: Path) -> None:
         self._file = gzip.open(path, "wt", compresslevel=1)
+        self.further_recorders: list[Recorder] = []
 
     def record_event(self, event_type: str, **fields: Any) -> None:
         self._file.write(json.dumps({"type": event_type, "time": time.monotonic(), **fields}) + "\n")
+        if event_type in CLUSTER_EVENT_TYPES:
+            for recorder in self.further_recorders:
+                recorder.record_event(event_type, **fields)
 
     def close(self) -> None:
         self._file.close()

@@ -26,6 +26,8 @@ class Injector:
     def __init__(self, deployment: Deployment, workload: Workload, seed: int) -> None:
         self.deployment = deployment
         self.workload = workload
+        # `workload`, which the scenarios act on, and those of the further tasks.
+        self.workloads = [workload]
         self.random = random.Random(seed)
         self.fault_name = ""
 
@@ -120,7 +122,7 @@ class Injector:
     async def confirm_recovery(self) -> None:
         self.workload.recorder.record_event("heal", name=self.fault_name)
         async with self.expect_completion("liveness", "a publication, and every replica ready"):
-            await self.workload.wait_for_publication()
+            await asyncio.gather(*(workload.wait_for_publication() for workload in self.workloads))
             await self.workload.wait_until_ready()
 
     async def wait_for_repair(self) -> list[tuple[int, str]]:
@@ -132,17 +134,20 @@ class Injector:
             await self.workload.wait_for_publication()
         models = await self.list_models()
         model_hashes = {model_hash for _, model_hash in models}
+        for workload in self.workloads[1:]:
+            model_hashes |= {model_hash for _, model_hash in await self.list_models(workload)}
         for replica in self.replicas:
             async with self.expect_completion("P1", f"an intact copy of every version on {replica.name}"):
                 while model_hashes - await asyncio.to_thread(find_intact_files, replica, model_hashes):
                     await asyncio.sleep(0.2)
         return models
 
-    async def list_models(self) -> list[tuple[int, str]]:
+    async def list_models(self, workload: Workload | None = None) -> list[tuple[int, str]]:
         """Returns the last version and the hash of each model, in order. Versions can share a model, and its file."""
+        workload = workload or self.workload
         async with self.expect_completion("liveness", "the list of versions"):
-            manifests = await self.workload.list_manifests()
-        manifests = [manifest for manifest in manifests if manifest["version"] not in self.workload.lost_versions]
+            manifests = await workload.list_manifests()
+        manifests = [manifest for manifest in manifests if manifest["version"] not in workload.lost_versions]
         last_versions = {manifest["model_hash"]: manifest["version"] for manifest in manifests}
         return sorted((version, model_hash) for model_hash, version in last_versions.items())
 

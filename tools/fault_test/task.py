@@ -24,8 +24,9 @@ LEARNER_SETTINGS = {
 }
 ROUND_TIMING = {"quorum_timeout_ms": 8000, "straggler_cap_ms": 1000, "min_grace_ms": 100, "liveness_timeout_ms": 3000}
 
-TASK_TEXT = """\
-name = "fault-test"
+TASK_NAME = "fault-test"
+TASK_TEXT = f"""\
+name = "{TASK_NAME}"
 step_seconds = 1
 discount = 0.9
 
@@ -55,11 +56,13 @@ force = {{ min = {FORCE_LIMITS[0]}, max = {FORCE_LIMITS[1]}, ramp_per_hour = {36
 """
 
 
-def write_task(task_directory: Path, control_directory: Path | None, score_sign: int, has_fleet_check: bool) -> None:
+def write_task(
+    task_directory: Path, control_directory: Path | None, score_sign: int, has_fleet_check: bool, name: str = TASK_NAME
+) -> None:
     task_directory.mkdir(parents=True)
     command = ["sh", "check.sh", str(control_directory or ""), str(score_sign)]
     reference = "" if has_fleet_check else f"\n[reference]\ncommand = {json.dumps(command)}\ntimeout_seconds = 4\n"
-    (task_directory / "task.toml").write_text(TASK_TEXT + reference)
+    (task_directory / "task.toml").write_text(TASK_TEXT.replace(TASK_NAME, name) + reference)
     shutil.copy(Path(__file__).with_name("check.sh"), task_directory)
 
 

@@ -23,8 +23,8 @@ ROUNDS_PER_RUN = 40
 AUDIT_TIMEOUT_SECONDS = 30
 
 
-def list_site_names(site_count: int) -> list[str]:
-    return [f"site-{index:03}" for index in range(site_count)]
+def list_site_names(site_count: int, prefix: str = "site") -> list[str]:
+    return [f"{prefix}-{index:03}" for index in range(site_count)]
 
 
 class Workload:
@@ -35,6 +35,9 @@ class Workload:
         self.recorder = recorder
         self.operator = Client("operator", create_tls_context(directory / "cluster/operator"), addresses, recorder)
         self.sites: list[Site] = []
+        self.site_prefix = "site"
+        # Another task, which the sites name in their requests. That must have no effect.
+        self.foreign_task: str | None = None
         # Sites whose key was replaced. They continue to use it.
         self.replaced_sites: list[Site] = []
         self.site_history = SiteHistory()
@@ -54,7 +57,7 @@ class Workload:
         """Without the names of the first `replicas`, the membership is not checked."""
         setup = {"site_count": self._site_count, "agents": self._agents, "score_sign": score_sign}
         self.recorder.record_event("setup", format_version=FORMAT_VERSION, replicas=replicas, **setup)
-        for index, name in enumerate(list_site_names(self._site_count - len(self._agents))):
+        for index, name in enumerate(list_site_names(self._site_count - len(self._agents), self.site_prefix)):
             self._start_site(name, seed, is_reliable=index < self.quorum_size)
 
     def _get_credentials_directory(self, name: str) -> Path:
@@ -63,6 +66,7 @@ class Workload:
     def _start_site(self, name: str, seed: int, is_reliable: bool) -> None:
         tls_context = create_tls_context(self._get_credentials_directory(name))
         client = Client(name, tls_context, self.operator.addresses, self.recorder)
+        client.task = self.foreign_task
         self.sites.append(Site(client, self.recorder, self.site_history, seed, is_reliable))
         # Random critics would lead the policy to the gate's limit, where the fleet check rightly refuses most rounds.
         self.sites[-1].direction = 0 if self.has_command else 1

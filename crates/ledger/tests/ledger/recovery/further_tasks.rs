@@ -165,3 +165,15 @@ fn task_that_a_recovery_may_have_lost_uses_no_number_again() {
     assert_eq!(ledger.select_task(CHILLER).get_released_version(), Some(EPOCH_STRIDE + 1));
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
+
+/// See journal/bugs/open/bug-sites-keep-other-tasks-decisions.md.
+#[test]
+#[should_panic(expected = "a site of the first task can read")]
+fn decision_records_hide_other_tasks() {
+    let mut ledger = create_backup();
+    create_chiller(&mut ledger);
+    run_chiller_night(&mut ledger, &[101.0]);
+    let manifest = ledger.select_task(CHILLER).store.get_manifest_bytes(1).unwrap().unwrap();
+    let has_manifest = poll_ledger(&ledger, 0).records.concat().windows(manifest.len()).any(|bytes| bytes == manifest);
+    assert!(!has_manifest, "a site of the first task can read the chiller's manifest");
+}
