@@ -2,6 +2,7 @@
 
 from deployment import SITES
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
+from test_several_tasks import CHILLER, add_chiller_site, add_chiller_task
 
 from tools.harness.cluster import wait_until
 
@@ -83,13 +84,34 @@ def test_recovery_keeps_the_staging_and_gives_no_candidate_to_a_restored_tag(fle
     assert not show_policy(fleet, "south")["has_policy"]
 
 
-def test_rollback_of_the_first_candidate_returns_the_pilot_to_its_own_controller(deployment):
+def test_second_task_stages_its_releases_alone(deployment):
+    def get_status():
+        return deployment.run_command("status", *CHILLER, "--credentials", "viewer")
+
     deployment.start_cluster(names="a")
+    deployment.run_command("cluster", "issue", "board", "--role", "viewer", "--credentials", "viewer")
+    add_chiller_task(deployment)
+    add_chiller_site(deployment)
     deployment.add_site("north")
-    deployment.run_command("sites", "tag", "north", "--add", "pilot")
-    deployment.run_command("releases", "configure", "--first", "pilot")
-    deployment.complete_run(2)
-    wait_for_release(deployment, "north", 1)
-    result = deployment.run_command("releases", "rollback")
+    deployment.run_command("sites", "tag", "north", "cold", "--add", "pilot")
+    deployment.run_command("releases", "configure", "--first", "pilot", *CHILLER)
+    assert deployment.complete_run(2)["release_outcome"] == "released"
+    assert deployment.start_run(2, *CHILLER, "--wait")["release_outcome"] == "staged"
+    wait_for_release(deployment, "cold", 1)
+    result = deployment.run_command("releases", "rollback", *CHILLER)
     assert (result["release"], result["candidate"], result["held"]) == (None, None, True)
-    wait_for_own_controller(deployment, "north")
+    wait_for_own_controller(deployment, "cold")
+
+    # The test sends the heartbeat of a pilot with an alarm.
+    deployment.stop_process("cold")
+    candidate = deployment.run_command("releases", "create", 2, *CHILLER)["candidate"]
+    usage = {"release": 3, "version_hash": candidate["hash"], "control_seconds": 0, "alarm": "the loss budget is spent"}
+
+    def is_rolled_back():
+        assert deployment.call_as_site("cold", "POST", "/v1/poll", {"health": {"candidate_usage": usage}}).status == 200
+        return get_status()["candidate"] is None
+
+    wait_until(is_rolled_back, "the rollback")
+    assert "site cold reports that the loss budget" in get_status()["last_change"]["description"]
+    first_status = deployment.run_command("status")
+    assert (first_status["release"]["release"], first_status["state"]["release_held"]) == (1, False)

@@ -32,9 +32,13 @@ impl Ledger<'_> {
                 return self.reject_candidate(release, now_ms).map(Response::Release);
             }
         }
-        // The leases of the earlier and the new pilots must change at once.
-        self.state.revocation_count += u64::from(self.store.get_candidate()?.is_some());
         Ok(Response::Done)
+    }
+
+    /// The leases of the earlier and the new pilots must change at once.
+    fn announce_pilot_change(&mut self) -> Outcome<()> {
+        self.state.revocation_count += u64::from(self.store.get_candidate()?.is_some());
+        Ok(())
     }
 
     fn set_staging_policy(&mut self, policy: Option<StagingPolicy>) -> Outcome<()> {
@@ -54,12 +58,17 @@ impl Ledger<'_> {
             InvalidArgument,
             "no site has the tag {tag:?}; first run `pessimist sites tag SITE --add TAG`"
         );
-        Ok(STAGING_POLICY.put_record(self.store, &(), &policy)?)
+        STAGING_POLICY.put_record(self.store, &(), &policy)?;
+        self.announce_pilot_change()
     }
 
+    /// The sites can belong to any task.
     fn tag_sites(&mut self, ids: &[SiteId], added: &[String], removed: &[String]) -> Outcome<()> {
         added.iter().chain(removed).try_for_each(|tag| check_tag(tag))?;
-        let mut sites = ids.iter().map(|id| self.load_site(id)).collect::<Outcome<Vec<_>>>()?;
+        let mut sites = ids
+            .iter()
+            .map(|id| self.run_in_site_task(id, |ledger| ledger.load_site(id)))
+            .collect::<Outcome<Vec<_>>>()?;
         for site in &mut sites {
             site.tags.extend(added.iter().cloned());
             site.tags.retain(|tag| !removed.contains(tag));
@@ -70,7 +79,12 @@ impl Ledger<'_> {
                 site.id
             );
         }
-        Ok(sites.iter().try_for_each(|site| SITES.put_record(self.store, &site.id, site))?)
+        sites.iter().try_for_each(|site| {
+            self.run_in_site_task(&site.id, |ledger| {
+                SITES.put_record(ledger.store, &site.id, site)?;
+                ledger.announce_pilot_change()
+            })
+        })
     }
 
     /// Returns the candidate that the release `number` ends, or has ended.
