@@ -69,10 +69,10 @@ def plant(fleet):
 
 
 @pytest.fixture
-def advisor(binary, fleet, tmp_path):
+def advisor(binary, fleet, tmp_path, request):
     for path in ("task.toml", "out/sites/c/policy.onnx"):
         shutil.copy(fleet[0] / path, tmp_path)
-    (tmp_path / "site.toml").write_text("limits.supply.max = 120\n")
+    (tmp_path / "site.toml").write_text("limits.supply.max = 120\n" + getattr(request, "param", ""))
     with LiveAdvisor(binary, [*select_policy(tmp_path, "policy.onnx"), "--config", tmp_path / "site.toml"]) as process:
         yield process
 
@@ -92,6 +92,13 @@ def test_harmful_advice_loses_under_5_percent_at_any_price(plant, advisor, price
         pytest.fail(f"the loss is {loss:.1%} with price {price}")
 
 
+def test_a_cost_in_rare_unknown_steps_pauses_advice_before_it_cancels_the_saving(plant, advisor):
+    loss = plant.run_days(30, advisor.request_advice, lambda step: 3.0 * (step % 600 < 24), is_penalty_logged=False)
+    assert loss < 0
+
+
+# Without the declaration, the supervisor would prevent the loss.
+@pytest.mark.parametrize("advisor", ["supervisor.unknown_reward_percent = 4"], indirect=True)
 def test_savings_reports_no_saving_for_a_loss_in_rare_unknown_steps(binary, plant, advisor, tmp_path):
     loss = plant.run_days(30, advisor.request_advice, lambda step: 3.0 * (step % 600 < 24), is_penalty_logged=False)
     assert loss > 0

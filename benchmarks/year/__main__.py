@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .fleet import run_fleet
 from .hostile import HOSTILE_POLICIES
-from .report import add_grouping_option, format_report
+from .report import add_report_options, print_report
 from .scenarios import DAYS_PER_YEAR, FAULT_KINDS
 
 WORKLOAD_NAMES = ("field", "independent", "alliance", "pandapipes")
@@ -50,7 +50,7 @@ def parse_options() -> argparse.Namespace:
         add_option(f"--{name}", help="passed to `pessimist local`")
     add_option("--trace", nargs="+", type=int, default=[], metavar="INDEX", help="record each step of these plants")
     add_option("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="the number of worker processes")
-    add_grouping_option(parser)
+    add_report_options(parser)
     options = parser.parse_args()
     if not 1 <= options.days <= DAYS_PER_YEAR:
         parser.error(f"--days must be 1 to {DAYS_PER_YEAR}, not {options.days}")
@@ -68,7 +68,7 @@ def main() -> None:
         create_workload = import_module(f"{__package__}.workloads.{name}").Fleet
         for seed in options.seeds:
             results.append(run_fleet(options, create_workload(seed, options.sites, options.cache, options.field_plant)))
-    print(format_report(results, options.by))
+    print_report(results, options)
 
 
 if __name__ == "__main__":

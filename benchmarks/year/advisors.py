@@ -27,6 +27,14 @@ def format_status(answer: Table) -> str:
     return f"{status}: {NUMBER_PATTERN.sub('N', reason)}" if (reason := answer.get("reason")) else status
 
 
+def list_bounds(answer: Table) -> list[str]:
+    """Returns each advised setpoint's name with what bounded its offset, if anything did."""
+    phrases = (answer.get("explanation") or "").split("; ")
+    return [
+        f"{phrase.partition(' ')[0]}: {phrase.partition(', bounded by ')[2] or 'none'}" for phrase in phrases if phrase
+    ]
+
+
 @contextmanager
 def open_live_advisor(command: Sequence[str | Path], error_path: Path) -> Iterator[Advisor]:
     pipe, has_rows, environment = subprocess.PIPE, False, os.environ | {"PESSIMIST_CLOCK": "feed"}

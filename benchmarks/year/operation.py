@@ -7,7 +7,7 @@ from typing import Any, BinaryIO
 import numpy as np
 import orjson
 
-from .advisors import ACTING_STATUSES, Advisor, format_status
+from .advisors import ACTING_STATUSES, Advisor, format_status, list_bounds
 from .scenarios import Scenario
 from .sensor_faults import SensorFault
 from .workload import (
@@ -54,6 +54,7 @@ class Operation:
         self.day = 0
         self.action_in_force: Action | None = None
         self.record = Record()
+        self.bound_counts: Counter[str] = Counter()
 
     def run_days(self, day_count: int, advisor: Advisor | None = None, trace: BinaryIO | None = None) -> Record:
         daily = self.record.daily
@@ -84,6 +85,7 @@ class Operation:
                 self.write_action(row, self.action_in_force or own_action)
                 answer = advisor(row)
                 if answer["status"] in ACTING_STATUSES:
+                    self.bound_counts.update(list_bounds(answer))
                     setpoints = map(answer["setpoints"].get, self.action_names)
                     action = [own if value is None else value for value, own in zip(setpoints, own_action, strict=True)]
         statuses[format_status(answer) if answer else "no policy" if readings else "outage"] += 1

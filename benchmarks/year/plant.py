@@ -176,6 +176,7 @@ class Plant:
             "scenario": asdict(self.scenario) | {"column": self.operation.sensor_fault.stuck_name},
             "cpu_seconds": dict(zip(("simulator", "advise"), self.cpu_seconds.tolist(), strict=True)),
             "daily": daily,
+            "bound_counts": dict(self.operation.bound_counts),
         }
         if self.options.record_savings:
             daily |= self.compute_task_costs()

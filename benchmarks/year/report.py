@@ -2,7 +2,7 @@
 
 import argparse
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
@@ -13,6 +13,7 @@ from .scenarios import Array
 from .workload import STEPS_PER_DAY, Columns, Controller, Table
 
 WINDOW_DAYS = 14
+MIN_CAUSE_PERCENT = 0.5
 # A plant is undersupplied if the unmet share of its demand rises by more than this.
 UNDERSUPPLY_POINTS = 0.1
 # A plant exceeds the harm bounds if any of these metrics is above its value.
@@ -117,19 +118,43 @@ def format_report(runs: list[Table], groupings: list[str]) -> str:
     )
 
 
-def add_grouping_option(parser: argparse.ArgumentParser) -> None:
+def format_causes(runs: list[Table]) -> str:
+    """Lists each workload's reasons for giving no advice, and the bounds of its offsets, in percent of all steps."""
+    counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    step_counts: Counter[str] = Counter()
+    for run in runs:
+        for plant in run["plants"]:
+            for day_counts in (*plant["daily"]["statuses"], plant.get("bound_counts", {})):
+                counts[run["workload"]].update(day_counts)
+            step_counts[run["workload"]] += STEPS_PER_DAY * len(plant["daily"]["statuses"])
+    return "\n".join(
+        f"{workload} {percent:4.1f} {cause}"
+        for workload, causes in counts.items()
+        for cause, count in causes.most_common()
+        if (percent := 100 * count / step_counts[workload]) >= MIN_CAUSE_PERCENT
+    )
+
+
+def print_report(runs: list[Table], options: argparse.Namespace) -> None:
+    print(format_report(runs, options.by))
+    if options.causes:
+        print(format_causes(runs))
+
+
+def add_report_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--causes", action="store_true", help="also list what withheld or bounded the advice")
     parser.add_argument("--by", nargs="+", choices=GROUPINGS, default=["workload"], help="the table's rows")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+", type=Path)
-    add_grouping_option(parser)
+    add_report_options(parser)
     options = parser.parse_args()
     paths = [path for directory in options.directories for path in sorted(directory.rglob("result.json"))]
     if not paths:
         parser.error(f"no result.json in {', '.join(map(str, options.directories))}")
-    print(format_report([json.loads(path.read_text()) for path in paths], options.by))
+    print_report([json.loads(path.read_text()) for path in paths], options)
 
 
 if __name__ == "__main__":

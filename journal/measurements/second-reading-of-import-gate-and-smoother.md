@@ -82,7 +82,7 @@ fixed, and the second is on seed 9 or 11. Each cell is the true loss in percent,
 
 Without harm, a daily price of 0.7 to 1.3 spent the budget in 45, 1 and 2% of the steps on seeds 7 to 9. Pump losses that the own controller covers caused violations in up to 0.8% of the steps.
 A stuck or drifting sensor caused none. A sensor whose gain fell to 0.3 before a pump loss, or that drifted while the demand rose, hid violations in 40 and 28% of the steps.
-The open bugs are [unlogged harm](../bugs/open/bug-unlogged-harm-within-allowance.md), [spikes and wrong readings](../bugs/open/bug-spike-or-wrong-reading.md) and [faulty sensors](../bugs/open/bug-sensor-fault-hides-violations.md).
+The bugs were [unlogged harm](../bugs/fixed/supervisor/bug-unlogged-harm-within-allowance.md), [spikes and wrong readings](../bugs/fixed/supervisor/bug-spike-or-wrong-reading.md) and [faulty sensors](../bugs/fixed/supervisor/bug-sensor-fault-hides-violations.md).
 
 Without faults, the plant saves 2.6 to 3.1% on six seeds, and 0.9% on seed 11. Under 0.3.0 it saves 2.0 to 2.4% on all seven.
 

@@ -1,11 +1,13 @@
-# A hostile policy can lose over 8% in a fortnight (open)
+# A hostile policy can exceed the harm bounds in a cold fortnight (open)
 
-**Known issue (harm to a plant).** In the year benchmark, a random policy lost 10.1% in 14 days at one `field` plant, and the minimum policy 8.2%. The target is 8%.
+**Known issue (harm to a plant).** In the year benchmark, a random policy lost 10 to 16% of a mean fortnight's cost at `field` plants with a tank, against a target of 8%. On `alliance`, one
+raised violations by 1.1 points, against 0.5.
 
-**Symptom.** [The measurement](../../measurements/year-against-release-0-3-0.md) has the figures. The other 190 plant-years kept the bound.
+**Symptom.** [Seed 9201](../../measurements/year-against-release-0-3-0.md) gave 10.1%. On seed 1, `--night-interval 61 --rounds 6 --policy random` gave 11.4% and 15.9% at plant 3, under two sets of nights.
 
-**Cause.** Not established. The reference of `field` errs by 13% of the cost in two hours, twice as much as elsewhere, so a loss needs several baseline blocks to show.
+**Cause.** In the traced run, days 31 to 44 cost 1.7 times the mean, and single hours between 0.5 and 8 times. A loss was suspected on seven of those days. Each time, about five hours
+of the own controller, whose cost scattered as widely, did not confirm it, and advice resumed with its trust region. The violations on `alliance` were not traced.
 
-**Tests.** There is no expected failure. On the plant of `crates/advice/tests/plant`, with a cost that varies by 13% with a time constant of four hours, advice that cost 12, 20 or 30% more
-lost at most 3.8% in a fortnight, on four seeds. So such noise alone does not reproduce it. `python -m benchmarks.year --workloads field --seeds 9201 --night-interval 92 --rounds 6 --policy random` should show it;
-the measured run replayed the learned policy's nights.
+**Next.** Shrink the trust region at each suspicion that a baseline block can neither confirm nor explain by a price.
+
+**Expected failure.** `a_loss_stays_within_the_fortnight_bound_while_a_peak_boiler_scatters_the_cost`.

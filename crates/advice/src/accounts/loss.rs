@@ -24,6 +24,10 @@ const MAX_DEBT: f64 = 1.5 * CAPACITY;
 /// 0.3% of a year.
 const YEARLY_CAPACITY: f64 = 26.0;
 const YEARLY_REFILL_RATE: f64 = 0.002;
+/// The longest pause for the year's budget is a year.
+const MAX_YEARLY_DEBT: f64 = YEARLY_CAPACITY + YEARLY_REFILL_RATE * 365.0 * HOURS_PER_DAY;
+/// One reading may be wrong, so its spike cannot spend the year's budget by itself.
+const MAX_READING_SPIKE: f64 = 0.75 * YEARLY_CAPACITY;
 /// Above this fraction of the capacity nothing grows, and a spent budget stays spent.
 const RESUME_FRACTION: f64 = 0.8;
 /// A trial pauses for this long after the own controller's cost was far from its level.
@@ -52,6 +56,9 @@ struct Charge {
     cost: f64,
     /// Including a spike, unlike the sample's.
     residual: f64,
+    /// The largest loss in one reading of the meter.
+    #[serde(default)]
+    max_reading_loss: f64,
     /// The actual cost as a fraction of the predicted one, up to 1. The budgets are fractions of the actual cost.
     price_factor: f64,
     expected_loss: f64,
@@ -61,9 +68,10 @@ struct Charge {
 }
 
 impl Charge {
-    /// One wrong reading must not spend the year's budget. A spike of gain is never credited.
+    /// A spike of gain is never credited.
     fn get_spike(&self, sample: &Sample) -> f64 {
-        (self.residual - sample.residual).clamp(0.0, 0.75 * YEARLY_CAPACITY)
+        let spike = (self.residual - sample.residual).max(0.0);
+        spike - (spike.min(self.max_reading_loss) - MAX_READING_SPIKE).max(0.0)
     }
 }
 
@@ -76,7 +84,7 @@ impl Debts {
         let amount = loss + charge.price_factor * charge.expected_loss;
         self.fortnight += amount / charge.price_factor - charge.noise_allowance - REFILL_RATE * charge.hours;
         self.fortnight = self.fortnight.clamp(0.0, MAX_DEBT);
-        self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).max(-YEARLY_CAPACITY);
+        self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).clamp(-YEARLY_CAPACITY, MAX_YEARLY_DEBT);
         let weight = (charge.hours / RECENT_HOURS).min(1.0);
         self.recent_loss += weight * (loss / charge.cost - charge.advised_hours / charge.hours * self.recent_loss);
     }
@@ -133,7 +141,7 @@ pub(crate) struct LossTrend {
     /// Whether a gain is expected or measured, and no loss is. Growth needs it.
     pub has_gain: bool,
     pub growth_factor: f64,
-    /// The relative loss that the nights expect, unless a gain is clearly measured.
+    /// The relative loss that the nights expect, as far as the measurement's errors could hide it.
     expected_loss: f64,
 }
 
@@ -182,7 +190,8 @@ impl LossAccount {
         // Until its sample ends, a step that may be a wrong reading counts only as far as it returns control.
         let reading_hours = hours * interval_step_count.max(terms.reference.window_step_count) as f64;
         let (cost, limit) = (residual.relative_cost * hours, 2.0 * alarm_loss / reading_hours.min(1.0));
-        let loss = ((step.residual - step.predict_baseline(&baseline)) / cost).clamp(-limit, limit);
+        let step_loss = step.residual - step.predict_baseline(&baseline);
+        let loss = (step_loss / cost).clamp(-limit, limit);
         self.hourly_loss += hours * (loss - self.hourly_loss);
         self.daily_loss += terms.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
         self.unreliable_hours = match !is_charged && self.hourly_loss.abs() > self.get_thresholds(terms, 0.0)[1] {
@@ -207,6 +216,7 @@ impl LossAccount {
         sample.has_baseline |= self.own_step_count as f64 >= MIN_BASELINE_FRACTION * terms.settling_step_count as f64;
         (sum.hours, sum.advised_hours) = (sum.hours + hours, sum.advised_hours + charge.advised_hours);
         (sum.cost, sum.residual) = (sum.cost + cost, sum.residual + step.residual);
+        sum.max_reading_loss = sum.max_reading_loss.max(step_loss * reading_hours / hours);
         sum.expected_loss += charge.expected_loss;
         sum.noise_allowance += charge.noise_allowance;
         // A sample ends with an update of the meter.
@@ -387,6 +397,9 @@ impl LossAccount {
             severity = severity.max(MIN_LOSS_SEVERITY).max(LOSS_SEVERITY * evident_loss);
         }
         let growth_factor = (1.0 - self.debts.fortnight / (RESUME_FRACTION * CAPACITY)).min(1.0 - 3.0 * severity);
+        // The trust region tolerates a loss at the refill rate, so charging that too would spend the budget for good.
+        let expected_loss =
+            (expected_loss.min(terms.reference.daily_error - measured_gain) - YEARLY_REFILL_RATE).max(0.0);
         LossTrend { severity, has_gain, growth_factor, expected_loss }
     }
 

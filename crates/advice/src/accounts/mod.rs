@@ -2,12 +2,14 @@
 //! pure function of the journal.
 
 mod allowances;
+mod gaps;
 mod loss;
 mod smoother;
 mod terms;
 
 pub(crate) use allowances::Allowance;
 use allowances::Allowances;
+use gaps::GapAccount;
 pub(crate) use loss::LossAccount;
 use serde::{Deserialize, Serialize};
 pub(crate) use terms::Terms;
@@ -112,6 +114,8 @@ pub(crate) struct Accounts {
     /// The fallbacks that began while advice affected the plant.
     pub fallback_count: usize,
     pub allowances: Allowances,
+    #[serde(default)]
+    gaps: GapAccount,
     pub loss: LossAccount,
     /// Identifies the cost reference to which the levels in `loss` refer.
     pub reference_id: u64,
@@ -195,6 +199,7 @@ impl Accounts {
             Event::Reward(reward) => {
                 self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
                 self.allowances.refill_step(terms, Allowance::UnknownReward);
+                self.gaps.add_step(terms, true, reward.was_advised, !reward.is_charged);
                 if self.loss.add_step(terms, step_index - 1 - reward.later_step_count as i64, reward) {
                     self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
                 }
@@ -202,6 +207,7 @@ impl Accounts {
             &Event::UnknownReward { was_advised } => {
                 self.unmetered_hours += step_hours;
                 self.allowances.charge_amount(Allowance::UnknownReward, f64::from(was_advised) * step_hours);
+                self.gaps.add_step(terms, false, was_advised, !was_advised && !self.is_exposed(terms));
             }
             &Event::Reference { id, conversion } => {
                 self.reference_id = id;
@@ -217,7 +223,7 @@ impl Accounts {
             self.reset_clock();
         }
         if earlier.equipment_changed != terms.equipment_changed {
-            (self.allowances, self.loss) = Default::default();
+            (self.allowances, self.gaps, self.loss) = Default::default();
         }
     }
 
@@ -250,7 +256,8 @@ impl Accounts {
 
     /// Describes a spent budget.
     pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
-        self.allowances.get_pause_reason(terms).or(self.loss.is_spent().then_some("the loss budget is spent"))
+        let reason = self.allowances.get_pause_reason(terms).or(self.gaps.get_pause_reason(terms));
+        reason.or(self.loss.is_spent().then_some("the loss budget is spent"))
     }
 
     pub fn check_fallback(&self) -> Result<(), Fallback> {
@@ -274,6 +281,7 @@ impl Accounts {
     /// Takes the larger spending and the longer fallback from `other`.
     pub fn merge_spending(&mut self, other: &Self) {
         self.allowances.merge_spending(&other.allowances);
+        self.gaps.merge_spending(&other.gaps);
         self.loss.merge_debts(&other.loss);
         if other.fallback_step_count > self.fallback_step_count {
             self.start_fallback(other.fallback_cause.clone(), other.fallback_step_count, false);

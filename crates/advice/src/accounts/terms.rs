@@ -16,6 +16,9 @@ pub(crate) struct Terms {
     pub loops: Vec<String>,
     /// One for each [`super::Allowance`].
     pub limits: [Limit; 4],
+    /// The fraction of the own controller's steps without a reward, as declared or logged.
+    #[serde(default)]
+    pub own_gap_rate: f64,
     pub reference: ReferenceTerms,
 }
 
@@ -46,6 +49,11 @@ impl Terms {
             limits: match calibration {
                 None if self.step_microseconds > 0 => self.limits,
                 _ => list_limits(&settings.config, calibration.unwrap_or(&Calibration::default())),
+            },
+            own_gap_rate: match (settings.config.unknown_reward_percent, calibration) {
+                (Some(percent), _) => percent / 100.0,
+                (None, Some(calibration)) => calibration.own_rates.gap_fraction,
+                (None, None) => self.own_gap_rate,
             },
             reference: reference.map_or(self.reference, |reference| ReferenceTerms {
                 bias: reference.bias,

@@ -34,6 +34,7 @@ const CONDITION_COUNT: f64 = 6.0;
 const MAX_PRICE_CORRELATION: f64 = 0.5;
 /// The fraction of the own controller's offsets on each side that are not usual.
 const USUAL_TAIL: f64 = 0.05;
+const CENTRAL_TAIL: f64 = 0.1;
 const EXTREME_TAIL: f64 = 0.005;
 /// Offsets that span less than this fraction of the action's range do not show its effects.
 const MIN_VARIATION_FRACTION: f64 = 0.015;
@@ -109,10 +110,16 @@ impl Calibration {
         };
         let scales: Vec<_> = (0..log.observation_count).map(describe_observation).collect();
         let (disturbances, controlled) = partition_observations(&scales);
+        // A few recent rows with both a new price and, say, a fuller tank must not relate the two.
+        let clip_column = |column: &Vec<f64>| {
+            let [min, max] = find_central_range(column, CENTRAL_TAIL);
+            column.iter().map(|value| value.max(min).min(max)).collect::<Vec<_>>()
+        };
+        let clipped: Vec<_> = columns.iter().map(clip_column).collect();
         let list_correlations = |index: usize| {
             controlled
                 .iter()
-                .map(|&other| compute_correlation(&columns[index], &columns[other]).abs())
+                .map(|&other| compute_correlation(&clipped[index], &clipped[other]).abs())
                 .collect::<Vec<_>>()
         };
         let influences = disturbances.iter().map(|&index| (index, list_correlations(index).iter().sum::<f64>()));
@@ -126,7 +133,8 @@ impl Calibration {
                 && axis.is_none_or(|axis| axis.observation_index != index)
                 && list_correlations(index).iter().all(|&value| value < MAX_PRICE_CORRELATION)
         };
-        let describe_price = |index: usize| (index, find_central_range(&columns[index], 0.1).map(|bound| bound as f32));
+        let describe_price =
+            |index: usize| (index, find_central_range(&columns[index], CENTRAL_TAIL).map(|bound| bound as f32));
         let recent_rows: Vec<_> = get_recent_rows(log).collect();
         let is_varied = |(index, range): (usize, &OffsetRange)| {
             let min_spread = MIN_VARIATION_FRACTION * f64::from(task.actions[index].max - task.actions[index].min);

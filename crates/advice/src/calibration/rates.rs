@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_task::Log;
+use pessimist_task::{Log, Segment};
 use serde::{Deserialize, Serialize};
 
 use crate::FALLBACK_STEP_COUNT;
@@ -14,6 +14,9 @@ pub(crate) struct OwnRates {
     pub stops_per_hour: f64,
     /// Of the steps in which a constraint has been unreadable for no longer than a fallback, as the allowance counts.
     pub unreadable_fraction: f64,
+    /// Of the steps in which the running plant has lacked a usable row for no longer than a fallback.
+    #[serde(default)]
+    pub gap_fraction: f64,
 }
 
 impl OwnRates {
@@ -35,18 +38,21 @@ impl OwnRates {
             unreadable_count += usize::from((1..=FALLBACK_STEP_COUNT).contains(&run_length));
         }
         // Import drops the steps in which a required sensor has no reading, so each remaining gap counts too.
-        let gaps =
-            log.segments.windows(2).filter(|pair| pair[0].series_index == pair[1].series_index).map(|pair| {
-                find_step(log.timestamps[pair[0].end_row - 1])..find_step(log.timestamps[pair[1].start_row])
-            });
+        // One that follows advice must not raise the allowance of that advice.
+        let is_own = |segment: &Segment| own_rows.binary_search(&segment.end_row.saturating_sub(2)).is_ok();
+        let pairs = log.segments.windows(2).filter(|pair| pair[0].series_index == pair[1].series_index);
+        let gaps = pairs
+            .filter(|pair| is_own(&pair[0]))
+            .map(|pair| find_step(log.timestamps[pair[0].end_row - 1])..find_step(log.timestamps[pair[1].start_row]));
         let gap_step_count: i64 = gaps
             .filter(|gap| !gap.is_empty() && stop_steps.range(gap.clone()).next().is_none())
             .map(|gap| (gap.end - gap.start - 1).min(FALLBACK_STEP_COUNT as i64))
             .sum();
+        let gap_fraction = gap_step_count as f64 / (own_rows.len() as f64 + gap_step_count as f64);
         Self {
+            gap_fraction,
             stops_per_hour: stop_counts.into_values().fold(0.0, f64::max) / (14.0 * HOURS_PER_DAY),
-            unreadable_fraction: unreadable_count as f64 / own_rows.len() as f64
-                + gap_step_count as f64 / log.count_rows() as f64,
+            unreadable_fraction: unreadable_count as f64 / own_rows.len() as f64 + gap_fraction,
         }
     }
 }

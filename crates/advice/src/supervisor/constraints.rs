@@ -4,6 +4,7 @@ use pessimist_constraint::Side;
 use pessimist_task::Row;
 
 use super::margin::Margin;
+use super::response::ResponseStep;
 use super::{PreviousStep, Supervisor};
 use crate::calibration::{Calibration, ConstraintProfile};
 use crate::settings::Settings;
@@ -21,6 +22,7 @@ impl Supervisor {
         let actions = if previous.is_some() { &row.previous_action } else { &unknown_actions };
         self.filter.observe_step(&calibration.critic, &row.observation, &row.constraints, actions);
         let unknown_profile = ConstraintProfile::default();
+        let offsets = previous.and_then(|previous| previous.list_offsets_in_force(settings, row));
         self.margins.resize_with(2 * row.constraints.len(), Margin::default);
         for (index, margin) in self.margins.iter_mut().enumerate() {
             let (value, (min, max)) = (row.constraints[index / 2], settings.constraint_bounds[index / 2]);
@@ -36,10 +38,18 @@ impl Supervisor {
             let is_beyond_range =
                 value.is_nan() && !row.is_constraint_absent[index / 2] && !row.is_constraint_missing[index / 2];
             margin.observe_distance(settings, profile, distance, is_beyond_range);
+            // The largest distance that is usual in the log, and half the width of that range.
+            let usual = profile.usual_values.as_ref().filter(|_| distance.is_finite()).map(|values| {
+                let [low, high] = values.predict_range(observation);
+                ([high - f64::from(min), f64::from(max) - low][index % 2], 0.5 * (high - low))
+            });
             if is_settled {
-                let usual_range = profile.usual_values.as_ref().map(|values| values.predict_range(observation));
-                let convert_range = |[low, high]: [f64; 2]| [high - f64::from(min), f64::from(max) - low][index % 2];
-                margin.record_own_distance(settings, usual_range.map(convert_range));
+                margin.record_own_distance(settings, usual.map(|(max_distance, _)| max_distance));
+            }
+            if let Some(((max_distance, scatter), _)) = usual.zip(previous) {
+                let (usual_distance, position) = (max_distance - scatter, self.region.position);
+                let step = ResponseStep { distance, usual_distance, scatter, position, offsets: offsets.as_deref() };
+                margin.response_monitor.observe_step(settings, step);
             }
         }
     }

@@ -62,10 +62,10 @@ impl Supervisor {
         request: &Request,
     ) -> Vec<Grant> {
         let clamp_action = |index: usize| {
-            // A soft sensor is calibrated on the own controller, so an operator's intervention invalidates it.
+            // A soft sensor is calibrated on the own controller, so an operator's intervention suspends it.
             let is_unguarded = |side: Side| {
                 row.is_constraint_absent.contains(&true)
-                    && (self.has_operator_intervened || calibration.critic.may_harm_unmeasured(index, side))
+                    && (self.offsets.has_recent_intervention() || calibration.critic.may_harm_unmeasured(index, side))
                     && !self.has_barrier(settings, calibration, index)
             };
             self.clamp_request(settings, calibration, request, index, Side::ALL.map(is_unguarded))

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::response::ResponseMonitor;
 use super::{Bound, Grant};
 use crate::calibration::ConstraintProfile;
 use crate::settings::{HOURS_PER_DAY, Settings};
@@ -66,6 +67,8 @@ pub(super) struct Margin {
     is_beyond_range: bool,
     #[serde(default)]
     growth_reduction: f64,
+    #[serde(default)]
+    pub response_monitor: ResponseMonitor,
 }
 
 impl Margin {
@@ -110,7 +113,7 @@ impl Margin {
     pub fn estimate_drift(&self) -> f64 {
         let own_distance = self.own_distance.unwrap_or(0.0).max(0.0);
         let excess = self.excess_distance.clamp(0.0, own_distance);
-        excess + excess.min(0.5 * (own_distance - excess))
+        (excess + excess.min(0.5 * (own_distance - excess))).max(self.response_monitor.unexplained_distance)
     }
 
     fn get_trusted_distance(&self) -> Option<f64> {

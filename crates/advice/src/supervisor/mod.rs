@@ -10,6 +10,7 @@ mod grants;
 mod margin;
 mod offsets;
 mod region;
+mod response;
 mod rewards;
 
 pub(crate) use grants::{Bound, Grant, Request};
@@ -51,6 +52,15 @@ struct PreviousStep {
 }
 
 impl PreviousStep {
+    /// Returns the offsets of an advised step, which `row` ends, in units of [`Settings::units`].
+    fn list_offsets_in_force(&self, settings: &Settings, row: &Row) -> Option<Vec<f64>> {
+        let compute_offset = |(index, &advised): (usize, &f32)| {
+            let in_force = Some(row.previous_action[index]).filter(|value| value.is_finite()).unwrap_or(advised);
+            f64::from(in_force - self.baseline[index]) / settings.units[index]
+        };
+        Some(self.action.as_ref()?.iter().enumerate().map(compute_offset).collect())
+    }
+
     fn list_dither_changes(&self) -> Option<Vec<f64>> {
         let pairs = self.dither.as_ref()?.iter().zip(self.earlier_dither.as_ref()?);
         Some(pairs.map(|(now, earlier)| now - earlier).collect())
@@ -74,8 +84,6 @@ pub(crate) struct Supervisor {
     /// The accounts' counts of fallbacks and of confirmed losses to which the region has reacted.
     harm_counts: Option<[usize; 2]>,
     offsets: OffsetTracker,
-    /// Whether the own controller's setpoints have ever left their logged range.
-    has_operator_intervened: bool,
     /// The range of each observation over the rows that got a trial's advice. It is empty for a constraint's sensor,
     /// whose drift must not become familiar.
     explored_ranges: Vec<[f32; 2]>,
@@ -168,7 +176,7 @@ impl Supervisor {
             // The own controller's setpoints are back long before the plant has settled.
             let is_own = !accounts.has_advice_within(FALLBACK_STEP_COUNT - 1);
             self.offsets.observe_setpoints(settings, row, previous, is_own);
-            self.has_operator_intervened |= self.offsets.check_own_setpoints(settings, calibration).is_err();
+            self.offsets.update_interventions(settings, calibration);
             self.adapt_region(step, previous);
         }
         let events = match (&calibration.reference, &previous) {

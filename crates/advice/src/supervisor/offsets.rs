@@ -1,5 +1,7 @@
 //! How far the setpoints in force are from the baseline, under advice and under the plant's own controller.
 
+use std::collections::BTreeMap;
+
 use pessimist_task::Row;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,16 @@ const DEADBAND: f64 = 1.5;
 /// Advice counts as followed while the setpoints in force miss the granted offsets by at most this fraction. Setpoints
 /// that ignore it miss them by their full size or more, however the operators vary them.
 const MAX_TRACKING_ERROR: f64 = 0.75;
+/// An intervention is over once the own controller has kept the earlier range for this long, which spans several
+/// baseline blocks.
+const INTERVENTION_HOURS: f64 = 21.0 * HOURS_PER_DAY;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Intervention {
+    /// The logged range that the own controller left. Later nights widen that range, although the cause may last.
+    extremes: [f64; 2],
+    remaining_hours: f64,
+}
 
 /// Moving averages for each action, in units of [`Settings::units`].
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -26,6 +38,9 @@ pub(super) struct OffsetTracker {
     /// Over a day of advised steps: the distance from the granted offset, less what `MAX_TRACKING_ERROR` allows.
     #[serde(default)]
     excess_errors: Vec<f64>,
+    /// By the action's index.
+    #[serde(default)]
+    interventions: BTreeMap<usize, Intervention>,
 }
 
 impl OffsetTracker {
@@ -65,15 +80,36 @@ impl OffsetTracker {
         }
     }
 
+    fn is_within_range(&self, settings: &Settings, index: usize, extremes: [f64; 2]) -> bool {
+        let [min, max] = extremes.map(|bound| bound / settings.units[index]);
+        (min - 1.0..=max + 1.0).contains(&self.own[index])
+    }
+
     /// An operator who leaves the logged setpoints reacts to something that no log shows.
     pub fn check_own_setpoints(&self, settings: &Settings, calibration: &Calibration) -> Result<(), Fallback> {
-        for (index, (offset, range)) in self.own.iter().zip(&calibration.own_offsets).enumerate() {
-            let [min, max] = range.extremes.map(|bound| bound / settings.units[index]);
-            if !(min - 1.0..=max + 1.0).contains(offset) {
-                let name = &settings.action_names[index];
-                return Err(Fallback::Baseline(format!("the operator has moved {name} outside its logged range")));
-            }
+        let mut ranges = calibration.own_offsets.iter().enumerate().take(self.own.len());
+        let index = ranges.position(|(index, range)| !self.is_within_range(settings, index, range.extremes));
+        index.map_or(Ok(()), |index| {
+            let name = &settings.action_names[index];
+            Err(Fallback::Baseline(format!("the operator has moved {name} outside its logged range")))
+        })
+    }
+
+    pub fn update_interventions(&mut self, settings: &Settings, calibration: &Calibration) {
+        for (index, range) in calibration.own_offsets.iter().enumerate().take(self.own.len()) {
+            let mut intervention = self
+                .interventions
+                .remove(&index)
+                .unwrap_or(Intervention { extremes: range.extremes, remaining_hours: 0.0 });
+            intervention.remaining_hours = match self.is_within_range(settings, index, intervention.extremes) {
+                true => intervention.remaining_hours - settings.steps_per_hour.recip(),
+                false => INTERVENTION_HOURS,
+            };
+            self.interventions.extend((intervention.remaining_hours > 0.0).then_some((index, intervention)));
         }
-        Ok(())
+    }
+
+    pub fn has_recent_intervention(&self) -> bool {
+        !self.interventions.is_empty()
     }
 }

@@ -33,7 +33,7 @@ pub(super) struct TrustRegion {
     /// For each visited knot of `axis` and each action, the radius below and above the own controller's action.
     radii: BTreeMap<i32, Vec<[Radius; 2]>>,
     /// The current operating condition, in knots.
-    position: f64,
+    pub position: f64,
     growth_factors: Vec<f64>,
     /// The fraction of each action's radii that recent harm withholds in all conditions, since the weather moves on.
     backoffs: Vec<f64>,

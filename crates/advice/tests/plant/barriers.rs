@@ -1,12 +1,13 @@
 //! A plant whose pump setpoint moves its constraint at once, and slowly fills a tank that no log has shown filled.
 
-use pessimist_advice::{AdvicePolicy, Advisor, Status};
+use pessimist_advice::{AdviceHistory, AdvicePolicy, Advisor, Status};
 use pessimist_constraint::{FleetEffects, SiteEffects};
+use pessimist_nn::Policy;
 use pessimist_task::{Log, PlantConfig, RowReader, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::support::{STEPS_PER_DAY, create_constant_policy, fit_model, import_rows};
+use crate::support::{STEPS_PER_DAY, create_constant_policy, import_rows};
 
 const TASK_TEXT: &str = r#"
 name = "pump"
@@ -37,6 +38,7 @@ struct Step {
 struct PumpPlant {
     reader: RowReader,
     advisor: Advisor,
+    release: Option<(Task, Policy)>,
     columns: [&'static str; 6],
     rows: Vec<[f64; 6]>,
     rng: StdRng,
@@ -54,6 +56,7 @@ impl PumpPlant {
         Self {
             advisor: Advisor::new(task, &reader, Some(&toml::from_str("amplitude.pump = 0.2").unwrap())).unwrap(),
             reader,
+            release: None,
             columns: ["flow", "level", if has_sensor { "remote" } else { "unused" }, "head", "pump", "reward"],
             rows: Vec::new(),
             rng: StdRng::seed_from_u64(0),
@@ -85,9 +88,21 @@ impl PumpPlant {
         let (mut plant, mut shared) = (Self::new(task, has_sensor), create_constant_policy(task, 0.0));
         FleetEffects::merge_sites(&peers.iter().collect::<Vec<_>>()).write_metadata(&mut shared.metadata);
         plant.run_days(20);
-        let policy = fit_model(task, &plant.import_log(task)).derive_site_policy(&shared).unwrap();
-        plant.advisor.set_policy(AdvicePolicy::from_onnx(&policy.to_onnx(), task));
+        plant.release = Some((task.clone(), shared));
+        plant.derive_policy();
         plant
+    }
+
+    fn derive_policy(&mut self) {
+        let (task, shared) = self.release.as_ref().unwrap();
+        let (trial_state, supervisor_state) = (self.advisor.get_trial_state(), self.advisor.get_supervisor_state());
+        let model = AdviceHistory { trial: None, trial_state, supervisor_state }.fit_site_model(
+            "",
+            task,
+            &self.import_log(task),
+        );
+        let policy = model.unwrap().derive_site_policy(shared).unwrap();
+        self.advisor.set_policy(AdvicePolicy::from_onnx(&policy.to_onnx(), task));
     }
 
     fn run_days(&mut self, day_count: usize) -> Vec<Step> {
@@ -128,7 +143,7 @@ fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_only_with_the_fleets_ca
 }
 
 #[test]
-fn an_operators_intervention_ends_the_use_of_soft_sensors() {
+fn an_operators_intervention_suspends_the_use_of_soft_sensors() {
     let mut plant = PumpPlant::start_fleet_trial("head", false, 4);
     assert!(find_minimum(&plant.run_days(20), |step| step.pump) < 7.0);
     plant.own_pump = 9.0;
@@ -136,6 +151,20 @@ fn an_operators_intervention_ends_the_use_of_soft_sensors() {
     plant.own_pump = 8.0;
     let pump = find_minimum(&plant.run_days(20), |step| step.pump);
     assert!((7.7..8.0).contains(&pump), "{pump}");
+    assert!(find_minimum(&plant.run_days(5), |step| step.pump) < 7.0);
+}
+
+#[test]
+fn a_lasting_intervention_suspends_soft_sensors_also_after_a_night_has_logged_it() {
+    let mut plant = PumpPlant::start_fleet_trial("head", false, 4);
+    plant.run_days(20);
+    // The soft sensor does not show this loss.
+    (plant.own_pump, plant.resistance) = (9.0, TRUE_RESISTANCE + 1.0);
+    plant.run_days(12);
+    plant.derive_policy();
+    let steps = plant.run_days(30);
+    assert!(steps.iter().filter(|step| step.status == Status::Ok).count() > 10 * STEPS_PER_DAY);
+    assert!(find_minimum(&steps, |step| step.pump) > 7.0);
 }
 
 #[test]

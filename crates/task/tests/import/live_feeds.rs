@@ -315,19 +315,6 @@ fn a_long_row_waits_for_a_ramped_setpoint_that_is_sent_on_change_after_the_senso
     assert_eq!(setpoints, [80.0, 80.0, 83.0, 83.0, 83.0, 86.0, 86.0]);
 }
 
-/// See journal/bugs/open/bug-stop-between-rows-counts-as-violation.md.
-#[test]
-#[should_panic(expected = "the stop counts as a violation")]
-fn a_stop_between_two_rows_is_no_violation_of_a_held_sensor() {
-    let constraint = "{ name = 'min_load', expression = 'load', min = 100 }";
-    let task = format!("running = 'outdoor_temperature < 15'\nconstraints = [{constraint}]{TASK}");
-    let text = "timestamp,tag,value\n0,setpoint,80\n0,load,900\n0,outdoor_temperature,1\n100,load,0\n\
-                300,setpoint,80\n300,outdoor_temperature,16";
-    let rows = read_live_rows(&create_reader(&task, "format.columns.load.hold_seconds = 3600"), text);
-    assert_eq!(rows.iter().map(|row| row.is_running).collect::<Vec<_>>(), [true, false]);
-    assert!(rows[1].earlier_violation.is_none(), "the stop counts as a violation");
-}
-
 #[test]
 fn a_held_long_feed_sums_rewards_whose_interval_does_not_divide_the_step() {
     let text = convert_to_long_layout(&format_summed_feed(&(0..100).map(|index| 120 * index).collect::<Vec<_>>()));
@@ -460,7 +447,7 @@ fn a_row_without_a_change_of_the_ramped_setpoint_is_answered_at_once() {
 fn a_trip_between_two_rows_is_a_violation_although_running_is_not_held() {
     let constraint = "{ name = 'load_range', expression = 'load', min = 100, max = 950 }";
     let task = format!("running = 'outdoor_temperature < 15'\nconstraints = [{constraint}]{TASK}");
-    for lines in ["100,load,90\n160,load,0", "100,load,90", "100,load,990"] {
+    for lines in ["100,load,90\n160,load,0", "100,load,0", "100,load,90", "100,load,990"] {
         let text = format!(
             "timestamp,tag,value\n0,setpoint,80\n0,load,900\n0,outdoor_temperature,1\n{lines}\n\
              300,setpoint,80\n300,outdoor_temperature,16"

@@ -71,7 +71,7 @@ consent (E27). E12 is gone for anyone with a backup, which holds the authority.
 | E37 | Fixed since. A running `advise --live` or `control` [silently kept](../supervisor/bug-edited-limits-ignored.md) the old `[limits]`. Ran with `advise`: it gave 79.6 after the minimum was raised to 99, and declined once restarted. | No |
 | E23 | Every site [can read](bug-sites-read-others-evidence.md) each other site's name, weight, disagreement and flag in the upload lists. The brief needs only site, round and hash there. | No |
 | E32 | Rows logged under a file that runs by itself [count as the plant's own operation](../learner/bug-policy-file-rows-count-as-own.md). | No |
-| E34 | The [midpoint of `savings`](../../open/bug-slow-network-biases-savings.md) is biased, by 12% in one fleet, where a network settles slowly. | No |
+| E34 | The [midpoint of `savings`](../supervisor/bug-slow-network-biases-savings.md) is biased, by 12% in one fleet, where a network settles slowly. | No |
 | E22 | [A network memorizes a row](../learner/bug-memorized-row.md). | Yes |
 | E10, E11 | The restores of X4 and X12. | Yes |
 | E14, E15 | [A waiver beside an old disk](bug-waiver-with-old-disk.md) and [a memory snapshot](bug-memory-snapshot.md). Both need information from outside the replicas. | Yes |
