@@ -71,6 +71,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
 - [loss-smoother](decisions/supervisor/loss-smoother.md): The loss is estimated by a Kalman smoother
 - [measured-savings](decisions/supervisor/measured-savings.md): Measuring a saving for any period
+- [period-report](decisions/supervisor/period-report.md): The report for a period
 - [soft-sensors](decisions/supervisor/soft-sensors.md): Soft sensors
 - [supervisor](decisions/supervisor/supervisor.md): One supervisor instead of the trial's search
 - [trial-equipment-faults](decisions/supervisor/trial-equipment-faults.md): Trials after an equipment fault
@@ -128,6 +129,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [separate-machines](measurements/separate-machines.md): Slow links, 1,000 sites and power loss on separate machines
 - [site-model-ablations](measurements/site-model-ablations.md): What the site model needs
 - [where-the-time-goes](measurements/where-the-time-goes.md): Where the time of a night with 15,000 sites goes
+- [where-the-years-saving-is-lost](measurements/where-the-years-saving-is-lost.md): Where the year's saving is lost
 - [year-against-release-0-3-0](measurements/year-against-release-0-3-0.md): The year benchmark against release 0.3.0
 - [year-benchmark](measurements/year-benchmark.md): The year benchmark
 
@@ -138,7 +140,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [gate-misses-harm-among-equal-plants](bugs/open/bug-gate-misses-harm-among-equal-plants.md): The fleet check misses harm at a large minority of equal plants
-- [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can lose over 8% in a fortnight (open)
+- [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
@@ -146,15 +148,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [sensor-fault-hides-violations](bugs/open/bug-sensor-fault-hides-violations.md): A constraint's sensor that drifts or loses gain hides violations (open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
-- [slow-network-biases-savings](bugs/open/bug-slow-network-biases-savings.md): A network that settles slowly biases the measured saving (J21, partly open)
-- [spike-or-wrong-reading](bugs/open/bug-spike-or-wrong-reading.md): A cost spike and a wrong reading are charged alike (open)
-- [stop-between-rows-counts-as-violation](bugs/open/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
-- [unlogged-harm-within-allowance](bugs/open/bug-unlogged-harm-within-allowance.md): A cost without a reading is charged only as time (open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants save less over a year than with release 0.3.0 (open)
 
@@ -610,18 +607,22 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
 - [sensor-fault-before-a-start](bugs/fixed/supervisor/bug-sensor-fault-before-a-start.md): A sensor that failed before a start passed for a constant or absent one
 - [sensor-fault-drives-setpoint-to-maximum](bugs/fixed/supervisor/bug-sensor-fault-drives-setpoint-to-maximum.md): A short sensor fault drove the setpoint to its maximum
+- [sensor-fault-hides-violations](bugs/fixed/supervisor/bug-sensor-fault-hides-violations.md): A constraint's sensor that lost gain hid violations
 - [series-of-recorded-rows](bugs/fixed/supervisor/bug-series-of-recorded-rows.md): Recorded rows got another series than the log
 - [setpoint-jump-starts-fallback](bugs/fixed/supervisor/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback
 - [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step
 - [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
+- [slow-network-biases-savings](bugs/fixed/supervisor/bug-slow-network-biases-savings.md): A network that settles slowly biased the measured saving (J21)
 - [small-offsets-exceed-violation-budget](bugs/fixed/supervisor/bug-small-offsets-exceed-violation-budget.md): A trial's violations exceeded the budget if small offsets caused them
 - [soft-sensor-hides-violation](bugs/fixed/supervisor/bug-soft-sensor-hides-violation.md): A soft sensor hides a violation
+- [spike-or-wrong-reading](bugs/fixed/supervisor/bug-spike-or-wrong-reading.md): A cost spike and a wrong reading were charged alike
 - [stale-bias-hides-loss](bugs/fixed/supervisor/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one
 - [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
 - [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)
 - [stepwise-meter-hides-loss](bugs/fixed/supervisor/bug-stepwise-meter-hides-loss.md): A meter that is read every 15 minutes made the loss budgets 16 times as large
+- [stop-between-rows-counts-as-violation](bugs/fixed/supervisor/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (a limit)
 - [stop-within-a-step-is-free](bugs/fixed/supervisor/bug-stop-within-a-step-is-free.md): A stop that ended before the next step spent no allowance
 - [supervisor-blind-while-disabled](bugs/fixed/supervisor/bug-supervisor-blind-while-disabled.md): The supervisor saw nothing while `enable` was off
 - [trial-bypassed-safeguards](bugs/fixed/supervisor/bug-trial-bypassed-safeguards.md): A trial bypassed the safeguards
@@ -630,6 +631,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [trip-cancels-violation](bugs/fixed/supervisor/bug-trip-cancels-violation.md): A trip cancelled a violation
 - [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
 - [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region
+- [unlogged-harm-within-allowance](bugs/fixed/supervisor/bug-unlogged-harm-within-allowance.md): A cost without a reading was charged only as time
 - [unreadable-violation](bugs/fixed/supervisor/bug-unreadable-violation.md): A violation beyond the sensor's range cost nothing
 - [unshared-sensor-violation-ignored](bugs/fixed/supervisor/bug-unshared-sensor-violation-ignored.md): Advice ignored a violated constraint whose sensor is not shared
 - [untrained-sensor-freezes](bugs/fixed/supervisor/bug-untrained-sensor-freezes.md): A frozen sensor that the policy's log lacked blocked advice

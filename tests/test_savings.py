@@ -1,22 +1,42 @@
 """`savings` by period, with a part of the log, and without the trial's state."""
 
+import csv
 import json
 import shutil
 import subprocess
 
 import pytest
+import test_dashboard
+from deployment import Deployment
 from test_advice import STEPS_PER_DAY, TASK, LiveAdvisor, Plant, run_night, write_rows
+from test_dashboard import check_layout
+
+from tools.harness.cluster import wait_until
+
+page = test_dashboard.page
 
 # The plant's log starts on 1 January 2025, and its trial on 21 January.
 FEBRUARY = slice(31 * STEPS_PER_DAY, 59 * STEPS_PER_DAY)
+# A spreadsheet must not evaluate this name, and a browser must not render it.
+CO2_NAME = "=CO2 <img src=x>"
+# The trial only dithers, which saves no cost. In this metric it saves about 5%.
+ENERGY = "(10 * load - 0.4 * abs(supply - 70 - 20 * load)) / 40"
+METERED_TASK = f"""reward_unit = "EUR"
+inputs = [{{ name = "co2_per_mwh", min = 0, max = 2, optional = true }}]
+metrics = [
+    {{ name = "energy", unit = "MWh", expression = "{ENERGY}" }},
+    {{ name = "{CO2_NAME}", unit = "t", expression = "co2_per_mwh * {ENERGY}" }},
+]
+{TASK}"""
+SITE_CONFIG = 'format.time_zone = "UTC"\ntrial.amplitude.supply = 1.5\nconstants.co2_per_mwh = 0.2\n'
 
 
 @pytest.fixture(scope="module")
 def finished_trial(binary, tmp_path_factory):
     directory = tmp_path_factory.mktemp("savings")
     (directory / "sites").mkdir()
-    (directory / "task.toml").write_text(f'reward_unit = "EUR"\n{TASK}')
-    (directory / "sites/c.toml").write_text('format.time_zone = "UTC"\ntrial.amplitude.supply = 1.5\n')
+    (directory / "task.toml").write_text(METERED_TASK)
+    (directory / "sites/c.toml").write_text(SITE_CONFIG)
     *_, plant = (Plant(directory / f"sites/{name}.csv", value) for name, value in [("a", 95), ("b", 95), ("c", 115)])
     run_night(binary, directory)
     site_directory = directory / "out/sites/c"
@@ -107,9 +127,91 @@ def test_saving_survives_a_new_computer_without_a_backup(binary, run_savings, ro
         (70, ["--month=2025-06"], "the log has the trial from 2025-01-2"),
         (70, ["--month=June"], "expected a month such as"),
         (70, ["--from=2025-03-01", "--to=2025-02-01"], "--from must not be after --to"),
+        (70, ["--output=report.pdf"], "ends with .html or .csv"),
         (23, ["--month=2025-01"], "too few of the trial's baseline blocks"),
     ],
 )
 def test_period_that_cannot_be_measured_is_an_error(run_savings, rows, day_count, options, expected):
     result = run_savings(rows[: day_count * STEPS_PER_DAY], *options)
     assert result.returncode != 0 and expected in result.stderr
+
+
+def check_report(path, rows, site):
+    """Requires that the CSV report at `path` has the true saving of `rows` in each quantity, all from `site`."""
+    with path.open(encoding="utf-8-sig") as file:
+        records = list(csv.DictReader(file))
+    offsets = [70 + 20 * row["load"] - row["supply"] for row in rows]
+    energy = 0.01 * sum(map(abs, offsets))
+    expected = {("cost", "EUR"): 0.05 * sum(offsets), ("energy", "MWh"): energy, (f"'{CO2_NAME}", "t"): 0.2 * energy}
+    totals = {
+        (record["quantity"], record["unit"]): record for record in records if not record["site"] + record["month"]
+    }
+    assert totals.keys() == expected.keys()
+    for key, amount in expected.items():
+        lower, upper, baseline = (float(totals[key][name]) for name in ("lower", "upper", "baseline"))
+        assert lower < amount < upper < lower + 0.03 * baseline, totals[key]
+    assert {record["site"] for record in records} == {"", site}
+
+
+def test_report_of_a_plant_covers_exactly_its_days(run_savings, rows, tmp_path):
+    path = tmp_path / "report.csv"
+    result = run_savings(rows, "--from=2025-02-10", "--to=2025-03-05", f"--output={path}")
+    assert result.returncode == 0, result.stderr
+    check_report(path, rows[40 * STEPS_PER_DAY : 64 * STEPS_PER_DAY], "this plant")
+
+    (tmp_path / "site.toml").write_text(SITE_CONFIG.replace("constants.co2_per_mwh = 0.2", ""))
+    result = run_savings(rows, f"--output={path}", "--json")
+    assert [quantity["name"] for quantity in json.loads(result.stdout)["quantities"]] == ["cost", "energy"]
+    assert "has no figure" in result.stderr
+
+
+@pytest.fixture
+def alliance(binary, finished_trial, tmp_path_factory):
+    """A cluster on which the trial's plant shares its costs, and another does not."""
+    with Deployment(binary, tmp_path_factory.mktemp("alliance")) as fleet:
+        (fleet.root / "task/task.toml").write_text(METERED_TASK + 'reference.command = ["sh", "check.sh"]\n')
+        fleet.start_cluster(names="n")
+        directories = 'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["log.csv"]\n'
+        for name, config in [("a", ""), ("c", f"share_costs = true\n{SITE_CONFIG}")]:
+            fleet.invite_site(name, directories + config)
+            shutil.copy(finished_trial[1].log_path.with_stem(name), fleet.root / name / "log.csv")
+            result = fleet.enrol_site(name)
+            assert result.returncode == 0, result.stderr
+            fleet.start_agent(name)
+        fleet.complete_run()
+        wait_until(lambda: fleet.run_process("savings", "--month=2025-02").returncode == 0, "the shared totals")
+        fleet.stop_process("c")
+        yield fleet
+
+
+def test_cluster_keeps_the_shared_totals_until_the_consent_ends(alliance, rows):
+    alliance.restart_node("n")
+    alliance.wait_for_nodes(1)
+    report = alliance.run_command("savings", "--from=2025-02-01", "--to=2025-02-28", "--output=report.csv")
+    check_report(alliance.root / "report.csv", rows[FEBRUARY], "c")
+    assert report["quantities"][0]["missing_sites"] == ["a"]
+    assert "other" in alliance.run_process("savings", "--month=2025-02", "--task=other").stderr
+    assert "--from must be 2025-02-01 or 2025-03-01" in alliance.run_process("savings", "--from=2025-02-10").stderr
+
+    path = alliance.root / "c/site.toml"
+    path.write_text(path.read_text().replace("share_costs = true", ""))
+    alliance.start_agent("c")
+    wait_until(lambda: "no site shares" in alliance.run_process("savings", "--month=2025-02").stderr, "the deletion")
+
+
+@test_dashboard.pytestmark
+def test_page_sums_the_sites_and_shows_names_as_text(binary, page, tmp_path):
+    amounts = {"trial_days": 28, "saving": 1000, "lower": 700, "upper": 1400, "standard_error": 50, "baseline": 20000}
+    months = [{"month": f"2025-0{month}", "sample_count": 9} | amounts for month in (1, 2, 3)]
+    shared = {"quantities": [{"name": name, "unit": "EUR", "months": months} for name in (CO2_NAME, "cost")]}
+    sites = [{"id": name, "measured_savings": savings} for name, savings in [("a", None), ("b", shared), ("c", shared)]]
+    (tmp_path / "summary.json").write_text(json.dumps({"sites": sites}))
+    options = ["--summary=summary.json", "--from=2025-02-01", "--to=2025-12-31", "--output=report.html"]
+    subprocess.run([binary, "savings", *options], cwd=tmp_path, check=True)
+
+    page.goto((tmp_path / "report.html").as_uri())
+    assert page.locator(".answer h2").all_text_contents() == ["cost", CO2_NAME]
+    summary = page.locator("#total-0").text_content()
+    assert "A saving of 4,000 EUR" in summary and "It covers 2 of 3 sites. No total is shared by a" in summary
+    assert page.locator("#details-0 td[data-label=Month]").all_text_contents() == ["2025-02", "2025-03"]
+    check_layout(page)

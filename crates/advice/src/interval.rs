@@ -36,7 +36,7 @@ impl Interval {
     }
 
     /// Returns `None` unless the result is finite. `factor` is positive.
-    pub(crate) fn scale_bounds(self, factor: f64) -> Option<Self> {
+    pub fn scale_bounds(self, factor: f64) -> Option<Self> {
         let [mean, lower, upper] = [self.mean, self.lower, self.upper].map(|value| factor * value);
         (upper - lower).is_finite().then_some(Self { mean, lower, upper })
     }
@@ -47,9 +47,10 @@ impl Interval {
     }
 
     /// Effects that outlast half a block make the baseline blocks resemble the policy's, and so understate a difference.
-    /// Stored energy can bias it either way, by up to `allowance`.
-    pub(crate) fn allow_carry_over(self, allowance: f64) -> Self {
-        let bias = CARRY_OVER_FRACTION * self.mean;
+    /// `hidden_amount` is a measurement of that. Stored energy can bias it either way, by up to `allowance`.
+    pub(crate) fn allow_carry_over(self, allowance: f64, hidden_amount: f64) -> Self {
+        let sign = self.mean.signum();
+        let bias = sign * (CARRY_OVER_FRACTION * self.mean.abs()).max(sign * hidden_amount);
         Self { lower: self.lower + bias.min(-allowance), upper: self.upper + bias.max(allowance), ..self }
     }
 }
@@ -80,29 +81,45 @@ pub struct PercentEstimate {
 }
 
 impl PercentEstimate {
-    /// Returns the mean over plants, which randomise independently, with Satterthwaite's degrees of freedom.
+    /// Returns the mean over plants, which randomise independently.
     pub fn pool_plants(plants: &[Self]) -> Option<Self> {
-        let sum_plants = |get_value: fn(&Self) -> f64| plants.iter().map(get_value).sum::<f64>();
-        let variance = sum_plants(|plant| plant.standard_error_percent.powi(2));
-        let spread =
-            sum_plants(|plant| plant.standard_error_percent.powi(4) / (plant.baseline_block_count as f64 - 1.0));
-        let min_count = plants.iter().map(|plant| plant.baseline_block_count).min()?;
-        let effective_count = ((1.0 + variance * variance / spread).round() as usize).max(min_count);
-        let (mean, standard_error_percent) =
-            (sum_plants(|plant| plant.percent.mean) / plants.len() as f64, variance.sqrt() / plants.len() as f64);
-        let mut percent = Interval::from_mean(mean, standard_error_percent, effective_count)?;
-        // A plant's allowance for carry-over is a bias, which does not shrink with the number of plants.
-        for plant in plants {
-            let random =
-                Interval::from_mean(plant.percent.mean, plant.standard_error_percent, plant.baseline_block_count)?;
-            percent.lower += (plant.percent.lower - random.lower).min(0.0) / plants.len() as f64;
-            percent.upper += (plant.percent.upper - random.upper).max(0.0) / plants.len() as f64;
-        }
+        let convert_plant = |plant: &Self| Estimate {
+            interval: plant.percent,
+            standard_error: plant.standard_error_percent,
+            sample_count: plant.baseline_block_count,
+        };
+        let sum = Estimate::sum_independent(&plants.iter().map(convert_plant).collect::<Vec<_>>())?;
         Some(Self {
-            percent,
-            standard_error_percent,
-            baseline_block_count: sum_plants(|plant| plant.baseline_block_count as f64) as usize,
+            percent: sum.interval.scale_bounds((plants.len() as f64).recip())?,
+            standard_error_percent: sum.standard_error / plants.len() as f64,
+            baseline_block_count: plants.iter().map(|plant| plant.baseline_block_count).sum(),
         })
+    }
+}
+
+/// `interval` covers the random error, and an allowance for carry-over.
+pub(crate) struct Estimate {
+    pub interval: Interval,
+    pub standard_error: f64,
+    pub sample_count: usize,
+}
+
+impl Estimate {
+    /// Uses Satterthwaite's degrees of freedom.
+    pub fn sum_independent(terms: &[Self]) -> Option<Self> {
+        let sum_terms = |get_value: fn(&Self) -> f64| terms.iter().map(get_value).sum::<f64>();
+        let variance = sum_terms(|term| term.standard_error.powi(2));
+        let spread = sum_terms(|term| term.standard_error.powi(4) / (term.sample_count as f64 - 1.0));
+        let min_count = terms.iter().map(|term| term.sample_count).min()?;
+        let sample_count = ((1.0 + variance * variance / spread).round() as usize).max(min_count);
+        let mut interval = Interval::from_mean(sum_terms(|term| term.interval.mean), variance.sqrt(), sample_count)?;
+        // An allowance for carry-over is a bias, which does not shrink with the number of terms.
+        for term in terms {
+            let random = Interval::from_mean(term.interval.mean, term.standard_error, term.sample_count)?;
+            interval.lower += (term.interval.lower - random.lower).min(0.0);
+            interval.upper += (term.interval.upper - random.upper).max(0.0);
+        }
+        Some(Self { interval, standard_error: variance.sqrt(), sample_count })
     }
 }
 
@@ -133,11 +150,11 @@ mod tests {
     #[test]
     fn pooling_four_plants_halves_the_standard_error_but_not_the_allowance() {
         let plants = [1.0, 2.0, 3.0, 6.0].map(|mean| PercentEstimate {
-            percent: Interval::from_mean(mean, 1.0, 11).unwrap().allow_carry_over(2.0),
+            percent: Interval::from_mean(mean, 1.0, 11).unwrap().allow_carry_over(2.0, 0.0),
             standard_error_percent: 1.0,
             baseline_block_count: 11,
         });
-        let expected = Interval::from_mean(3.0, 0.5, 41).unwrap().allow_carry_over(2.0);
+        let expected = Interval::from_mean(3.0, 0.5, 41).unwrap().allow_carry_over(2.0, 0.0);
         let pooled = PercentEstimate::pool_plants(&plants).unwrap().percent;
         assert!((pooled.lower - expected.lower).abs() + (pooled.upper - expected.upper).abs() < 1e-9, "{pooled}");
         assert_eq!(PercentEstimate::pool_plants(&[]), None);

@@ -39,8 +39,8 @@ pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;
 pub use resumption::record_resumption;
 pub use savings::{
-    MeasuredSavings, MonthlySavings, Objection, RECENT_DAY_COUNT, RecentPeriod, SavingsEstimator, TrialAssignments,
-    TrialSource, ViolationChange, ViolationRates, is_violation_rise,
+    MeasuredSavings, MonthlySavings, Objection, RECENT_DAY_COUNT, RecentPeriod, SavingsEstimator, SavingsSum,
+    TrialAssignments, TrialSource, ViolationChange, ViolationRates, is_violation_rise,
 };
 pub use state::{SupervisorState, read_pause_reason};
 pub use trial::{OwnRows, Schedule, TrialConfig, TrialState};

@@ -8,7 +8,7 @@ use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, HistoryFile, Node, NodeId, NodeRequest,
     ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec,
     RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand,
-    SiteStatus, StagingCommand, TaskCommand, TaskId, Upload, UploadHeader, Version, WebhookCommand,
+    SiteSavings, SiteStatus, StagingCommand, TaskCommand, TaskId, Upload, UploadHeader, Version, WebhookCommand,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -237,6 +237,7 @@ pub enum Command {
         file: HistoryFile,
         blob: Blob,
     },
+    RecordSavings(SiteSavings),
 }
 
 impl Command {

@@ -6,6 +6,7 @@
 //! | 60 to 69 | `records/task.rs` and `records/staging.rs`. The chain of decisions records 60 to 65. |
 //! | 70 to 79 | `records/site_lease.rs` and `records/webhook.rs` |
 //! | 80 to 89 | `history/mod.rs` |
+//! | 96 | `records/savings.rs` |
 //! | 128 | The tables of the further tasks; see `task_view.rs` |
 //!
 //! Each task has its own copy of every table, except those that [`is_cluster_key`] names.

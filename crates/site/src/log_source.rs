@@ -160,7 +160,9 @@ impl LogSource {
                 .as_ref()
                 .map_or_else(|_| Evaluator::create_zeros(task), |model| model.get_evaluator().clone()),
             site_model,
-            measured_savings: trial.as_ref().and_then(TrialLog::report_savings),
+            measured_savings: trial
+                .as_ref()
+                .and_then(|trial| trial.report_savings(&self.config, self.site.as_str(), task)),
             violation_rises: violation_rates.filter_map(|rates| rates.find_rise()).collect(),
             learner: Mutex::default(),
         };

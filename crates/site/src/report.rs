@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RoundTiming};
 use pessimist_protocol::wire::{
-    Adoption, CandidateUsage, PlantMode, SavingsReport, SiteHealth, TaskCheck, VersionMark,
+    Adoption, CandidateUsage, PlantMode, QuantityTotals, SavingsReport, SiteHealth, TaskCheck, VersionMark,
 };
 use pessimist_safety::VerdictKind;
 
@@ -46,6 +46,12 @@ impl Report {
     pub(crate) fn record_import(&mut self, result: Result<u64, &Problem>, log_age_days: Option<u32>) {
         (self.transition_count, self.log_age_days) = (result.ok(), log_age_days);
         self.log_problem = result.err().map(|problem| problem.summary.clone());
+    }
+
+    /// Returns the monthly totals that the cluster may keep, or `None` while the site has measured no saving.
+    pub(crate) fn get_shared_quantities(&self) -> Option<&[QuantityTotals]> {
+        let savings = self.policy.as_ref()?.latest.as_ref()?.measured_savings.as_ref()?;
+        Some(if self.share_costs { &savings.quantities } else { &[] })
     }
 
     pub(crate) fn create_health(&self) -> SiteHealth {
@@ -94,10 +100,11 @@ impl Report {
             live_problem: self.lease_problem.clone().or_else(|| self.live_problem.clone()),
             estimated_gain_percent: current.and_then(|record| record.estimated_gain_percent),
             estimated_gain: current.and_then(|record| record.estimated_gain).filter(|_| self.share_costs),
-            measured_savings: latest.and_then(|record| record.measured_savings.clone()).map(|savings| SavingsReport {
+            measured_savings: latest.and_then(|record| record.measured_savings.as_ref()).map(|savings| SavingsReport {
+                quantities: Vec::new(),
                 total: savings.total.filter(|_| self.share_costs),
                 baseline_cost: savings.baseline_cost.filter(|_| self.share_costs),
-                ..savings
+                ..*savings
             }),
         }
     }
@@ -169,6 +176,7 @@ mod tests {
                 total: Some(cost),
                 baseline_cost: Some(777.0),
                 violation_percent: None,
+                quantities: Vec::new(),
             }),
             ..PolicyRecord::default()
         };

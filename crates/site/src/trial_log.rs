@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use pessimist_advice::{Objection, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
 use pessimist_protocol::wire::SavingsReport;
-use pessimist_task::{Log, PlantConfig, Task, import_log};
+use pessimist_task::{Log, PlantConfig, RowReader, Task, import_log};
 
 use crate::{POLICY_FILE, SiteConfig};
 
@@ -12,6 +12,7 @@ pub struct TrialLog<'a> {
     log: Cow<'a, Log>,
     /// Absent if no trial has run.
     assignments: Option<TrialAssignments>,
+    plant: PlantConfig,
 }
 
 impl<'a> TrialLog<'a> {
@@ -19,21 +20,19 @@ impl<'a> TrialLog<'a> {
     /// counts, so they are read again.
     pub fn load_files(
         config: &SiteConfig,
-        plant: PlantConfig,
+        mut plant: PlantConfig,
         site_id: &str,
         task: &Task,
         training_log: &'a Log,
     ) -> anyhow::Result<Self> {
-        let log = match plant {
-            PlantConfig { equipment_changed: None, .. } => Cow::Borrowed(training_log),
-            plant => Cow::Owned(
-                import_log(task, &config.list_log_paths(), &PlantConfig { equipment_changed: None, ..plant })?.0,
-            ),
+        let log = match plant.equipment_changed.take() {
+            None => Cow::Borrowed(training_log),
+            Some(_) => Cow::Owned(import_log(task, &config.list_log_paths(), &plant)?.0),
         };
         let policy_path = &config.get_released_directory().join(POLICY_FILE);
         let trial = config.get_trial();
         let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
-        Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log })
+        Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log, plant })
     }
 
     pub fn has_trial(&self) -> bool {
@@ -48,9 +47,22 @@ impl<'a> TrialLog<'a> {
         ViolationRates::measure_constraints(&self.log, self.assignments.as_ref())
     }
 
-    pub(crate) fn report_savings(&self) -> Option<SavingsReport> {
-        let savings = self.fit_estimator().ok()?.measure_trial()?;
+    /// A metric takes another import, so only a site that shares its totals measures them.
+    pub(crate) fn report_savings(&self, config: &SiteConfig, site_id: &str, task: &Task) -> Option<SavingsReport> {
+        let estimator = self.fit_estimator().ok()?;
+        let (savings, mut quantities) = (estimator.measure_trial()?, Vec::new());
+        if config.share_costs {
+            let (policy_path, trial) = (&config.get_released_directory().join(POLICY_FILE), config.get_trial());
+            let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
+            let reader = RowReader::new(task, &self.plant).ok()?;
+            let import_metric = |task: &Task| Ok(import_log(task, &config.list_log_paths(), &self.plant)?.0);
+            let period = (estimator.get_period(), reader.get_time_zone());
+            for result in estimator.measure_quantities(task, source, period, import_metric) {
+                quantities.extend(result.inspect_err(|error| tracing::warn!("{error:#}")));
+            }
+        }
         Some(SavingsReport {
+            quantities,
             percent: savings.percent.into(),
             standard_error_percent: savings.standard_error_percent,
             baseline_block_count: savings.baseline_block_count as u64,

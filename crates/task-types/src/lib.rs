@@ -20,5 +20,6 @@ pub use log::{Log, LogBuilder, LoggedConstraint, OmittedStep, SafeRange, Segment
 pub use memory::check_available_memory;
 pub use signals::{SignalContract, SignalKind, Signals};
 pub use task::{
-    Columns, Constraint, RatioEstimate, Reference, Reward, Role, SoftSensor, Task, TaskError, Variable, read_text_file,
+    Columns, Constraint, Metric, RatioEstimate, Reference, Reward, Role, SoftSensor, Task, TaskError, Variable,
+    read_text_file,
 };

@@ -43,6 +43,9 @@ pub struct Task {
     pub reward: Option<Reward>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub constraints: Vec<Constraint>,
+    /// The amounts, other than the cost, whose savings are reported. They do not affect the hash.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub metrics: Vec<Metric>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub reference: Reference,
     /// The contracts of all sites' signals. A site's config takes precedence.
@@ -70,6 +73,22 @@ impl Default for Columns {
 #[serde(deny_unknown_fields)]
 pub struct Reward {
     pub expression: String,
+}
+
+/// An amount that each step uses, such as fuel. Less of it is a saving.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Metric {
+    pub name: String,
+    pub unit: String,
+    pub expression: String,
+}
+
+impl Metric {
+    /// Stands for the negated reward in reports.
+    pub const COST_NAME: &str = "cost";
+    const MAX_COUNT: usize = 7;
+    const MAX_TEXT_BYTES: usize = 64;
 }
 
 /// Bounds on a quantity that a policy must respect, whatever the reward.
@@ -252,6 +271,30 @@ impl Task {
         self.inputs.iter().position(|input| Some(&input.name) == action.setpoint.as_ref())
     }
 
+    /// Returns this task with the negated `metric` as its reward, so that import evaluates that.
+    pub fn select_metric(&self, metric: &Metric) -> Self {
+        let reward = Some(Reward { expression: format!("-({})", metric.expression) });
+        Self { reward, metrics: Vec::new(), ..self.clone() }
+    }
+
+    fn validate_metrics(&self) -> Result<(), String> {
+        let (max_count, max_bytes) = (Metric::MAX_COUNT, Metric::MAX_TEXT_BYTES);
+        if self.metrics.len() > max_count {
+            return Err(format!("a task has at most {max_count} [[metrics]], not {}", self.metrics.len()));
+        }
+        let mut names = std::collections::HashSet::from([Metric::COST_NAME, ""]);
+        self.metrics.iter().try_for_each(|metric @ Metric { name, unit, .. }| {
+            if !names.insert(name) || name.len().max(unit.len()) > max_bytes {
+                return Err(format!(
+                    "the metric {name:?} needs a unique name other than \"cost\", and a name and unit of at most {max_bytes} bytes"
+                ));
+            }
+            let mut task = self.select_metric(metric);
+            task.columns.reward = format!("metrics.{name}");
+            Schema::new(&task).map(drop)
+        })
+    }
+
     fn validate_fields(&self) -> Result<(), String> {
         if !(1e-5..=1e8).contains(&self.step_seconds) {
             return Err(format!("step_seconds must be between 0.00001 and 1e8, not {}", self.step_seconds));
@@ -275,6 +318,7 @@ impl Task {
             _ => {}
         }
         Schema::new(self)?;
+        self.validate_metrics()?;
         self.actions.iter().try_for_each(Variable::validate_action)?;
         for Variable { name, step, offset_from, setpoint, .. } in self.inputs.iter().chain(&self.observations) {
             if step.is_some() || offset_from.is_some() || setpoint.is_some() {

@@ -8,6 +8,7 @@
 mod assignments;
 mod objections;
 mod prediction;
+mod quantities;
 #[cfg(test)]
 mod tests;
 mod violations;
@@ -22,6 +23,7 @@ use jiff::{Timestamp, ToSpan};
 pub use objections::Objection;
 use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
+pub use quantities::SavingsSum;
 use serde::{Deserialize, Serialize};
 pub use violations::{RECENT_DAY_COUNT, RecentPeriod, ViolationRates, is_violation_rise};
 
@@ -31,6 +33,9 @@ use crate::{Interval, TrialState};
 const MIN_BASELINE_BLOCK_COUNT: usize = 5;
 /// The part of the transient in a baseline block's first half that may remain in its second.
 const TRANSIENT_FRACTION: f64 = 0.3;
+/// How much of the saving a late trend can hide, as a multiple of that trend. It holds for a first-order lag of up to
+/// two thirds of a block.
+const LATE_TREND_FACTOR: f64 = 3.0;
 const MICROSECONDS_PER_DAY: f64 = 86_400e6;
 
 /// A positive value is a saving. The intervals are 90% confidence sequences.
@@ -56,6 +61,9 @@ pub struct MeasuredSavings {
     /// `total` as a percentage of `baseline_cost`.
     pub percent: Interval,
     pub standard_error_percent: f64,
+    /// The baseline blocks on which that error rests, which may lie outside the period.
+    #[serde(skip)]
+    sample_count: usize,
     /// Absent if the plant measures no constraint, or the period lacks the blocks of one side.
     pub violations: Option<ViolationChange>,
 }
@@ -111,6 +119,8 @@ pub struct SavingsEstimator<'a> {
     baseline_blocks: BTreeMap<i64, WeightedSum>,
     /// The mean of those residuals.
     bias: f64,
+    /// See [`Self::estimate_late_trend`].
+    late_trend: Option<[f64; 2]>,
 }
 
 impl<'a> SavingsEstimator<'a> {
@@ -149,7 +159,8 @@ impl<'a> SavingsEstimator<'a> {
             }
         }
         let bias = residuals.compute_mean().filter(|_| baseline_blocks.len() >= MIN_BASELINE_BLOCK_COUNT)?;
-        Some(Self { log, assignments, windows, baseline_blocks, bias })
+        let estimator = Self { log, assignments, windows, baseline_blocks, bias, late_trend: None };
+        Some(Self { late_trend: estimator.estimate_late_trend(), ..estimator })
     }
 
     pub fn measure_trial(&self) -> Option<MeasuredSavings> {
@@ -230,7 +241,9 @@ impl<'a> SavingsEstimator<'a> {
         let (variance, sample_count) = self.estimate_variance(&block_weights, step_count)?;
         let baseline_cost = policy_reward.sum.abs();
         let allowance = TRANSIENT_FRACTION * transient.compute_mean().unwrap_or(0.0).abs() * step_count;
-        let total = Interval::from_mean(total, variance.sqrt(), sample_count)?.allow_carry_over(allowance);
+        let hidden_saving = LATE_TREND_FACTOR * self.late_trend.map_or(0.0, |[trend, _]| trend) * policy_reward.weight;
+        let total =
+            Interval::from_mean(total, variance.sqrt(), sample_count)?.allow_carry_over(allowance, hidden_saving);
         let count_days = |is_selected: fn(&PredictedWindow) -> bool| self.count_days(&period, is_selected);
         Some(MeasuredSavings {
             trial_days: count_days(|_| true),
@@ -244,6 +257,7 @@ impl<'a> SavingsEstimator<'a> {
             baseline_cost,
             percent: total.scale_bounds(100.0 / baseline_cost)?,
             standard_error_percent: 100.0 / baseline_cost * variance.sqrt(),
+            sample_count,
             violations: (violations[0].compute_mean().zip(violations[1].compute_mean()))
                 .map(|(baseline_percent, policy_percent)| ViolationChange { baseline_percent, policy_percent }),
         })

@@ -193,44 +193,77 @@ impl SavingsEstimator<'_> {
         if targets.is_empty() || targets.iter().any(|&value| value <= 0.0) {
             return Ok(());
         }
-        let features = DMatrix::from_row_slice(targets.len(), features.len() / targets.len(), &features);
-        let (targets, freedom_count) = (DVector::from(targets), features.nrows() as f64 - features.ncols() as f64);
-        let mut gram = features.tr_mul(&features);
-        // The ridge term admits constant and repeated features.
-        gram.set_diagonal(&gram.map_diagonal(|entry| entry * (1.0 + 1e-9) + 1e-12));
-        let Some(solver) = LeastSquares::factorize_gram(gram) else { return Ok(()) };
-        let coefficients = solver.compute_coefficients(&features.tr_mul(&targets));
-        let inverse_column =
-            solver.compute_coefficients(&DVector::from_fn(features.ncols(), |row, _| f64::from(row == 0)));
-        let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count * inverse_column[0];
-        let fall = -coefficients[0] / (targets.mean() - coefficients[0] * features.column(0).mean());
-        let is_lower = freedom_count >= 8.0 && -coefficients[0] > min_score * variance.sqrt() && fall > MAX_FALL;
+        let policy_share = compute_mean(features.iter().step_by(features.len() / targets.len()).copied());
+        let Some([effect, error]) = estimate_effect(&features, &targets) else { return Ok(()) };
+        let fall = -effect / (compute_mean(targets) - effect * policy_share);
+        let is_lower = -effect > min_score * error && fall > MAX_FALL;
         if is_lower { Err(Objection::LowerDelivery(name.into(), fall)) } else { Ok(()) }
     }
 
-    /// Measures how much of the saving still appears, or fades, in the second half of a block after a change of control.
     fn check_settling(&self) -> Result<(), Objection> {
-        /// Of the saving per step. The interval's allowance for carry-over covers less.
+        /// Of the saving per step. A larger trend makes the midpoint misleading, although the interval allows for it.
         const MAX_TREND_FRACTION: f64 = 0.2;
         const MIN_TREND_SCORE: f64 = 2.5;
-        let compute_residual = |predicted: &PredictedWindow| {
-            (predicted.window.reward - predicted.prediction) / predicted.window.rows.len() as f64
-        };
-        let duration = self.assignments.schedule.block_microseconds;
-        let find_trend = |((series_index, index), windows): ((usize, i64), Vec<&PredictedWindow>)| {
-            let is_policy = windows[0].assignment.is_policy;
-            let was_policy = self.assignments.find_assignment(series_index, (index - 1) * duration)?.is_policy;
-            let mut late_windows = windows.iter().filter(|late| is_in_second_half(late, duration));
-            let rise = -compute_residual(late_windows.next()?) + compute_residual(late_windows.next_back()?);
-            (is_policy != was_policy).then_some(if is_policy { rise } else { -rise })
-        };
-        let trends = DVector::from_vec(self.group_windows().into_iter().filter_map(find_trend).collect());
         let policy_windows = self.windows.iter().filter(|(predicted, _)| predicted.assignment.is_policy);
         let saving = compute_mean(policy_windows.map(|(predicted, _)| compute_residual(predicted) - self.bias));
-        let is_unsettled = trends.len() >= Self::MIN_VARIANCE_BLOCK_COUNT
-            && trends.mean() * saving.signum()
-                > MIN_TREND_SCORE * (trends.variance() / (trends.len() - 1) as f64).sqrt()
-            && trends.mean().abs() > MAX_TREND_FRACTION * saving.abs();
+        let is_unsettled = self.late_trend.is_some_and(|[trend, error]| {
+            trend * saving.signum() > (MIN_TREND_SCORE * error).max(MAX_TREND_FRACTION * saving.abs())
+        });
         if is_unsettled { Err(Objection::UnsettledBaseline) } else { Ok(()) }
     }
+
+    /// Returns the saving per step that still appears, or fades, in the second half of a block after a change of
+    /// control, and its standard error.
+    pub(super) fn estimate_late_trend(&self) -> Option<[f64; 2]> {
+        let duration = self.assignments.schedule.block_microseconds;
+        let (mut features, mut rises, mut switch_count) = (Vec::new(), Vec::new(), 0);
+        for ((series_index, index), windows) in self.group_windows() {
+            let mut late_windows = windows.iter().filter(|late| is_in_second_half(late, duration));
+            let earlier = self.assignments.find_assignment(series_index, (index - 1) * duration);
+            let Some(((first, last), earlier)) = late_windows.next().zip(late_windows.next_back()).zip(earlier) else {
+                continue;
+            };
+            let switch = f64::from(windows[0].assignment.is_policy) - f64::from(earlier.is_policy);
+            let changes = self.list_covariates(last).into_iter().zip(self.list_covariates(first));
+            features.extend([switch].into_iter().chain(changes.map(|(last, first)| last - first)));
+            rises.push(compute_residual(last) - compute_residual(first));
+            switch_count += usize::from(switch != 0.0);
+        }
+        estimate_effect(&features, &rises).filter(|_| switch_count >= Self::MIN_VARIANCE_BLOCK_COUNT)
+    }
+
+    /// Returns a window's means of what moves its residual within a block: the prediction, whose scale errs after a
+    /// change of price, the disturbances, the stored energy, and the actions with their dither.
+    fn list_covariates(&self, PredictedWindow { window, prediction, .. }: &PredictedWindow) -> Vec<f64> {
+        let mut sums = vec![0.0; 2 * self.log.observation_count + self.log.action_count];
+        for row in window.rows.clone() {
+            let disturbances = self.log.get_observation(row).iter().zip(&self.assignments.is_disturbance);
+            let values = disturbances.map(|(&value, &is_disturbance)| if is_disturbance { value } else { 0.0 });
+            let pairs = self.log.get_observation(row + 1).iter().zip(self.log.get_observation(row));
+            let values =
+                values.chain(pairs.map(|(next, value)| next - value)).chain(self.log.get_action(row).iter().copied());
+            sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += f64::from(value));
+        }
+        sums.into_iter().chain([*prediction]).map(|sum| sum / window.rows.len() as f64).collect()
+    }
+}
+
+fn compute_residual(PredictedWindow { window, prediction, .. }: &PredictedWindow) -> f64 {
+    (window.reward - prediction) / window.rows.len() as f64
+}
+
+/// Regresses `targets` on `features`, which has a row for each. Returns the first feature's coefficient and its standard
+/// error, or `None` if there are too few rows.
+fn estimate_effect(features: &[f64], targets: &[f64]) -> Option<[f64; 2]> {
+    const MIN_FREEDOM_COUNT: usize = 8;
+    let features = DMatrix::from_row_slice(targets.len(), features.len().checked_div(targets.len())?, features);
+    let freedom_count = features.nrows().checked_sub(features.ncols()).filter(|&count| count >= MIN_FREEDOM_COUNT)?;
+    let (targets, mut gram) = (DVector::from_column_slice(targets), features.tr_mul(&features));
+    // The ridge term admits constant and repeated features.
+    gram.set_diagonal(&gram.map_diagonal(|entry| entry * (1.0 + 1e-9) + 1e-12));
+    let solver = LeastSquares::factorize_gram(gram)?;
+    let coefficients = solver.compute_coefficients(&features.tr_mul(&targets));
+    let inverse_column = solver.compute_coefficients(&DVector::from_fn(features.ncols(), |row, _| f64::from(row == 0)));
+    let variance = (&targets - &features * &coefficients).norm_squared() / freedom_count as f64 * inverse_column[0];
+    Some([coefficients[0], variance.sqrt()])
 }

@@ -132,6 +132,22 @@ fn every_period_is_unbiased_and_its_interval_contains_the_truth() {
 
     assert!(trials.iter().filter(|[(whole, _), ..]| whole.total.lower > 0.0).count() >= 27);
 
+    // The sums of three months, at one plant and in fleets of five.
+    for plant_count in [1, 5] {
+        let is_covered = |fleet: &&[[(MeasuredSavings, f64); 5]]| {
+            let months = fleet.iter().flat_map(|trial| &trial[1..4]);
+            let convert_month = |(savings, _): &(MeasuredSavings, f64)| {
+                quantities::convert_month(MonthlySavings { month: String::new(), savings: savings.clone() })
+            };
+            let totals: Vec<_> = months.clone().map(convert_month).collect();
+            let Interval { lower, upper, .. } =
+                SavingsSum::from_totals(&totals.iter().collect::<Vec<_>>()).unwrap().saving;
+            (lower..upper).contains(&months.map(|(_, truth)| truth).sum())
+        };
+        let covered_count = trials.chunks(plant_count).filter(is_covered).count();
+        assert!(10 * covered_count * plant_count >= 9 * trials.len(), "plant_count {plant_count}: {covered_count}");
+    }
+
     let create_estimate = |[(savings, _), ..]: &[(MeasuredSavings, f64); 5]| PercentEstimate {
         percent: savings.percent,
         standard_error_percent: savings.standard_error_percent,
@@ -298,21 +314,21 @@ fn find_objection(trial: &Trial) -> Option<Objection> {
     SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()).err()
 }
 
-static WITHHELD_COUNT: LazyLock<usize> = LazyLock::new(|| {
-    let objections = (0..8).map(|seed| find_objection(&Trial::simulate_network(seed, -20..90, 90, 0.05)));
-    objections.filter(|objection| *objection == Some(Objection::UnsettledBaseline)).count()
-});
-
+/// See `journal/bugs/fixed/supervisor/bug-slow-network-biases-savings.md`.
 #[test]
-fn a_network_that_settles_slowly_usually_gets_no_figure() {
-    assert!(*WITHHELD_COUNT >= 5, "{}", *WITHHELD_COUNT);
-}
-
-/// See `journal/bugs/open/bug-slow-network-biases-savings.md`.
-#[test]
-#[should_panic(expected = "biased savings were reported")]
-fn a_network_that_settles_slowly_never_gets_a_figure() {
-    assert_eq!(*WITHHELD_COUNT, 8, "biased savings were reported");
+fn a_network_that_settles_slowly_usually_gets_no_figure_and_never_a_wrong_interval() {
+    let mut withheld_count = 0;
+    for seed in 0..40 {
+        let trial = Trial::simulate_network(seed, -20..90, 90, 0.05);
+        match SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()) {
+            Err(objection) => withheld_count += usize::from(objection == Objection::UnsettledBaseline),
+            Ok(estimator) => {
+                let (total, truth) = (estimator.measure_trial().unwrap().total, trial.true_savings.iter().sum());
+                assert!((total.lower..total.upper).contains(&truth), "seed {seed}: {total} excludes {truth}");
+            }
+        }
+    }
+    assert!(withheld_count >= 30, "{withheld_count}");
 }
 
 /// Returns what stands against 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block

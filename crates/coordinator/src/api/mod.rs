@@ -17,6 +17,7 @@ mod poll;
 mod recovery;
 mod releases;
 mod runs;
+mod savings;
 mod sites;
 mod staging;
 mod task_routing;
@@ -51,6 +52,7 @@ fn create_public_routes() -> Routes {
         releases::create_routes(),
         recovery::create_routes(),
         runs::create_routes(),
+        savings::create_routes(),
         sites::create_routes(),
         staging::create_routes(),
         tasks::create_routes(),

@@ -16,6 +16,7 @@ mod requests;
 mod revocations;
 mod rounds;
 mod runs;
+mod savings;
 mod signed_texts;
 mod site_lease;
 mod sites;
@@ -234,6 +235,7 @@ impl Ledger<'_> {
             Command::Task(command) => return self.apply_task_command(command),
             Command::SiteLease(command) => return self.apply_site_lease_command(command),
             Command::Staging(command) => return self.apply_staging_command(command),
+            Command::RecordSavings(savings) => self.record_savings(savings)?,
             Command::Webhook(command) => self.apply_webhook_command(command)?,
             Command::IfUnchanged { subject, revision, command } => {
                 if self.store.get_revision(&subject)? != revision {

@@ -33,8 +33,8 @@ struct PlantArguments {
     /// The policy [default: the released policy that the site's agent keeps]
     #[arg(long, value_name = "POLICY.onnx", requires = "task")]
     policy: Option<PathBuf>,
-    /// The task file that --policy was trained for
-    #[arg(long, value_name = "TASK.toml", requires = "policy")]
+    /// The task file that --policy was trained for. For the alliance's savings, the name of the cluster's task
+    #[arg(long, value_name = "TASK")]
     task: Option<PathBuf>,
 }
 
@@ -54,6 +54,7 @@ impl Plant {
 
 impl PlantArguments {
     fn load_plant(&self) -> anyhow::Result<Plant> {
+        ensure!(self.task.is_none() || self.policy.is_some(), "--task needs --policy");
         let site = load_site_config(self.config.as_deref())?;
         let has_data_directory = !site.data_directory.as_os_str().is_empty();
         let (policy_path, task_path) = match self.policy.clone().zip(self.task.clone()) {

@@ -17,6 +17,10 @@ type Result<T> = std::result::Result<T, ClientError>;
 
 /// Calls of sites. Operators may make the reads too.
 impl Client {
+    pub async fn share_savings(&self, savings: &SiteSavings) -> Result<()> {
+        self.send_command(Method::PUT, &format!("/v1/sites/{}/savings", savings.site), &savings.quantities).await
+    }
+
     pub async fn poll_cluster(&self, request: &PollRequest) -> Result<SiteView> {
         // After a failure the site's heartbeat is overdue and its view may be old, so the retry does not wait.
         let mut wait_ms = request.wait_ms;
@@ -188,6 +192,10 @@ impl Client {
     /// Returns all sites, sorted by ID.
     pub async fn list_sites(&self) -> Result<Vec<SiteReport>> {
         self.collect_site_pages("/v1/sites", |report: &SiteReport| &report.site.id).await
+    }
+
+    pub async fn list_site_savings(&self) -> Result<Vec<SiteSavings>> {
+        self.collect_site_pages("/v1/savings", |savings: &SiteSavings| &savings.site).await
     }
 
     pub async fn register_sites(&self, sites: Vec<SiteId>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! What a site reports about itself in each poll.
 
 use pessimist_ledger::Hash;
+pub use pessimist_ledger::{MonthlyTotal, QuantityTotals, SiteSavings};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -161,4 +162,7 @@ pub struct SavingsReport {
     /// The share of steps with a violated constraint, under the plant's own controller and under the policy.
     #[serde(default)]
     pub violation_percent: Option<[f64; 2]>,
+    /// The monthly totals, if the plant shares its costs. A heartbeat has none, since they are sent by their own call.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub quantities: Vec<QuantityTotals>,
 }

@@ -50,7 +50,7 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
             "Heartbeats report the agent's state, the adoption and its reason, the rates of violations, and the "
             "savings "
             @if config.share_costs {
-                "in percent and as amounts, since " code { "share_costs" } " is set."
+                "in percent and as amounts, and the alliance keeps the monthly totals of the cost and the task's metrics, since " code { "share_costs" } " is set."
             } @else { "in percent only." }
         }
         @if !columns.is_empty() {

@@ -8,6 +8,7 @@ mod preparation;
 mod probe;
 mod release;
 mod restart;
+mod savings;
 mod training;
 mod upload;
 
@@ -124,6 +125,7 @@ pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         result = updater.run_updates(views.clone(), releases) => result,
         result = updater.report_status() => result,
         result = updater.report_live_problem() => result,
+        result = savings::share_savings(&client, &source.site, &report, views.clone()) => result,
         result = fetcher.run_fetches() => result,
         result = fetcher.wait_for_first_rows().then(|()| run_log_checks(&client, &source, &report, views)) => result,
         result = run_renewal(&client, &report) => result,

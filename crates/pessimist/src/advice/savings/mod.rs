@@ -1,12 +1,18 @@
 //! `pessimist savings`.
 
+mod period;
 mod plant;
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use period::PeriodArguments;
 use pessimist_advice::PercentEstimate;
-use plant::{PeriodArguments, report_plant};
+use pessimist_protocol::wire::QuantityTotals;
+use pessimist_report::PeriodReport;
+use plant::report_plant;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -21,7 +27,7 @@ pub struct Arguments {
     #[command(flatten)]
     period: PeriodArguments,
     /// Pool the sites in the summary.json that `local` wrote, instead of asking the cluster
-    #[arg(long, value_name = "SUMMARY.json", conflicts_with_all = ["logs", "config", "policy"])]
+    #[arg(long, value_name = "SUMMARY.json", conflicts_with_all = ["logs", "config", "policy", "task"])]
     summary: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
@@ -30,41 +36,84 @@ pub struct Arguments {
 }
 
 #[derive(Deserialize)]
-struct Summary {
+struct Summary<T> {
     error: Option<String>,
-    sites: Vec<SiteSavings>,
+    sites: Vec<SiteSavings<T>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SiteSavings {
+struct SiteSavings<T> {
     id: String,
-    measured_savings: Option<PercentEstimate>,
+    measured_savings: Option<T>,
+}
+
+#[derive(Default, Deserialize)]
+struct SharedTotals {
+    #[serde(default)]
+    quantities: Vec<QuantityTotals>,
 }
 
 pub fn report_savings(Arguments { plant, period, summary, connection, output }: &Arguments) -> anyhow::Result<()> {
     if plant.config.is_some() || plant.policy.is_some() || !plant.logs.is_empty() {
         return report_plant(&plant.load_plant()?, period, *output);
     }
-    ensure!(period.is_empty(), "plants report only their whole trials to the alliance; for a period, give a --config");
-    if let Some(path) = summary {
-        let read_summary = || anyhow::Ok(serde_json::from_slice::<Summary>(&std::fs::read(path)?)?);
-        let Summary { error, sites } = read_summary().with_context(|| format!("cannot read {}", path.display()))?;
-        if let Some(error) = error.filter(|_| sites.is_empty()) {
-            anyhow::bail!("{} lists no site: {error}", path.display());
-        }
+    ensure!(period.trial_start.is_none(), "--trial-start needs a --config with [trial]");
+    let task_name = plant.task.as_deref().map(|name| name.to_str().context("--task is not UTF-8")).transpose()?;
+    if !period.has_period() && period.report_path.is_none() {
+        let sites = summary.as_deref().map_or_else(|| fetch_estimates(connection, task_name), read_summary)?;
         return report_alliance(&sites, *output);
     }
+    let days = period.list_month_bounds(jiff::tz::TimeZone::system().to_datetime(jiff::Timestamp::now()).date())?;
+    let totals = match summary {
+        Some(path) => {
+            let list_totals =
+                |site: SiteSavings<SharedTotals>| (site.id, site.measured_savings.unwrap_or_default().quantities);
+            read_summary(path)?.into_iter().map(list_totals).collect()
+        }
+        None => fetch_totals(connection, task_name)?,
+    };
+    period.deliver_report(&PeriodReport::from_sites(&totals, days)?, *output)
+}
+
+fn read_summary<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Vec<SiteSavings<T>>> {
+    let read_file = || anyhow::Ok(serde_json::from_slice::<Summary<T>>(&std::fs::read(path)?)?);
+    let Summary { error, sites } = read_file().with_context(|| format!("cannot read {}", path.display()))?;
+    if let Some(error) = error.filter(|_| sites.is_empty()) {
+        anyhow::bail!("{} lists no site: {error}", path.display());
+    }
+    Ok(sites)
+}
+
+fn fetch_estimates(
+    connection: &Connection,
+    task_name: Option<&str>,
+) -> anyhow::Result<Vec<SiteSavings<PercentEstimate>>> {
     run_to_completion(async {
-        let reports = connection.create_client().await?.list_sites().await?;
+        let reports = connection.create_client().await?.select_task(task_name).list_sites().await?;
         let sites = reports.into_iter().filter(|report| report.site.status.receives_releases()).map(|report| {
             let measured_savings = report.health.and_then(|health| health.measured_savings);
             serde_json::from_value(json!({"id": report.site.id, "measured_savings": measured_savings}))
         });
-        report_alliance(&sites.collect::<Result<Vec<_>, _>>()?, *output)
+        Ok(sites.collect::<Result<_, _>>()?)
     })
 }
 
-fn report_alliance(sites: &[SiteSavings], output: Output) -> anyhow::Result<()> {
+/// A site that was revoked keeps the totals that it has shared.
+fn fetch_totals(
+    connection: &Connection,
+    task_name: Option<&str>,
+) -> anyhow::Result<BTreeMap<String, Vec<QuantityTotals>>> {
+    run_to_completion(async {
+        let client = connection.create_client().await?.select_task(task_name);
+        let members = client.list_sites().await?.into_iter().filter(|report| report.site.status.receives_releases());
+        let mut totals: BTreeMap<_, _> = members.map(|report| (report.site.id.to_string(), Vec::new())).collect();
+        let shared = client.list_site_savings().await?;
+        totals.extend(shared.into_iter().map(|savings| (savings.site.to_string(), savings.quantities)));
+        Ok(totals)
+    })
+}
+
+fn report_alliance(sites: &[SiteSavings<PercentEstimate>], output: Output) -> anyhow::Result<()> {
     let estimates: Vec<_> = sites.iter().filter_map(|site| site.measured_savings).collect();
     let pooled = PercentEstimate::pool_plants(&estimates);
     output.print_result(&json!({"sites": sites, "measured_savings": pooled}), || {

@@ -7,57 +7,30 @@ use pessimist_advice::{
     MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
 };
 use pessimist_protocol::pki::Credentials;
-use pessimist_report::{describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints};
-use pessimist_task::{PlantConfig, RowReader, import_log};
+use pessimist_report::{
+    PeriodReport, describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints,
+};
+use pessimist_task::{PlantConfig, RowReader, Task, import_log};
 use serde_json::json;
 
+use super::period::PeriodArguments;
 use crate::advice::Plant;
 use crate::output::{Output, format_option, format_table};
-
-/// Dates are in the plant's `format.time_zone`.
-#[derive(clap::Args)]
-pub struct PeriodArguments {
-    /// Report only this month, in the plant's time zone
-    #[arg(long, value_name = "YYYY-MM", value_parser = parse_month, conflicts_with_all = ["from", "to"])]
-    month: Option<Date>,
-    /// The first day to report
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    from: Option<Date>,
-    /// The last day to report
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    to: Option<Date>,
-    /// The first day of a trial whose state is lost [default: when the logged setpoints begin to follow the dither]
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    trial_start: Option<Date>,
-}
-
-impl PeriodArguments {
-    pub fn is_empty(&self) -> bool {
-        !self.has_period() && self.trial_start.is_none()
-    }
-
-    fn has_period(&self) -> bool {
-        self.month.or(self.from).or(self.to).is_some()
-    }
-}
-
-fn parse_month(text: &str) -> Result<Date, &'static str> {
-    format!("{text}-01").parse().or(Err("expected a month such as 2026-03"))
-}
 
 pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) -> anyhow::Result<()> {
     let Plant { site, task, policy_path, log_paths, .. } = plant;
     let time_zone = RowReader::new(task, &site.get_plant())?.get_time_zone().clone();
     let convert_date = |date: Option<Date>| date.map(|date| time_zone.to_timestamp(date.into())).transpose();
-    let last_day = arguments.month.map(Date::last_of_month).or(arguments.to);
-    let start = convert_date(arguments.month.or(arguments.from))?.unwrap_or(Timestamp::MIN);
+    let [first_day, last_day] = arguments.list_days()?;
+    let start = convert_date(first_day)?.unwrap_or(Timestamp::MIN);
     let end = convert_date(last_day.map(|day| day.saturating_add(1.day())))?.unwrap_or(Timestamp::MAX);
-    ensure!(start < end, "--from must not be after --to");
     ensure!(site.trial.is_some() || arguments.trial_start.is_none(), "--trial-start needs a --config with [trial]");
     ensure!(!log_paths.is_empty(), "give the LOG that holds the trial's rows");
 
     // A saving from before a change of equipment still counts.
-    let (log, _) = import_log(task, log_paths, &PlantConfig { equipment_changed: None, ..site.get_plant() })?;
+    let config = PlantConfig { equipment_changed: None, ..site.get_plant() };
+    let import_rows = |task: &Task| anyhow::Ok(import_log(task, log_paths, &config)?.0);
+    let log = import_rows(task)?;
     let credentials = Credentials::load_directory(&site.credentials_directory).ok();
     let site_id = credentials.map(|credentials| credentials.get_identity().name);
     let trial = site.get_trial();
@@ -82,7 +55,7 @@ pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) 
             let is_partial = objection == Objection::TooFewBlocks && assignments.is_log_partial();
             ensure!(!is_partial, "{objection}; give more of its files");
             let message = format!("no saving is measured: {objection}");
-            ensure!(!arguments.has_period(), message);
+            ensure!(!arguments.has_period() && arguments.report_path.is_none(), message);
             let result = json!({"measured_savings": null, "months": [], "reason": objection.to_string()});
             return output.print_result(&result, || message);
         }
@@ -98,6 +71,12 @@ pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) 
     })?;
     let months = estimator.measure_months(start..end, &time_zone);
     let [first_day, last_day] = list_days(start.max(logged.start), end.min(logged.end));
+    if arguments.report_path.is_some() {
+        let results = estimator.measure_quantities(task, source, (start..end, &time_zone), import_rows).into_iter();
+        let quantities = results.filter_map(|result| result.inspect_err(|error| eprintln!("warning: {error:#}")).ok());
+        let sites = [(site_id.unwrap_or("this plant".into()), quantities.collect())].into();
+        return arguments.deliver_report(&PeriodReport::from_sites(&sites, [first_day, last_day].map(Some))?, output);
+    }
     let (unit, zone_name) = (get_reward_unit(Some(task)), time_zone.iana_name().unwrap_or("the plant's time zone"));
     let result = json!({
         "measured_savings": savings,
