@@ -183,6 +183,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
+- [driver-stack-overflow](bugs/fixed/cluster/bug-driver-stack-overflow.md): The leader aborted with a stack overflow
 - [earlier-withdrawal-described-as-current](bugs/fixed/cluster/bug-earlier-withdrawal-described-as-current.md): An earlier withdrawal was described as the current one
 - [epoch-guard](bugs/fixed/cluster/bug-epoch-guard.md): The guard of an override accepted what it could not verify
 - [epoch-takeover](bugs/fixed/cluster/bug-epoch-takeover.md): Any higher epoch replaced the cluster

@@ -140,10 +140,11 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         workload.learner_settings["critic_widths"] = [campaign.critic_width] * 2
         if campaign.second_task_site_count:
             injector.workloads.append(await start_second_task(campaign, injector, stack))
-        runs = asyncio.gather(*(each.repeat_runs() for each in injector.workloads))
+        runs = [asyncio.create_task(each.repeat_runs()) for each in injector.workloads]
         with contextlib.suppress(UnmetExpectation):
             await inject_faults(injector, campaign, counts)
-        runs.cancel()
+        for run in runs:
+            run.cancel()
         counts.update({f"client fault {name}": count for name, count in (await workload.stop_sites()).items()})
         await asyncio.gather(*(each.stop_sites() for each in injector.workloads[1:]))
         with contextlib.suppress(UnmetExpectation):

@@ -18,7 +18,17 @@ impl<K: PartialEq, V: Clone> RecentCache<K, V> {
     }
 
     /// Returns the value of `key`, and runs `load` if there is none. Errors are not cached.
-    pub async fn get_or_load<E>(&self, key: K, load: impl Future<Output = Result<V, E>>) -> Result<V, E> {
+    ///
+    /// An `async fn` would hold `load` several times, so nested caches would multiply the size of a future and of its stack frames.
+    pub fn get_or_load<E>(
+        &self,
+        key: K,
+        load: impl Future<Output = Result<V, E>>,
+    ) -> impl Future<Output = Result<V, E>> {
+        self.get_or_load_boxed(key, Box::pin(load))
+    }
+
+    async fn get_or_load_boxed<E>(&self, key: K, load: impl Future<Output = Result<V, E>>) -> Result<V, E> {
         let cell = {
             let mut entries = self.entries.lock();
             let index = entries.iter().position(|(cached_key, _)| *cached_key == key);

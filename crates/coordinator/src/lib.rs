@@ -8,6 +8,9 @@
 //!
 //! A replica and a worker run the same code. A worker never votes or leads, and keeps no versions.
 
+// A stack frame holds several copies of the futures that it polls, and a worker thread has 2 MB.
+#![warn(clippy::large_futures)]
+
 mod allocator;
 mod api;
 mod backup;

@@ -114,7 +114,7 @@ impl Coordinator {
             let (bundle, sandbox) = (Arc::new(self.load_bundle(&revision).await?), self.config.create_sandbox());
             run_blocking(move || Reference::from_bundle(bundle, sandbox).map(Arc::new)).await
         };
-        self.references.get_or_load(revision.bundle, Box::pin(load_reference)).await
+        self.references.get_or_load(revision.bundle, load_reference).await
     }
 
     pub fn get_task_revision(&self, bundle: Hash) -> Result<TaskRevision> {
