@@ -3,6 +3,7 @@
 mod policy;
 
 use std::io::IsTerminal;
+use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,13 +12,14 @@ use anyhow::{Context, ensure};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site::{
-    PolicyStore, RestartRequired, SiteConfig, SiteRevoked, create_client, list_task_columns, lock_credentials,
-    run_agent, upgrade_shared_columns, write_shared_columns,
+    PolicyStore, RestartRequired, SiteConfig, SiteRevoked, create_client, host_sites, list_task_columns,
+    lock_credentials, run_agent_from_file, upgrade_shared_columns, write_shared_columns,
 };
 use pessimist_task::Task;
 pub use policy::format_percent_interval;
 use serde_json::json;
 
+use crate::log_writer::SITE_LOG_DIRECTORY;
 use crate::operator::run_to_completion;
 use crate::output::Output;
 
@@ -38,13 +40,34 @@ pub enum Command {
         output: Output,
     },
     /// Run a site's agent: train in every round and derive the plant's policy from each release
-    Site {
-        /// The site's site.toml
-        #[arg(long)]
-        config: PathBuf,
-    },
+    Site(SiteArguments),
     /// Show, hold, approve or withdraw the policy at this plant
     Policy(policy::Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct SiteArguments {
+    /// The site's site.toml. With several, this process hosts all of their sites
+    #[arg(long = "config", value_name = "CONFIG", required = true, num_args = 1..)]
+    config_paths: Vec<PathBuf>,
+    /// How many of several sites import or train at the same time [default: the number of cores]
+    #[arg(long = "jobs", value_name = "COUNT")]
+    job_count: Option<NonZeroU16>,
+    /// Append the log of each of several sites to DIR/NAME.log, for the config NAME/site.toml or NAME.toml
+    #[arg(long, value_name = "DIR")]
+    log_directory: Option<PathBuf>,
+}
+
+fn run_sites(arguments: SiteArguments) -> anyhow::Result<()> {
+    if let [config_path] = &arguments.config_paths[..] {
+        return run_to_completion(run_agent_process(config_path));
+    }
+    if let Some(directory) = arguments.log_directory {
+        std::fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        SITE_LOG_DIRECTORY.get_or_init(|| directory);
+    }
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    host_sites(&arguments.config_paths, arguments.job_count.map_or(core_count, |count| count.get().into()))
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -53,7 +76,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             run_to_completion(enrol_site(&config, SiteConfig::load_file(&config)?, read_token(token_file)?, output))
         }
         Command::Policy(arguments) => policy::run_command(arguments),
-        Command::Site { config } => match run_to_completion(run_agent_process(&config)) {
+        Command::Site(arguments) => match run_sites(arguments) {
             Err(error) if error.is::<SiteRevoked>() => {
                 eprintln!("error: {error}");
                 std::process::exit(REVOKED_EXIT_STATUS)
@@ -65,16 +88,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 
 /// Replaces the process if the agent must start again, so that it needs no service manager for that.
 async fn run_agent_process(config_path: &Path) -> anyhow::Result<()> {
-    let mut config = SiteConfig::load_file(config_path)?;
-    // A full disk must not keep the agent from applying a withdrawal.
-    upgrade_shared_columns(config_path, &mut config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    let store = PolicyStore::new(&config);
-    match run_agent(config).await {
-        // No agent can start on this disk, so no withdrawal would end the lease.
-        Err(error) if error.chain().any(|cause| cause.is::<std::io::Error>()) => {
-            store.end_lease();
-            Err(error)
-        }
+    match run_agent_from_file(config_path).await {
         Err(cause) if cause.is::<RestartRequired>() => {
             tracing::warn!("{cause}, so the agent restarts");
             wait_for_valid_config(config_path).await;

@@ -1,6 +1,7 @@
 //! Creates the certificates and configuration files of a local cluster under OUT/state.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -42,6 +43,7 @@ pub struct Layout {
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
+    pub site_config_paths: Vec<PathBuf>,
     pub policy_stores: BTreeMap<SiteId, PolicyStore>,
     pub log_directory: PathBuf,
 }
@@ -52,6 +54,7 @@ impl Layout {
         task_directory: &TaskDirectory,
         output_directory: &Path,
         replica_count: usize,
+        max_site_process_count: usize,
     ) -> Result<Self> {
         let output_directory = std::path::absolute(output_directory)?;
         let (state_directory, log_directory) = (output_directory.join("state"), output_directory.join("logs"));
@@ -65,8 +68,15 @@ impl Layout {
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
-        let (sites, policy_stores) = sites.collect::<Result<_>>()?;
+        let policy_stores: BTreeMap<_, _> = sites.collect::<Result<_>>()?;
+        let process_count = max_site_process_count.min(policy_stores.len());
+        let create_process = |index| {
+            let ids = policy_stores.keys().skip(index).step_by(process_count).cloned().collect();
+            writer.create_site_process(ids, index, process_count)
+        };
+        let sites = (0..process_count).map(create_process).collect();
         Ok(Self {
+            site_config_paths: policy_stores.keys().map(|site| writer.get_site_config_path(site)).collect(),
             authority: writer.authority,
             operator_credentials,
             replicas,
@@ -138,10 +148,32 @@ impl LayoutWriter<'_> {
             data_directory: config.data_directory,
             runtime_record_path: node.get_runtime_record_path(),
         };
-        Ok(ProcessSpec { kind, config_path, log_path: self.log_directory.join(format!("{}.log", node.name)) })
+        // The number of replicas is fixed, so no disk can predate another replica. The lock on the output directory
+        // excludes a second process under a replica's name.
+        let arguments = ["coordinator", "--bootstrap", "--sole-replica", "--unique-names", "--config"];
+        let arguments = arguments.map(OsString::from).into_iter().chain([config_path.into()]).collect();
+        Ok(ProcessSpec { kind, arguments, log_path: self.log_directory.join(format!("{}.log", node.name)) })
     }
 
-    fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(ProcessSpec, (SiteId, PolicyStore))> {
+    fn get_site_config_path(&self, site: &SiteId) -> PathBuf {
+        self.state_directory.join("sites").join(site.as_str()).join("site.toml")
+    }
+
+    fn create_site_process(&self, ids: Vec<SiteId>, index: usize, process_count: usize) -> ProcessSpec {
+        let mut arguments = vec!["site".into(), "--config".into()];
+        arguments.extend(ids.iter().map(|site| self.get_site_config_path(site).into()));
+        let log_path = if let [site] = &ids[..] {
+            get_agent_log_path(&self.log_directory, site)
+        } else {
+            let job_count = rayon::current_num_threads().div_ceil(process_count).to_string();
+            let site_log_directory = self.log_directory.join("sites").into();
+            arguments.extend(["--jobs".into(), job_count.into(), "--log-directory".into(), site_log_directory]);
+            self.log_directory.join(format!("host-{}.log", index + 1))
+        };
+        ProcessSpec { kind: ProcessKind::Sites { ids }, arguments, log_path }
+    }
+
+    fn write_site(&self, site: &SiteId, site_log: &SiteLog) -> Result<(SiteId, PolicyStore)> {
         let directory = self.state_directory.join("sites").join(site.as_str());
         // One person owns the task and the logs here, so only an explicit `shared_columns` restricts a new task.
         // The agent reports a config that does not fit the task, and the other sites train without it.
@@ -159,13 +191,11 @@ impl LayoutWriter<'_> {
         self.issue_credentials(&config.credentials_directory, Role::Site, site.as_str())?;
         self.prepare_data_directory(site, &config, fits_task)
             .with_context(|| format!("cannot prepare {}", config.data_directory.display()))?;
-        let config_path = directory.join("site.toml");
+        let config_path = self.get_site_config_path(site);
         let (policy_store, data_directory, credentials_directory) =
             (PolicyStore::new(&config), DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
         write_config(&config_path, &SiteConfig { data_directory, credentials_directory, ..config })?;
-        let log_path = get_agent_log_path(&self.log_directory, site);
-        let process = ProcessSpec { kind: ProcessKind::Site { id: site.clone() }, config_path, log_path };
-        Ok((process, (site.clone(), policy_store)))
+        Ok((site.clone(), policy_store))
     }
 
     /// Makes the agent's released directory a link to OUT/sites/<site>, where a trial and the supervisor keep their state.

@@ -24,6 +24,8 @@ use crate::DEFAULT_ROUND_COUNT;
 use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
+/// Each site of an alliance of 120 can be killed or paused alone.
+const DEFAULT_MAX_SITE_PROCESS_COUNT: u16 = 128;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,7 +35,7 @@ pub enum Command {
         #[arg(long = "output", value_name = "OUT", default_value = "demo")]
         output_directory: PathBuf,
     },
-    /// Run one night on this machine, with every replica and site as its own process
+    /// Run one night on this machine, with the replicas and the sites as separate processes
     Local(LocalArguments),
 }
 
@@ -53,6 +55,10 @@ pub struct LocalArguments {
     #[arg(long = "replicas", value_name = "COUNT", default_value_t = DEFAULT_REPLICA_COUNT)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=7))]
     replica_count: u8,
+    /// With more sites than this, each process hosts several
+    #[arg(long = "site-processes", value_name = "COUNT", default_value_t = DEFAULT_MAX_SITE_PROCESS_COUNT)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    max_site_process_count: u16,
     /// ensemble (the default), or a baseline: ensemble-min, ensemble-mean, fedavg, fedora, single-site
     #[arg(long, value_name = "NAME")]
     method: Option<Method>,

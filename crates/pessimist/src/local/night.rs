@@ -60,8 +60,8 @@ async fn run_cluster_night(
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
         timing: RoundTiming { grace_percent: 300, min_grace_ms: 200, ..RoundTiming::default() },
     };
-    let layout =
-        Layout::prepare_directory(&task_directory, &arguments.output_directory, arguments.replica_count.into())?;
+    let (replica_count, process_count) = (arguments.replica_count.into(), arguments.max_site_process_count.into());
+    let layout = Layout::prepare_directory(&task_directory, &arguments.output_directory, replica_count, process_count)?;
     remove_unmanaged_policies(&task_directory, &arguments.output_directory)?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(layout.operator_credentials.clone(), options)?;
@@ -69,7 +69,7 @@ async fn run_cluster_night(
     let mut wait_for_signal = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
 
     let progress = Progress::new(prints_rounds);
-    progress.report_step(format!("Starting {} replicas and {} sites", arguments.replica_count, layout.sites.len()));
+    progress.report_step(format!("Starting {replica_count} replicas and {} sites", layout.policy_stores.len()));
     let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;

@@ -77,7 +77,7 @@ impl Outputs {
             }
         }
         let sites = read_site_results(layout, &night.sites, release)?;
-        let site_config_paths = layout.sites.iter().map(|process| process.config_path.clone()).collect();
+        let site_config_paths = layout.site_config_paths.clone();
         Ok(Self {
             night,
             ledger,

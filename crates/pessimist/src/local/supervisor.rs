@@ -1,5 +1,7 @@
 //! Starts the cluster's processes, restarts those that die, and keeps cluster.json current.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
@@ -11,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
 use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
-use serde::Serialize;
+use serde_json::json;
 
 use super::progress::Progress;
 use crate::agent::REVOKED_EXIT_STATUS;
@@ -25,43 +27,26 @@ const STARTUP_DURATION: Duration = Duration::from_secs(5);
 /// Sites have their own machines in a deployment. Here they must not starve Raft or scoring.
 const SITE_NICE_VALUE: i32 = 15;
 
-/// Serializes to the fields of a process in cluster.json.
-#[derive(Serialize)]
-#[serde(untagged)]
 pub enum ProcessKind {
-    Replica {
-        address: String,
-        data_directory: PathBuf,
-        #[serde(skip)]
-        runtime_record_path: PathBuf,
-    },
-    Site {
-        id: SiteId,
-    },
+    Replica { address: String, data_directory: PathBuf, runtime_record_path: PathBuf },
+    Sites { ids: Vec<SiteId> },
 }
 
 pub struct ProcessSpec {
     pub kind: ProcessKind,
-    pub config_path: PathBuf,
+    pub arguments: Vec<OsString>,
     pub log_path: PathBuf,
 }
 
 impl ProcessSpec {
     fn is_site(&self) -> bool {
-        matches!(self.kind, ProcessKind::Site { .. })
+        matches!(self.kind, ProcessKind::Sites { .. })
     }
 
     fn spawn_child(&self, executable: &Path) -> Result<Child> {
         let log = File::options().create(true).append(true).mode(PRIVATE_MODE).open(&self.log_path)?;
         let mut command = Command::new(executable);
-        // The number of replicas is fixed, so no disk can predate another replica. The lock on the output directory
-        // excludes a second process under a replica's name.
-        let arguments: &[&str] = if self.is_site() {
-            &["site"]
-        } else {
-            &["coordinator", "--bootstrap", "--sole-replica", "--unique-names"]
-        };
-        command.args(arguments).arg("--config").arg(&self.config_path);
+        command.args(&self.arguments);
         // A separate process group keeps Ctrl-C from the children, which must outlive the run's cancellation.
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let is_site = self.is_site();
@@ -163,21 +148,19 @@ impl<'a> Supervisor<'a> {
     }
 
     pub fn write_cluster_file(&self) -> Result<()> {
-        #[derive(Serialize)]
-        struct Entry<'a> {
-            pid: u32,
-            #[serde(flatten)]
-            kind: &'a ProcessKind,
+        let (mut replicas, mut sites) = (Vec::new(), BTreeMap::new());
+        for process in &self.processes {
+            let pid = process.child.id();
+            match &process.spec.kind {
+                ProcessKind::Replica { address, data_directory, .. } => {
+                    let data_directory = serde_json::to_value(data_directory)?;
+                    replicas.push(json!({"pid": pid, "address": address, "data_directory": data_directory}));
+                }
+                ProcessKind::Sites { ids } => sites.extend(ids.iter().map(|id| (id, json!({"pid": pid, "id": id})))),
+            }
         }
-        let list_entries = |is_site: bool| -> Vec<Entry> {
-            let processes = self.processes.iter().filter(|process| process.spec.is_site() == is_site);
-            processes.map(|process| Entry { pid: process.child.id(), kind: &process.spec.kind }).collect()
-        };
-        let cluster = serde_json::json!({
-            "format_version": CLUSTER_FORMAT_VERSION,
-            "replicas": list_entries(false),
-            "sites": list_entries(true),
-        });
+        let sites: Vec<_> = sites.into_values().collect();
+        let cluster = json!({"format_version": CLUSTER_FORMAT_VERSION, "replicas": replicas, "sites": sites});
         Ok(write_atomically(&self.cluster_path, &serde_json::to_vec_pretty(&cluster)?, PUBLIC_MODE)?)
     }
 

@@ -13,6 +13,7 @@ mod training;
 mod upload;
 
 use std::cell::RefCell;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,7 +42,7 @@ use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::policy_store::PolicyStore;
 use crate::report::Report;
-use crate::sharing::is_consent_narrowed;
+use crate::sharing::{is_consent_narrowed, upgrade_shared_columns};
 use crate::site_policy::ReleaseContents;
 use crate::state::{AgentState, Record, Step};
 use crate::storage::{Slot, Storage};
@@ -53,8 +54,21 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs until the process is killed, or returns [`SiteRevoked`] or [`RestartRequired`]. It needs only a single-threaded
 /// runtime.
-pub async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
+pub async fn run_agent_from_file(config_path: &Path) -> anyhow::Result<()> {
     crate::allocator::retain_freed_memory();
+    let mut config = SiteConfig::load_file(config_path)?;
+    // A full disk must not keep the agent from applying a withdrawal.
+    upgrade_shared_columns(config_path, &mut config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    let store = PolicyStore::new(&config);
+    let result = run_agent(config).await;
+    // No agent can start on this disk, so no withdrawal would end the lease.
+    if result.as_ref().is_err_and(|error| error.chain().any(|cause| cause.is::<std::io::Error>())) {
+        store.end_lease();
+    }
+    result
+}
+
+async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let client = create_client(&config)?;
     let credentials = client.get_credentials();
     let storage = Storage::open_directory(&config.data_directory)?;

@@ -19,7 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// runs no step and installs nothing.
 const INCOMPLETE_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The caller must start the agent again in a new process, because a training thread of this one may still write.
+/// The caller must start the agent again, but only after its training threads have ended, because they may still write.
 #[derive(Debug, thiserror::Error)]
 pub enum RestartRequired {
     #[error("data_directory was removed or replaced")]

@@ -8,7 +8,7 @@ use pessimist_task::Task;
 
 use super::release::fetch_task_text;
 use super::{Agent, get_first_round};
-use crate::background::{Problem, run_in_background};
+use crate::background::{Problem, run_cpu_job};
 use crate::known_tasks::record_task;
 use crate::progress::{TrainingTimer, compute_training_budget};
 use crate::sharing::{read_cost_columns, record_cost_columns, record_outbox_consent};
@@ -47,7 +47,7 @@ impl Agent<'_> {
         let is_obsolete = move || is_work_obsolete(views.borrow().as_ref(), &checked_round);
         let (source, storage, job_round) = (self.source.clone(), self.storage.clone(), round.clone());
         let (views, timing) = (self.views.clone(), self.report.borrow().timing);
-        let result = run_in_background(move || {
+        let result = run_cpu_job(move || {
             let timer = TrainingTimer::new(job_round.clone(), timing, first_cycle_start.is_some());
             let should_stop = || timer.should_stop(views.borrow().as_ref(), Instant::now());
             let upload = trainer.train_round(&job_round, &model, should_stop)?;
@@ -108,7 +108,7 @@ impl Agent<'_> {
                 tracing::info!("using the models that were fitted before the run");
                 Ok(trainer.assign_run(first_round, spec))
             }
-            None => run_in_background(move || Trainer::new(source, storage, first_round, spec)).await,
+            None => run_cpu_job(move || Trainer::new(source, storage, first_round, spec)).await,
         };
         let transition_count = result.as_ref().map(|trainer| trainer.analysis.transition_count);
         self.report.borrow_mut().record_import(transition_count, self.source.compute_age_days());
