@@ -7,6 +7,7 @@ import resource
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,11 +23,18 @@ def read_megabytes(pid: int, file_name: str, key: str) -> float:
     return 0.0
 
 
+def list_live_pids(output_directory: Path, group: str) -> Iterator[int]:
+    """Checks the arguments too, since another program may reuse the pid of a process that has ended."""
+    path = output_directory / "cluster.json"
+    for pid in {entry["pid"] for entry in json.loads(path.read_text())[group]} if path.exists() else []:
+        with suppress(OSError):
+            if bytes(output_directory) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                yield pid
+
+
 def sample_memory(launcher_pid: int, output_directory: Path) -> dict[str, float]:
     """The totals are proportional set sizes, which count a shared page once."""
-    cluster_path = output_directory / "cluster.json"
-    cluster = json.loads(cluster_path.read_text()) if cluster_path.exists() else {}
-    sites, replicas = ({entry["pid"] for entry in cluster.get(key, [])} for key in ("sites", "replicas"))
+    sites, replicas = (set(list_live_pids(output_directory, group)) for group in ("sites", "replicas"))
     site_megabytes, other_megabytes = (
         sum(read_megabytes(pid, "smaps_rollup", "Pss") for pid in pids) for pids in (sites, replicas | {launcher_pid})
     )

@@ -84,6 +84,26 @@ def test_run_survives_sigkill_of_the_leader_and_of_a_site(binary, fleet, tmp_pat
     assert ledger["versions"][-1]["round"] > 3
 
 
+def test_run_survives_sigkill_of_a_process_that_hosts_several_sites(binary, tmp_path):
+    write_task_directory(tmp_path)
+    for site in SITES:
+        write_log(tmp_path / f"sites/{site}.csv", create_rows(site))
+    options = ["--rounds", "12", "--site-processes", "1", "--settings", json.dumps(SETTINGS)]
+    with Night(binary, tmp_path, tmp_path / "out", *options) as night:
+        wait_until((tmp_path / "out/logs/sites/north.log").exists, "the first site")
+        wait_until((tmp_path / "out/cluster.json").exists, "cluster.json")
+        sites = night.read_json("cluster.json")["sites"]
+        [pid] = {site["pid"] for site in sites}
+        assert [site["id"] for site in sites] == SITES
+        os.kill(pid, signal.SIGKILL)
+        assert night.wait_for_exit() == 0, night.read_log()
+    assert "host-1 stopped" in night.read_log()
+    check_ledger(night.read_json("ledger.json"))
+    for site in SITES:
+        assert "derived the site policy" in (tmp_path / f"out/logs/sites/{site}.log").read_text()
+        assert (tmp_path / f"out/sites/{site}/policy.onnx").exists()
+
+
 def test_interrupt_cancels_the_run_and_stops_every_process(binary, fleet, tmp_path):
     with Night(binary, fleet, tmp_path / "out", "--rounds", "1000") as night:
         night.wait_for_text("round 2/1000")

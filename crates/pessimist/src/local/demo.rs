@@ -26,7 +26,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         task_directory: output_directory.join("fleet"),
         output_directory,
         round_count: FIRST_ROUND_COUNT,
-        max_site_process_count: super::DEFAULT_MAX_SITE_PROCESS_COUNT,
+        site_process_count: None,
         replica_count: DEFAULT_REPLICA_COUNT,
         method: None,
         seed: None,

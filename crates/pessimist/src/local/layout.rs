@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,10 @@ use super::task_directory::TaskDirectory;
 
 /// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
+/// Each site of an alliance of 120 can be killed or paused alone. More processes would all hold an import's memory at once.
+const MAX_SEPARATE_SITE_COUNT: usize = 128;
+/// One job computes while the other waits for the disk.
+const JOBS_PER_CORE: usize = 2;
 const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
 // The configs name these by relative paths, so that a command in a copy of OUT does not act on the original.
 const DATA_DIRECTORY: &str = "data";
@@ -54,7 +59,7 @@ impl Layout {
         task_directory: &TaskDirectory,
         output_directory: &Path,
         replica_count: usize,
-        max_site_process_count: usize,
+        site_process_count: Option<NonZeroUsize>,
     ) -> Result<Self> {
         let output_directory = std::path::absolute(output_directory)?;
         let (state_directory, log_directory) = (output_directory.join("state"), output_directory.join("logs"));
@@ -69,7 +74,10 @@ impl Layout {
         let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let policy_stores: BTreeMap<_, _> = sites.collect::<Result<_>>()?;
-        let process_count = max_site_process_count.min(policy_stores.len());
+        let site_count = policy_stores.len();
+        let default_count =
+            if site_count <= MAX_SEPARATE_SITE_COUNT { site_count } else { rayon::current_num_threads() };
+        let process_count = site_process_count.map_or(default_count, usize::from).min(site_count);
         let create_process = |index| {
             let ids = policy_stores.keys().skip(index).step_by(process_count).cloned().collect();
             writer.create_site_process(ids, index, process_count)
@@ -165,7 +173,7 @@ impl LayoutWriter<'_> {
         let log_path = if let [site] = &ids[..] {
             get_agent_log_path(&self.log_directory, site)
         } else {
-            let job_count = rayon::current_num_threads().div_ceil(process_count).to_string();
+            let job_count = (JOBS_PER_CORE * rayon::current_num_threads()).div_ceil(process_count).to_string();
             let site_log_directory = self.log_directory.join("sites").into();
             arguments.extend(["--jobs".into(), job_count.into(), "--log-directory".into(), site_log_directory]);
             self.log_directory.join(format!("host-{}.log", index + 1))

@@ -13,6 +13,7 @@ mod task_directory;
 mod unlinked_output;
 
 pub use self::layout::read_local_replicas;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -24,8 +25,6 @@ use crate::DEFAULT_ROUND_COUNT;
 use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
-/// Each site of an alliance of 120 can be killed or paused alone.
-const DEFAULT_MAX_SITE_PROCESS_COUNT: u16 = 128;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,10 +54,9 @@ pub struct LocalArguments {
     #[arg(long = "replicas", value_name = "COUNT", default_value_t = DEFAULT_REPLICA_COUNT)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=7))]
     replica_count: u8,
-    /// With more sites than this, each process hosts several
-    #[arg(long = "site-processes", value_name = "COUNT", default_value_t = DEFAULT_MAX_SITE_PROCESS_COUNT)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
-    max_site_process_count: u16,
+    /// Number of processes among which the sites are divided [default: one per site up to 128 sites, else one per core]
+    #[arg(long = "site-processes", value_name = "COUNT")]
+    site_process_count: Option<NonZeroUsize>,
     /// ensemble (the default), or a baseline: ensemble-min, ensemble-mean, fedavg, fedora, single-site
     #[arg(long, value_name = "NAME")]
     method: Option<Method>,

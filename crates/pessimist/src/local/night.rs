@@ -60,7 +60,7 @@ async fn run_cluster_night(
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
         timing: RoundTiming { grace_percent: 300, min_grace_ms: 200, ..RoundTiming::default() },
     };
-    let (replica_count, process_count) = (arguments.replica_count.into(), arguments.max_site_process_count.into());
+    let (replica_count, process_count) = (arguments.replica_count.into(), arguments.site_process_count);
     let layout = Layout::prepare_directory(&task_directory, &arguments.output_directory, replica_count, process_count)?;
     remove_unmanaged_policies(&task_directory, &arguments.output_directory)?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
