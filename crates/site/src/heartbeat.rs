@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::path::Path;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -19,8 +20,8 @@ use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
 use crate::storage::Storage;
 
-/// Bounds the time from a change of the health to the heartbeat that reports it.
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// One heartbeat reports all changes of the health within this time.
+const HEALTH_CHANGE_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The check is local. It also notices a rotation of the authority.
@@ -54,9 +55,26 @@ impl WarningLimiter {
     }
 }
 
+/// Notifies [`Report::health_changes`]. The agent's futures change `report` only while their common task is polled, so
+/// as the last of them it needs no timer. Ten checks a second were most of an idle site's CPU time.
+pub(crate) async fn watch_health(report: &RefCell<Report>) -> anyhow::Result<()> {
+    let mut last_health = None;
+    let check_health = |_: &mut std::task::Context| {
+        let health = Some(report.borrow().create_health());
+        if health != last_health {
+            report.borrow().health_changes.notify_one();
+            last_health = health;
+        }
+        Poll::Pending
+    };
+    std::future::poll_fn(check_health).await
+}
+
 async fn wait_for_health_change(report: &RefCell<Report>, sent_health: &SiteHealth) {
+    let changes = report.borrow().health_changes.clone();
     while report.borrow().create_health() == *sent_health {
-        tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+        changes.notified().await;
+        tokio::time::sleep(HEALTH_CHANGE_DELAY).await;
     }
 }
 

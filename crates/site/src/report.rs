@@ -1,6 +1,7 @@
 //! What the agent's tasks tell the heartbeat. Every field of a site's health is chosen here.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{Hash, RoundTiming};
@@ -8,6 +9,7 @@ use pessimist_protocol::wire::{
     Adoption, CandidateUsage, PlantMode, QuantityTotals, SavingsReport, SiteHealth, TaskCheck, VersionMark,
 };
 use pessimist_safety::VerdictKind;
+use tokio::sync::Notify;
 
 use crate::background::Problem;
 use crate::policy_store::PolicyStatus;
@@ -15,6 +17,7 @@ use crate::progress::ProgressTracker;
 
 #[derive(Default)]
 pub(crate) struct Report {
+    pub(crate) health_changes: Arc<Notify>,
     pub(crate) share_costs: bool,
     pub(crate) is_run_active: bool,
     pub(crate) highest_seen: Option<VersionMark>,

@@ -108,6 +108,12 @@ impl Credentials {
             .map_err(|error| PkiError::from_cause(subject, error))
     }
 
+    /// Returns whether the directory now holds another private key.
+    pub fn has_other_key_file(&self) -> bool {
+        let read_key = |directory: &Path| read_text(directory.join(KEY_FILE)).ok();
+        self.get_directory().and_then(read_key).is_some_and(|pem| pem != self.0.key_pem)
+    }
+
     /// Reads only the certificate, so that a directory whose key does not match can be issued again.
     pub fn read_identity(directory: &Path) -> Result<Identity, PkiError> {
         let certificate = decode_certificate(&read_text(directory.join(CERTIFICATE_FILE))?)?;

@@ -36,7 +36,7 @@ use self::preparation::Preparation;
 use self::restart::OpenHistory;
 pub use self::restart::{RestartRequired, lock_credentials};
 use crate::decisions::DecisionKeeper;
-use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal};
+use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal, watch_health};
 use crate::history::HistoryWriter;
 use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
@@ -143,6 +143,8 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         result = fetcher.run_fetches() => result,
         result = fetcher.wait_for_first_rows().then(|()| run_log_checks(&client, &source, &report, views)) => result,
         result = run_renewal(&client, &report) => result,
+        // It must stay the last.
+        result = watch_health(&report) => result,
     };
     match result {
         Err(error) if error.is::<SiteRevoked>() => {

@@ -39,7 +39,8 @@ fn load_stored_credentials(credentials: &Credentials) -> Option<Credentials> {
 }
 
 fn has_other_stored_key(credentials: &Credentials) -> bool {
-    let stored = load_stored_credentials(credentials);
+    // Parsing the credentials every second would be costly for a host of many sites.
+    let stored = credentials.has_other_key_file().then(|| load_stored_credentials(credentials)).flatten();
     stored.is_some_and(|stored| stored.get_certificate_info().key_hash != credentials.get_certificate_info().key_hash)
 }
 
