@@ -272,9 +272,7 @@ impl Credentials {
         // A thief of an earlier authority could have named the real nodes. The site's next view has the true list.
         let forgets_revocations = certificate.1.identity.role == Role::Site && trust.generation > self.get_generation();
         // An administrator may have copied new credentials there for the next start.
-        let has_other_key =
-            |directory: &Path| std::fs::read_to_string(directory.join(KEY_FILE)).is_ok_and(|pem| pem != self.0.key_pem);
-        if let Some(directory) = self.0.directory.as_ref().filter(|directory| !has_other_key(&directory.base)) {
+        if let Some(directory) = self.0.directory.as_ref().filter(|_| !self.has_other_key_file()) {
             if forgets_revocations && directory.select_layer(REVOKED_FILE).join(REVOKED_FILE).exists() {
                 directory.write_layer(REVOKED_FILE, |layer| Self::write_revoked_identities(layer, &[]))?;
             }
