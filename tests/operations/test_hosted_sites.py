@@ -5,6 +5,7 @@ import os
 import shutil
 
 from deployment import SITES
+from test_several_tasks import CHILLER, add_chiller_site, add_chiller_task
 
 from tools.harness.cluster import wait_until
 from tools.harness.https import TIMEOUT_SECONDS
@@ -39,6 +40,18 @@ def test_sites_that_hang_or_cannot_start_stop_no_other(cluster):
 
     config_path.write_text(config_text)
     cluster.wait_for_health("invalid", "transition_count")
+
+
+def test_one_process_serves_sites_of_two_tasks(cluster):
+    add_chiller_task(cluster)
+    add_chiller_site(cluster, "cold")
+    cluster.stop_process("cold")
+    enrol_sites(cluster, ["north"])
+    cluster.start_run(2)
+    cluster.start_run(3, *CHILLER)
+    start_host(cluster, ["north", "cold"], "--jobs", "1")
+    cluster.wait_for_policy("north", 2)
+    cluster.wait_for_policy("cold", 3)
 
 
 def test_hosted_site_restarts_alone_and_the_host_ends_when_all_are_revoked(cluster):
