@@ -50,6 +50,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [clearance](decisions/site/clearance.md): An offset needs a clearance
 - [history-sources](decisions/site/history-sources.md): Fetching history from the plant's systems
+- [hosted-sites](decisions/site/hosted-sites.md): Many sites in one process
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
 - [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
 - [site-lease](decisions/site/site-lease.md): A policy acts only under a lease
