@@ -61,7 +61,7 @@ The harmed plants lose 10 to 20 points, and the others gain 0.2 to 0.8. The rele
 | 59 of 120, 30 who report the median | 10.1 | -0.3 | 9.2 |
 | 5 of 12, 3 | 7.0 to 8.3 | -0.5 | 6.3 |
 
-Among equal plants, such harm [still passes](../bugs/open/bug-gate-misses-harm-among-equal-plants.md).
+Among equal plants, such harm [still passes](../decisions/learner/minority-loss-at-equal-plants.md).
 
 ## The supervisor
 

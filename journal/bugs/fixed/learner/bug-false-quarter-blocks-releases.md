@@ -19,7 +19,7 @@ Before the first release, the changes count from the plants' own operation, so a
 
 **The first fix hid harm.** A second reader found that a loss of 10 to 20 points at 40 to 59 of 120 plants passed as a gain, since the other plants' changes were nearly equal
 and made it an outlier. A loss that over a quarter of the judges share now counts, up to three deviations of the gains themselves. Where most judges' gains are exactly equal, it still
-does not, as the fault test requires. The test is `harm_at_over_a_quarter_of_unlike_plants_is_a_loss`. `minority_cannot_refuse_an_equal_candidate` was deleted with that reader's consent:
+does not, [as the fault test requires](../../../decisions/learner/minority-loss-at-equal-plants.md). The test is `harm_at_over_a_quarter_of_unlike_plants_is_a_loss`. `minority_cannot_refuse_an_equal_candidate` was deleted with that reader's consent:
 its two false sites of five give the same uploads as two harmed plants. One of five is still tested.
 
 `loss_of_the_median_plant_leaves_at_least_five_published_rounds` was deleted. No site is false there, and every step lowers the score, so it required more published losses.
