@@ -10,7 +10,6 @@ use crate::normalization::{Normalization, replace_inputs};
 use crate::placement::Placement;
 use crate::pruning::predict_with_pruning;
 use crate::random::create_generator;
-use crate::states::count_diagnosis_rows;
 use crate::statistics::are_bounded;
 use crate::training::clamp_columns;
 use crate::upload::{Architectures, Summary, Upload, read_standard_deviation};
@@ -192,9 +191,7 @@ pub(crate) fn evaluate_networks<Critic>(
             }
             Estimates::new(&estimates)
         };
-    let diagnosis_indices: Vec<usize> = (0..count_diagnosis_rows(states.count_states())).collect();
-    let diagnosis_placement = Placement::new(upload, logged_states, states, &diagnosis_indices)?;
-    let placement = Placement::new(upload, visited_states, states, &state_indices)?;
+    let [diagnosis_placement, placement] = Placement::create_pair(upload, states, &state_indices)?;
 
     let policy = upload.policy.as_ref().filter(|_| !states.parent.is_relative()).map(|policy| {
         // The site has trained with 0 for an absent observation, which can be far from the fleet's mean.

@@ -45,6 +45,7 @@
 //! ```
 
 mod composition;
+mod conditioning;
 mod constants;
 mod context;
 mod diagnostics;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
-use crate::statistics::{compute_norm, compute_squared_distance, compute_weighted_mean};
+use crate::statistics::{compute_norm, compute_squared_distance};
 
 const MAX_COMPONENT_COUNT: usize = 16;
 /// Bounds a mixture's size for tasks with many observations.
@@ -69,13 +69,18 @@ impl Component {
         (factor * noise).data.into()
     }
 
+    pub fn compute_covariance(&self, row: usize, column: usize) -> f64 {
+        let pairs = self.get_factor_row(row).iter().zip(self.get_factor_row(column));
+        pairs.map(|(&left, &right)| f64::from(left) * f64::from(right)).sum()
+    }
+
     fn get_factor_row(&self, row: usize) -> &[f32] {
         &self.factor[row * (row + 1) / 2..][..=row]
     }
 }
 
 /// Returns the Cholesky factor of `covariance + bandwidth^2 I`.
-fn factorize_covariance(covariance: DMatrix<f64>, bandwidth: f64) -> Option<DMatrix<f64>> {
+pub fn factorize_covariance(covariance: DMatrix<f64>, bandwidth: f64) -> Option<DMatrix<f64>> {
     let width = covariance.nrows();
     Some((covariance + DMatrix::identity(width, width) * bandwidth.powi(2)).cholesky()?.unpack())
 }
@@ -218,31 +223,6 @@ impl Mixture {
         states
     }
 
-    /// Replaces the columns of `states` that are NaN by their conditional means. Returns [`Self::measure_distances`]
-    /// for the other columns.
-    pub fn complete_states(&self, states: &mut Matrix) -> Vec<f32> {
-        let (state_count, width) = (states.get_row_count(), states.get_column_count());
-        let known: Vec<usize> = (0..width).filter(|&column| state_count > 0 && !states[(0, column)].is_nan()).collect();
-        let inputs = Matrix::from_fn(state_count, known.len(), |row, index| states[(row, known[index])]);
-        let conditionals: Vec<_> =
-            self.components.iter().filter_map(|component| create_conditional(component, &known)).collect();
-        let outputs: Vec<Matrix> = conditionals.iter().map(|(network, _)| network.predict_rows(&inputs)).collect();
-        let complete_state = |(row, state): (usize, &mut [f32])| {
-            let distances: Vec<f32> =
-                outputs.iter().map(|output| compute_norm(&output.get_row(row)[width..]).powi(2)).collect();
-            let logits =
-                distances.iter().zip(&conditionals).map(|(distance, (_, log_weight))| log_weight - 0.5 * distance);
-            let max_logit = logits.clone().fold(f32::MIN, f32::max);
-            let weights: Vec<f32> = logits.map(|logit| (logit - max_logit).exp()).collect();
-            for (column, value) in state.iter_mut().enumerate().filter(|(_, value)| value.is_nan()) {
-                let means = outputs.iter().map(|output| output[(row, column)]);
-                *value = compute_weighted_mean(means.zip(weights.iter().copied())).clamp(-MAX_INPUT, MAX_INPUT);
-            }
-            distances.into_iter().fold(f32::MAX, f32::min) / known.len().max(1) as f32
-        };
-        states.iterate_rows_mut().enumerate().map(complete_state).collect()
-    }
-
     /// Returns, for each of `states`, the squared Mahalanobis distance per observation to the nearest component.
     /// It is about 1 or less for states that the mixture covers.
     pub fn measure_distances(&self, states: &Matrix) -> Vec<f32> {
@@ -267,27 +247,6 @@ fn create_whitening(component: &Component) -> Option<Mlp> {
     let bias = -&inverse * DVector::from_iterator(width, component.mean.iter().map(|&mean| f64::from(mean)));
     let parameters = inverse.transpose().iter().chain(&bias).map(|&value| value as f32).collect();
     Mlp::from_parameters(Architecture::new(width, &[], width), parameters).ok()
-}
-
-/// Returns the linear map from the `known` columns to every column's conditional mean, followed by their standardized
-/// offset from `component`. The second result is the logarithm of the weighted density at its mean, plus a constant.
-fn create_conditional(component: &Component, known: &[usize]) -> Option<(Mlp, f32)> {
-    let (width, count) = (component.mean.len(), known.len());
-    let get_entry = |row, column| component.get_factor_row(row).get(column).map_or(0.0, |&value| f64::from(value));
-    let factor = DMatrix::from_fn(width, width, get_entry);
-    let covariance = &factor * factor.select_rows(known).transpose();
-    let factor = factorize_covariance(covariance.select_rows(known), f64::from(MIXTURE_BANDWIDTH))?;
-    let whitening = factor.solve_lower_triangular(&DMatrix::identity(count, count))?;
-    let regression = covariance * whitening.tr_mul(&whitening);
-    let weights = DMatrix::from_fn(width + count, count, |row, column| match row.checked_sub(width) {
-        Some(row) => whitening[(row, column)],
-        None => regression[(row, column)],
-    });
-    let means = DVector::from_fn(width + count, |row, _| component.mean.get(row).map_or(0.0, |&mean| f64::from(mean)));
-    let biases = &means - &weights * means.select_rows(known);
-    let parameters = weights.transpose().iter().chain(&biases).map(|&value| value as f32).collect();
-    let log_weight = component.weight.ln() - factor.diagonal().iter().map(|value| value.ln() as f32).sum::<f32>();
-    Some((Mlp::from_parameters(Architecture::new(count, &[], width + count), parameters).ok()?, log_weight))
 }
 
 /// Returns the squared distance of each row from each center, less the row's squared norm, as one matrix product.

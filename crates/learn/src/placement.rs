@@ -2,9 +2,10 @@
 
 use pessimist_nn::Matrix;
 
+use crate::conditioning::ConditionalMixture;
 use crate::constants::*;
 use crate::context::Origin;
-use crate::mixture::Mixture;
+use crate::states::count_diagnosis_rows;
 use crate::statistics::MAX_MAGNITUDE;
 use crate::upload::{Summary, Upload};
 use crate::{Error, EvaluationStates};
@@ -21,32 +22,50 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// `mixture` is the site's distribution of states from which those of a relative parent get their hidden columns.
-    pub fn new<Critic>(
+    /// Returns the placements of the diagnosis states and of those at `indices`. Under a relative parent, the former get
+    /// their hidden columns from the site's logged states, and the latter from the states that its policy visits.
+    pub fn create_pair<Critic>(
         upload: &Upload<Critic>,
-        mixture: &Mixture,
         states: &EvaluationStates,
         indices: &[usize],
-    ) -> Result<Self, Error> {
-        let mut placement = match &upload.origin {
-            _ if !states.parent.is_relative() => Self::from_absolute_states(&upload.summary, states, indices),
-            Some(origin) => Self::from_relative_states(&upload.summary, origin, mixture, states, indices),
+    ) -> Result<[Self; 2], Error> {
+        let summary = &upload.summary;
+        let diagnosis_indices: Vec<usize> = (0..count_diagnosis_rows(states.count_states())).collect();
+        let mut placements = match &upload.origin {
+            _ if !states.parent.is_relative() => {
+                [&diagnosis_indices, indices].map(|indices| Self::from_absolute_states(summary, states, indices))
+            }
+            Some(origin) => {
+                let width = states.parent.count_observations();
+                let [logged, visited] = [&summary.logged_states, &summary.visited_states].map(|mixture| {
+                    ConditionalMixture::new(
+                        mixture,
+                        (0..width).filter(|&column| origin.is_visible(column)).collect(),
+                        width,
+                    )
+                });
+                [(None, &diagnosis_indices[..]), (Some(&visited), indices)]
+                    .map(|(visited, indices)| Self::from_relative_states(origin, &logged, visited, states, indices))
+            }
             None => return Err(Error::Malformed("tensor \"origin\" is missing".into())),
         };
-        placement.distances.iter_mut().for_each(|distance| *distance = distance.min(MAX_MAGNITUDE));
-        Ok(placement)
+        let distances = placements.iter_mut().flat_map(|placement| &mut placement.distances);
+        distances.for_each(|distance| *distance = distance.min(MAX_MAGNITUDE));
+        Ok(placements)
     }
 
     fn from_relative_states(
-        summary: &Summary,
         origin: &Origin,
-        mixture: &Mixture,
+        logged: &ConditionalMixture,
+        visited: Option<&ConditionalMixture>,
         states: &EvaluationStates,
         indices: &[usize],
     ) -> Self {
         let mut inputs = origin.locate_states(&states.observations, indices);
-        let distances = summary.logged_states.complete_states(&mut inputs.clone());
-        mixture.complete_states(&mut inputs);
+        let distances = logged.complete_states(&mut inputs);
+        if let Some(visited) = visited {
+            visited.complete_states(&mut inputs);
+        }
         let units = origin.get_relative_coordinates(&states.parent.header.action_units).action.scale;
         let mut actions = origin.network.predict_rows(&inputs);
         for (actions, &state) in actions.iterate_rows_mut().zip(indices) {
