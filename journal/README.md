@@ -94,6 +94,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [independent-simulator](decisions/learner/independent-simulator.md): An independent simulator
 - [learner-bias](decisions/learner/learner-bias.md): Where the learner's bias came from
 - [log-only-check](decisions/learner/log-only-check.md): A reference check from a log alone
+- [minority-loss-at-equal-plants](decisions/learner/minority-loss-at-equal-plants.md): A loss at a large minority of equal plants is a limit of the fleet check
+- [nearest-sites-and-sensor-noise](decisions/learner/nearest-sites-and-sensor-noise.md): Why small fleets stalled or ran away
 - [network-kernels](decisions/learner/network-kernels.md): Network kernels
 - [nightly-training-cost](decisions/learner/nightly-training-cost.md): The cost of a site's night
 - [one-fleet-score](decisions/learner/one-fleet-score.md): One fleet score, and a gate without an exemption
@@ -137,18 +139,15 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
-- [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (open)
+- [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (partly open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
-- [gate-misses-harm-among-equal-plants](bugs/open/bug-gate-misses-harm-among-equal-plants.md): The fleet check misses harm at a large minority of equal plants
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
-- [offline-quarter-beside-poor-explorers](bugs/open/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator (partly open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
-- [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
@@ -664,6 +663,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [narrow-majority-outvotes-dithering-sites](bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvoted the dithering sites, and got them flagged
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
+- [offline-quarter-beside-poor-explorers](bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
 - [one-step-episodes](bugs/fixed/learner/bug-one-step-episodes.md): A log of one-step episodes could not train
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
@@ -675,6 +675,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
+- [scores-below-release-0-2-0](bugs/fixed/learner/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 on some seeds
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights

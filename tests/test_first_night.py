@@ -5,7 +5,6 @@ import math
 import random
 import subprocess
 
-import pytest
 from local_night import run_night
 
 TEMPLATE_CONFIG = """
@@ -50,7 +49,6 @@ def test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_f
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-shared-policy-on-unlike-plants.md")
 def test_the_policy_without_a_context_beats_the_best_operator(binary):
     night = run_short_night(binary, "--sites=6", "--scale=0.3", "--seed=8811")
     assert night["context_free_score"] > night["best_operator"]

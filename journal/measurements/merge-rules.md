@@ -30,7 +30,7 @@ Size detection stays too: a task without constraints has no other way to compare
 
 The seeds start at 31000, and were chosen before the runs. All use `--scale 0.1` and 30 rounds. The earlier build is e6e0d263, and the later one has the votes of
 [noisy logs](../bugs/fixed/learner/bug-noisy-site-disables-shared-range.md), [confounded sites](../bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md) and
-[clear effects](../bugs/open/bug-offline-quarter-beside-poor-explorers.md).
+[clear effects](../bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md).
 
 | Scenario | Sites | Seeds | Before | After |
 |---|---|---|---|---|

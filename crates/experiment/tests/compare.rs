@@ -101,7 +101,7 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
-/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
+/// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {
     let directory = tempfile::tempdir().unwrap();
@@ -117,9 +117,8 @@ fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_s
     assert!(share > -0.5, "the shared policy is far below the best operator: headroom_share {share}");
 }
 
-/// See `journal/bugs/open/bug-offline-quarter-beside-poor-explorers.md`.
+/// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
-#[should_panic(expected = "the policy loses to the best present operator")]
 fn policy_beats_the_best_present_operator_without_three_honest_sites() {
     let night =
         run_night("--sites 12 --scale 0.1 --rounds 16 --no-check --scenario poor-exploring --absent 3 --seed 31007");
@@ -137,7 +136,6 @@ fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {
 }
 
 #[test]
-#[should_panic(expected = "below version 0.2.0")]
 fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
     let share = get_number(&run_night("--sites 12 --scale 0.1 --no-check --seed 7100"), "headroom_share");
     // Differences under 0.05 are noise.
@@ -146,7 +144,7 @@ fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
 
 /// See `journal/bugs/open/bug-decline-after-peak.md`.
 #[test]
-#[should_panic(expected = "below its peak")]
+#[should_panic(expected = "below its peak on seed 3")]
 fn policy_keeps_its_peak_score_without_a_check() {
     for seed in [0, 3] {
         let night = run_night(&format!("--form hard --sites 12 --scale 0.1 --no-check --seed {seed}"));

@@ -36,6 +36,10 @@ pub const ROLE_TEST_DELAYS: [usize; 3] = [1, 4, 16];
 pub const MIN_PARTIAL_R_SQUARED: f32 = 0.002;
 /// The fraction of a predictable observation's variance, such as a clock's, that approximation errors can reach.
 pub const APPROXIMATION_ERROR_FRACTION: f32 = 0.05;
+/// An effect that only the sites above this quantile show counts with the following factor. A sensor may respond only near
+/// a limit, where few operators run but a good policy does.
+pub const RARE_EFFECT_QUANTILE: f32 = 0.85;
+pub const RARE_EFFECT_FACTOR: f32 = 0.2;
 /// A regression describes its target if it explains this fraction of the variance.
 pub const MIN_R_SQUARED: f32 = 0.75;
 /// A logged extreme is a physical bound if this many rows hold exactly that value.
@@ -114,8 +118,12 @@ pub const CONSTRAINT_PENALTY: f32 = 30.0;
 pub const CONSTRAINT_MARGIN: f32 = 0.3;
 /// The weight of the rollout against the value network in each step of a return.
 pub const VALUE_LAMBDA: f32 = 0.97;
-/// The same for the return's derivatives.
+/// The same for the return's derivatives under the logged actions,
 pub const DERIVATIVE_LAMBDA: f32 = 0.9;
+/// and under a policy, whose value network has learned from earlier rounds.
+pub const POLICY_LAMBDA: f32 = 0.85;
+/// The least lambda of a policy's derivative for a storage level. A value network would need many rounds to carry it over hours.
+pub const STORAGE_LAMBDA: f32 = 0.99;
 /// State derivatives are clipped at this multiple of the last round's mean norm.
 pub const MAX_DERIVATIVE_RATIO: f32 = 10.0;
 pub const DISPERSION_LOSS_WEIGHT: f32 = 0.1;
@@ -173,8 +181,6 @@ pub const CROSS_ACTION_WEIGHT: f32 = 0.3;
 pub const FULL_SUPPORT_WEIGHT: f32 = 0.05;
 /// The fraction of an absent site's support that counts for one more round.
 pub const ABSENCE_DECAY_FACTOR: f32 = 0.9;
-/// A site is distant if it has less than this fraction of the nearest site's relevance.
-pub const DISTANT_RELEVANCE: f32 = 0.3;
 /// A site constant's squared difference adds to a state distance with this factor on its squared rank correlation.
 pub const DESIGN_DISTANCE_FACTOR: f32 = 8.0;
 /// Among n sites, a squared rank correlation of this divided by n counts as chance.

@@ -66,7 +66,7 @@ pub struct Settings {
     pub rollout_length: usize,
     /// Gradient steps for the critic in a run's first round.
     pub critic_step_count: usize,
-    /// Gradient steps per round for the global policy. A baseline's local policy gets a quarter of them.
+    /// Gradient steps for a fit of a policy. A round's update of the global policy, or of a local one, gets a quarter of them.
     pub policy_step_count: usize,
     /// States on which the critics are compared in each round.
     pub probe_count: usize,

@@ -196,6 +196,20 @@ pub fn fit_policy(
     targets: &Matrix,
     action_ranges: &[[f32; 2]],
     scales: &[f32],
+    budget: (usize, f32),
+    generator: &mut Generator,
+) {
+    let get_weight = |action: usize, _| scales[action].powi(-2);
+    fit_weighted_policy(policy, inputs, targets, action_ranges, get_weight, budget, generator);
+}
+
+/// [`fit_policy`] with the factor `get_weight(action, error)` on each squared error.
+pub fn fit_weighted_policy(
+    policy: &mut Mlp,
+    inputs: &Matrix,
+    targets: &Matrix,
+    action_ranges: &[[f32; 2]],
+    get_weight: impl Fn(usize, f32) -> f32,
     (step_count, step_size): (usize, f32),
     generator: &mut Generator,
 ) {
@@ -204,7 +218,7 @@ pub fn fit_policy(
     let write_gradient = |state, output: &[f32], gradient: &mut [f32]| {
         for (action, &range) in action_ranges.iter().enumerate() {
             let error = compute_action_error(output[action], targets[(state, action)], range);
-            gradient[action] = scales[action].powi(-2) * error;
+            gradient[action] = get_weight(action, error) * error;
         }
     };
     TrainingOptions::new(step_count, learning_rate).train_network(policy, inputs, targets, generator, write_gradient);

@@ -1,7 +1,6 @@
-# A run's policy declines after its peak (open)
+# A run's policy declines after its peak (partly open)
 
-**Known issue (a worse policy).** Without a reference check that sees it, a run can end far below its best round. One of 54 fleets
-with a faulty quarter so ended 3 points below the best operator.
+**Known issue (a worse policy).** Without a reference check that sees it, a run can end below its best round: by up to 14 points of 100 on `hard`, and 26 on `building`.
 
 Covers J7. **Found by** reading the journal of release 0.2.0, where 21 of 107 runs ended over 5 points below their peak.
 
@@ -73,4 +72,9 @@ The first rounds overshoot the merge's conservative equilibrium into better poli
 
 None was adopted. Weaker feedback ends the oscillation, but causes the runaway, since the pressure must follow the flow. The lambda of 0.8 is the best lead, and needs the tasks with storage checked.
 
-**Test.** `policy_keeps_its_peak_score_without_a_check` is an expected failure.
+## The runaway and the oscillation
+
+The runaway came from a sensor that the fleet took for a disturbance, and the oscillation from feedback on redundant sensors. [Both are fixed](../../decisions/learner/nearest-sites-and-sensor-noise.md).
+Seeds 0, 1 and 3 end at 59, 29 and 36 instead of 23, 9 and 21. A slow decline remains: seed 3 ends 9 points below its best fifth round, and seed 1 scores 43 in a run of ten rounds.
+
+**Test.** `policy_keeps_its_peak_score_without_a_check` passes on seed 0, and is an expected failure on seed 3.

@@ -1,9 +1,10 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints and each site's context. `policy.onnx` has none, and can be far worse than the
-operators. Run the site policies. The shared policy can also lose to the best operator on `building`, Hopper and PID logs.
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores about 20 points of 100 less than with one, so
+run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs.
 
-With its context, it now beats the best operator in every fleet that was run with the final build. The expected failure is `test_the_policy_without_a_context_beats_the_best_operator`.
+With its context, it beats the best operator in every fleet that was run. The file without one now [errs to the safe side of the limits](../../decisions/learner/nearest-sites-and-sensor-noise.md#the-file-without-a-context),
+and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -46.
 The rest of this file describes release 0.3.0.
 
 [Site contexts](../../decisions/learner/site-contexts.md) have replaced the bias toward the margin that is described below, and its test.

@@ -95,17 +95,13 @@ fn apply_veto(gradient: f32, votes: &[Vote<Estimate>], get_weight: fn(&Vote<Esti
     gradient
 }
 
-/// Returns the aggregate of `votes` under the weights of [`compute_capped_median`], without its support. Among unlike
-/// plants the nearest ones have a veto too, since the cap lets other designs outvote the most extreme one.
-pub fn aggregate_votes(mut votes: Vec<Vote<Estimate>>, has_unlike_plants: bool) -> AggregateEstimate {
-    let cap = find_relevance_cap(&votes, MIN_VOTER_COUNT as f32);
-    let weights = compute_weights(&votes, cap);
-    // The cap gives weight to distant sites, which cannot know whether the policy has passed the optimum. So their
-    // gradients count in full only if they point back toward their own logged actions.
-    let max_weight = votes.iter().map(|vote| vote.identifiability * vote.relevance).fold(0.0, f32::max);
-    for vote in votes.iter_mut().filter(|vote| vote.value.gradient * vote.value.offset < 0.0) {
-        vote.value.gradient *= (vote.relevance.max(cap) / (DISTANT_RELEVANCE * max_weight)).min(1.0);
-    }
+/// Returns the aggregate of `votes` under the weights of [`compute_capped_median`], without its support.
+///
+/// The cap gives weight to distant sites, which cannot know whether the policy has passed the optimum. So the nearest
+/// sites can stop a step away from their logs. Among unlike plants they can also reverse it, since the distant sites are
+/// other designs.
+pub fn aggregate_votes(votes: &[Vote<Estimate>], has_unlike_plants: bool) -> AggregateEstimate {
+    let weights = compute_weights(votes, find_relevance_cap(votes, MIN_VOTER_COUNT as f32));
     let list_values = |get_value: &dyn Fn(&Estimate) -> f32| -> Vec<(f32, f32)> {
         let pairs = votes.iter().zip(&weights).filter(|(_, weight)| **weight > 1e-5);
         pairs.map(|(vote, &weight)| (get_value(&vote.value), weight)).collect()
@@ -115,12 +111,10 @@ pub fn aggregate_votes(mut votes: Vec<Vote<Estimate>>, has_unlike_plants: bool) 
     // For a normal distribution, the standard deviation is 1.48 median absolute deviations.
     let spread = 1.48 * find_median(&|estimate| (estimate.gradient - gradient).abs());
     let site_error = SITE_ERROR_FRACTION * find_median(&|estimate| estimate.dispersion);
-    let gradient = match has_unlike_plants {
-        true => apply_veto(gradient, &votes, |vote| vote.identifiability * vote.relevance, 0.5),
-        false => gradient,
-    };
+    let vetoed = apply_veto(gradient, votes, |vote| vote.identifiability * vote.relevance, 0.5);
+    let gradient = if has_unlike_plants { vetoed } else { vetoed.max(gradient.min(0.0)).min(gradient.max(0.0)) };
     AggregateEstimate {
-        gradient: apply_veto(gradient, &votes, |vote| vote.identifiability, SUPERMAJORITY),
+        gradient: apply_veto(gradient, votes, |vote| vote.identifiability, SUPERMAJORITY),
         spread,
         standard_error: spread.hypot(site_error) * weights.iter().map(|weight| weight * weight).sum::<f32>().sqrt(),
         negated_hessian: find_median(&|estimate| estimate.negated_hessian).max(0.0),
@@ -166,7 +160,7 @@ mod tests {
                 compute_weights(&votes, find_relevance_cap(&votes, 3.0)).iter().all(|&weight| weight < 0.3334),
                 "{votes:?}"
             );
-            assert!((0.0..=2.0).contains(&(sign * aggregate_votes(votes.clone(), false).gradient)), "{votes:?}");
+            assert!((0.0..=2.0).contains(&(sign * aggregate_votes(&votes, false).gradient)), "{votes:?}");
         }
     }
 
@@ -182,35 +176,24 @@ mod tests {
                 create_vote(gradient, offset, (-generator.random_range(0.0..max_exponent)).exp())
             };
             let votes: Vec<_> = (0..4 * faulty_count).map(draw_vote).collect();
-            assert!(sign * aggregate_votes(votes.clone(), generator.random()).gradient >= 1.0, "{votes:?}");
+            assert!(sign * aggregate_votes(&votes, generator.random()).gradient >= 1.0, "{votes:?}");
         }
     }
 
     #[test]
-    fn among_unlike_plants_the_nearest_one_can_pull_the_policy_toward_its_log_but_not_beyond() {
+    fn the_nearest_site_stops_a_step_away_from_its_log_and_among_unlike_plants_reverses_it() {
         let aggregate_gradient = |offset, has_unlike_plants| {
             let distant = create_vote(-1.0, -5.0, 1e-3);
-            aggregate_votes(vec![create_vote(3.0, offset, 1.0), distant, distant], has_unlike_plants).gradient
+            aggregate_votes(&[create_vote(3.0, offset, 1.0), distant, distant], has_unlike_plants).gradient
         };
-        assert_eq!(
-            [aggregate_gradient(1.0, true), aggregate_gradient(-1.0, true), aggregate_gradient(1.0, false)],
-            [3.0, -1.0, -1.0]
-        );
-    }
-
-    #[test]
-    fn a_distant_site_can_pull_the_policy_toward_its_actions_but_not_push_it_away() {
-        let aggregate_gradient = |gradient| {
-            let distant = create_vote(gradient, 5.0, 1e-6);
-            aggregate_votes(vec![create_vote(0.0, 0.0, 1.0), distant, distant], false).gradient
-        };
-        assert!(aggregate_gradient(1.0) == 1.0 && aggregate_gradient(-1.0) > -1e-5);
+        assert_eq!([true, false].map(|is_unlike| aggregate_gradient(1.0, is_unlike)), [3.0, 0.0]);
+        assert_eq!([true, false].map(|is_unlike| aggregate_gradient(-1.0, is_unlike)), [-1.0, -1.0]);
     }
 
     #[test]
     fn the_standard_error_falls_with_the_root_of_the_site_count() {
         let votes = [-1.0, 2.0, 5.0].map(|gradient| create_vote(gradient, 0.0, 1.0));
-        let [few, many] = [2, 32].map(|count| aggregate_votes(votes.repeat(count), false));
+        let [few, many] = [2, 32].map(|count| aggregate_votes(&votes.repeat(count), false));
         assert_eq!([few.gradient, many.gradient], [2.0; 2]);
         assert!((few.standard_error / many.standard_error - 4.0).abs() < 1e-3);
     }

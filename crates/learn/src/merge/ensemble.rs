@@ -211,7 +211,7 @@ impl<'a> Ensemble<'a> {
             }
         };
         let votes: Vec<_> = members.iter().map(create_vote).collect();
-        let average = aggregate_votes(votes.clone(), self.has_unlike_plants);
+        let average = aggregate_votes(&votes, self.has_unlike_plants);
         let distance = state_distance / MAX_STATE_DISTANCE;
         let state_support = (1.0 + (state_distance / RETURN_STATE_DISTANCE).powi(4)).recip();
         let (support_weight, support_offset) = self.measure_support(members, action, SUPPORT_RADIUS * state_support);

@@ -95,8 +95,10 @@ fn measure_minority_spread(mut values: Vec<f32>) -> f32 {
 
 /// A site that never varies its actions measures no effect, so an upper quantile decides.
 pub fn pool_partial_r_squared(sites: &[&LogStatistics]) -> Vec<f32> {
-    let pool_values =
-        |index| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), TYPICAL_QUANTILE);
+    let pool_values = |index| {
+        let find_quantile = |level| compute_quantile(sites.iter().map(|site| site.partial_r_squared[index]), level);
+        find_quantile(TYPICAL_QUANTILE).max(RARE_EFFECT_FACTOR * find_quantile(RARE_EFFECT_QUANTILE))
+    };
     (0..sites[0].partial_r_squared.len()).map(pool_values).collect()
 }
 

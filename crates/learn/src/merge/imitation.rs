@@ -10,16 +10,18 @@ use crate::constants::*;
 use crate::normalization::is_input_ignored;
 use crate::random::{Generator, create_generator, sample_normal};
 use crate::states::MAX_STATE;
-use crate::training::{clamp_columns, compute_actions, create_network, fit_policy};
+use crate::training::{clamp_columns, compute_actions, create_network, fit_weighted_policy};
 use crate::{Contribution, Error, EvaluationStates, GlobalModel, MergeState};
 
 /// Bounds the time of building the sites' policies.
 const MAX_SITE_COUNT: usize = 64;
 /// The noise on sensors, in the fleet's standard deviations. With exact ones, the imitation of a relative network would
 /// copy its last action from a sensor.
-const SENSOR_NOISE_SCALE: f32 = 0.5;
+const SENSOR_NOISE_SCALE: f32 = 0.35;
 /// The same on site constants. Only they show where a plant's constraints bind, so more would put it beyond its limits.
-const CONSTANT_NOISE_SCALE: f32 = 0.1;
+const CONSTANT_NOISE_SCALE: f32 = 0.03;
+/// The weight of an error away from a limit. A relative policy runs at its limits, where an error to the other side violates one.
+const SAFE_ERROR_WEIGHT: f32 = 0.03;
 
 /// Fits `model.context_free_network`, or removes it if the policy needs no context. `sites` are the usable ones.
 pub fn fit_context_free_policy(
@@ -54,12 +56,16 @@ pub fn fit_context_free_policy(
     let variations = model.header.action_variations.iter().flatten().zip(&model.header.normalizations.action.scale);
     let scales: Vec<f32> = variations.map(|(variation, scale)| (variation / scale).max(MIN_ACTION_SCALE)).collect();
     if inputs.get_row_count() > 0 {
-        fit_policy(
+        let get_weight = |action: usize, error: f32| {
+            let is_safe = model.is_relative() && model.header.constraints.get_limit_sign(action) * error > 0.0;
+            scales[action].powi(-2) * if is_safe { SAFE_ERROR_WEIGHT } else { 1.0 }
+        };
+        fit_weighted_policy(
             &mut network,
             &inputs,
             &actions,
             &action_ranges,
-            &scales,
+            get_weight,
             (settings.policy_step_count, 0.5),
             generator,
         );

@@ -12,6 +12,7 @@ mod fleet;
 mod identifiability;
 mod imitation;
 mod initialization;
+mod regularization;
 mod trust;
 mod update;
 mod widths;

@@ -1,15 +1,22 @@
 //! One step of policy improvement: moves the action at each evaluation state, and fits the policy to the result.
 
 use pessimist_nn::{Matrix, Mlp};
+use pessimist_task::Role;
 
 use super::MergeInput;
 use super::aggregation::AggregateEstimate;
 use super::ensemble::Ensemble;
+use super::regularization::add_input_noise;
 use crate::MergeMetrics;
 use crate::constants::*;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_root_mean_square, compute_weighted_mean};
 use crate::training::{clamp_columns, compute_actions, fit_policy};
+
+/// An update starts from the last policy, so it gets this part of `Settings::policy_step_count`.
+const UPDATE_STEP_DIVISOR: usize = 4;
+/// Each evaluation state enters the fit with this many draws of the input noise.
+const NOISY_COPY_COUNT: usize = 2;
 
 /// Returns the round's step size, in standard deviations of the logged actions. It falls over a run.
 pub fn compute_step_size(ensemble: &Ensemble, participation_rate: f32) -> f32 {
@@ -96,11 +103,16 @@ pub fn improve_policy(
     clamp_columns(&mut targets, &action_ranges);
 
     let action_scales: Vec<f32> = scales.iter().map(|scales| scales.action).collect();
-    let budget = (states.settings.policy_step_count, step_size);
+    let budget = (states.settings.policy_step_count.div_ceil(UPDATE_STEP_DIVISOR), step_size);
     // Nothing clamps a relative network's output at a site, so it must not pass a limit that is its target.
     let output_ranges =
         if states.parent.is_relative() { vec![[f32::MIN, f32::MAX]; action_count] } else { action_ranges.clone() };
-    fit_policy(policy, &ensemble.policy_inputs, &targets, &output_ranges, &action_scales, budget, generator);
+    // A relative network reads no sensor that follows a setpoint.
+    let roles = states.parent.get_roles().filter(|_| !states.parent.is_relative()).unwrap_or_default();
+    let sensors: Vec<usize> = (0..roles.len()).filter(|&column| roles[column] == Role::Controlled).collect();
+    let inputs = add_input_noise(&ensemble.policy_inputs, &sensors, NOISY_COPY_COUNT, step_size, generator);
+    let copies = Matrix::from_vec(inputs.get_row_count(), action_count, targets.as_slice().repeat(NOISY_COPY_COUNT));
+    fit_policy(policy, &inputs, &copies, &output_ranges, &action_scales, budget, generator);
     let measure_distance = |actions: &Matrix| {
         let pairs = actions.as_slice().iter().zip(targets.as_slice()).zip(scales.iter().cycle());
         compute_root_mean_square(pairs.map(|((action, target), scales)| (action - target) / scales.action))

@@ -84,6 +84,7 @@ pub fn compute_targets(
         noise: create_matrix(columns.action_count),
     };
     let mut tape = Tape::new(Precision::Bf16);
+    let lambdas = list_derivative_lambdas(environment);
     let mut later_values = Matrix::default();
     for (time, step) in steps.iter().enumerate().rev() {
         let mut values = bootstrap.predict_values(value_network, &step.next_states, columns, &mut tape);
@@ -97,7 +98,8 @@ pub fn compute_targets(
             next[1..]
                 .iter_mut()
                 .zip(&later[1..])
-                .for_each(|(next, later)| *next += environment.derivative_lambda * (later - *next));
+                .zip(&lambdas)
+                .for_each(|((next, later), lambda)| *next += lambda * (later - *next));
         }
         let action_gradients = backpropagate_dynamics(environment, step, &mut values, &mut tape);
         backpropagate_actions(environment, step, &action_gradients, &mut values, &mut tape);
@@ -114,6 +116,20 @@ pub fn compute_targets(
         later_values = values;
     }
     targets
+}
+
+/// Returns a lambda for each state derivative in [`Targets::values`].
+fn list_derivative_lambdas(environment: &Environment) -> Vec<f32> {
+    let columns = environment.get_columns();
+    let mut lambdas = vec![environment.derivative_lambda; count_value_columns(columns) - 1];
+    for (lambda, &observation) in lambdas.iter_mut().zip(&columns.controlled) {
+        if environment.policy.is_some()
+            && environment.saturations.iter().any(|storage| storage.is_integrator(observation))
+        {
+            *lambda = lambda.max(STORAGE_LAMBDA);
+        }
+    }
+    lambdas
 }
 
 fn clip_norm(values: &mut [f32], max_norm: f32) {

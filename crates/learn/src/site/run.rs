@@ -241,6 +241,7 @@ impl Run {
             penalty_ranges,
             penalty_weight: range_penalty * compute_mean(self.state.behavior_critic.get_scales().iter().copied()),
             guarded_constraints: origin.map_or(&[], |fitted| &fitted.guarded_constraints),
+            derivative_lambda: POLICY_LAMBDA,
             noise_scale: EXPLORATION_NOISE * position.get_decay(FINAL_CRITIC_FACTOR),
             ..self.create_environment(site)
         }

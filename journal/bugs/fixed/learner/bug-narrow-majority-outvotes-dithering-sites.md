@@ -1,6 +1,6 @@
 # A majority with little variation outvoted the dithering sites, and got them flagged
 
-**Found by** a tester of the [limit on the typical variation](../../open/bug-offline-quarter-beside-poor-explorers.md), which made an older bug more common.
+**Found by** a tester of the [limit on the typical variation](bug-offline-quarter-beside-poor-explorers.md), which made an older bug more common.
 
 **Symptom.** Some honest plants dither. The others vary the action a third or a quarter as much, partly in reaction to a disturbance that is not logged. `local` under the fleet check
 releases a shared policy that is worse than the operators, and flags the dithering plants. The site policies that were scored stay at about their operators' cost.

@@ -21,7 +21,7 @@ The figures are from `compare` with 12 sites and
 | Four widely exploring skilled sites with `gain-error`, no check, 12 rounds | 63, 49 | 60, 44 |
 | `poor-exploring --poor 4`, the same | 56, 47 | 53, 45 |
 
-Together with a [limit on the typical variation](../../open/bug-offline-quarter-beside-poor-explorers.md) that was undone, on seeds from 91001, six noisy fleets went from -1013, 21, -71, 9, 4 and 25 to 24 to 47. Four fleets of 11 with three faulty sites went from
+Together with a [limit on the typical variation](bug-offline-quarter-beside-poor-explorers.md) that was undone, on seeds from 91001, six noisy fleets went from -1013, 21, -71, 9, 4 and 25 to 24 to 47. Four fleets of 11 with three faulty sites went from
 -1715, 27, -12 and 36 to 16, 50, 24 and 30.
 
 Neither rule applied in 32 other fleets on seeds from 91000: `standard`, `no-poor`, `poor-largest`, `poor-exploring`, `low-participation`, `wrong-meter --dominant-faults`, `hard`, `field`,

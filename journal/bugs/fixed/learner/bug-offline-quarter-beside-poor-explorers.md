@@ -1,7 +1,4 @@
-# Without three honest sites, a poor quarter took the release far below the best operator (partly open)
-
-**Known issue (a worse policy).** If three honest sites of 12 are absent and a poor quarter explores most widely, the shared policy can end
-about 20 points of 100 below the best operator that is present. Two of 16 such fleets did.
+# Without three honest sites, a poor quarter took the release far below the best operator
 
 **Found by** a tester of the merge. Release 0.2.0 has it too, with a smaller loss.
 
@@ -22,10 +19,10 @@ and the others score 8 to 53. These scores are from `local` after 20 rounds unde
 so the first policy followed the worse operators, and the poor sites had more weight in every step.
 
 **Failed attempt.** The quantile was limited to 1.8 times the median, above which a site is wide. The median omitted sites with under a sixth of the quantile, so a majority
-of stale scripts still did not count as typical. Seed 73060 scored -17. It was undone, because it let a [majority with little variation outvote honest dithering sites](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md)
+of stale scripts still did not count as typical. Seed 73060 scored -17. It was undone, because it let a [majority with little variation outvote honest dithering sites](bug-narrow-majority-outvotes-dithering-sites.md)
 without any fault.
 
-These fleets have 12 sites and `--scale 0.1`, and seeds from 94000 that were not used for tuning. The last column includes the [new shared range](../fixed/learner/bug-noisy-site-disables-shared-range.md),
+These fleets have 12 sites and `--scale 0.1`, and seeds from 94000 that were not used for tuning. The last column includes the [new shared range](bug-noisy-site-disables-shared-range.md),
 which stays. For the first row, the most widely exploring skilled site and two average ones were removed, and the seeds were the first six whose
 other honest operators explore little, by the simulator's parameters.
 
@@ -46,7 +43,7 @@ All five lacked a skilled site. Two of them were run without the poor sites too,
 
 ## Votes by the size of the effect
 
-In an attempt that was undone, a site whose effect is far above its reward's noise needed [only 15% of the typical variation](../fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
+In an attempt that was undone, a site whose effect is far above its reward's noise needed [only 15% of the typical variation](bug-narrow-majority-outvotes-dithering-sites.md). The honest sites of seed 73060 have 28 to 52% of it, so most keep their votes.
 Two other such fleets rose from -3 and 32 to 24 and 38 after 30 rounds. Seed 73060 scores -84 after 8 rounds and -63 after 30, so the votes were only a part of the cause.
 
 Its first policy scores -200, and each round gains less than the one before. Removing the shared range (-83), letting the first policy go further from the median operator (-84),
@@ -59,10 +56,13 @@ Those were not scored, although the best operator among them is the fair compari
 The two skilled sites had votes of 0.59 and 0.72, and a median under the cap needs 1.5. So neither the first policy nor a step could go beyond the third best operator.
 
 **Fix.** If most sites' effects are above their rewards' noise, their median variation is the typical one, down to half of the 70% quantile. Seed 73060 scores -22 after 8 rounds instead of -103.
-On 16 new seeds with `--absent 3`, the mean rose from 22 to 29, and the worst from -39 to -21; see [the measurement](../../measurements/merge-rules.md).
+On 16 new seeds with `--absent 3`, the mean rose from 22 to 29, and the worst from -39 to -21; see [the measurement](../../../measurements/merge-rules.md).
 
 **Cost.** A majority whose setpoints vary almost only in reaction to an unlogged disturbance now votes from 15% of the dithering sites' variation, instead of 30%. That was not measured.
 
 **Test.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.
 
-**Expected failure.** `policy_beats_the_best_present_operator_without_three_honest_sites`. The best lead is the shrinking of distant gradients: without it, seed 73060 gains 27 points more.
+## Distant gradients
+
+Seed 31007 still scored -23. Its pressure stayed 0.44 bar above the required one, where the ceiling keeps 0.09. Where one site was far nearer than the others, their gradients were shrunk to 0, and so was the median.
+Now [the nearest sites can stop a step](../../../decisions/learner/nearest-sites-and-sensor-noise.md), and nothing is shrunk. The fleet scores 31. The test is `policy_beats_the_best_present_operator_without_three_honest_sites`.
