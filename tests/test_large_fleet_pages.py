@@ -86,3 +86,6 @@ def test_each_task_has_its_own_pages(binary, tmp_path, page):
             check_answer(page, "night", "neutral", "No run has started")
             for path in ["tasks/6e6f/", "tasks/x/runs", "sites/cold"]:
                 assert page.goto(url + path).status == 404
+        with serve_dashboard(binary, fleet.root, *CHILLER) as url:
+            page.goto(url)
+            check_answer(page, "night", "success", "A new policy was released")

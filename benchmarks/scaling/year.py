@@ -88,7 +88,9 @@ class YearCluster:
 
     def wait_for_rounds(self, round_count: int) -> None:
         def get_last_round() -> int:
-            return int(self.machine.fetch_json("/v1/status")["state"]["last_round"])
+            status = self.machine.fetch_json("/v1/status")
+            assert status["state"]["active_run"], f"the run has ended: {status['run']}"
+            return int(status["state"]["last_round"])
 
         target = get_last_round() + round_count
         self.machine.wait_until(lambda: get_last_round() >= target)
@@ -138,7 +140,7 @@ def measure_replies(cluster: YearCluster) -> None:
             with urllib.request.urlopen(url) as response:
                 return str(response.read().decode())
         except urllib.error.HTTPError as error:
-            print(f"{url} failed with status {error.code}")
+            print(f"NO ANSWER: the next page has status {error.code}")
             return ""
 
     command = [str(machine.binary), "dashboard", "--port", "0"]

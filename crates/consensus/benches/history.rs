@@ -84,7 +84,8 @@ impl History {
     async fn commit_run(&mut self, run: u64) {
         let now_ms = 1_700_000_000_000 + run * 86_400_000;
         let spec = RunSpec {
-            task_text: "#".repeat(2_000),
+            // The models are placeholders. A run of the buildings has other columns, and so does not score them.
+            task_text: include_str!("../../../examples/district-heating/task.toml").into(),
             task_hash: self.task_hash,
             learner_settings: "{}".into(),
             model_signature: "2x64".into(),

@@ -27,12 +27,15 @@ pub enum Command {
         /// 0 selects a free port
         #[arg(long, default_value_t = 7480)]
         port: u16,
+        /// The task whose overview opens first [default: the first task]
+        #[arg(long, value_name = "NAME", conflicts_with = "config")]
+        task: Option<String>,
         #[command(flatten)]
         connection: Connection,
     },
 }
 
-pub fn run_command(Command::Dashboard { config, output, port, connection }: Command) -> Result<()> {
+pub fn run_command(Command::Dashboard { config, output, port, task, connection }: Command) -> Result<()> {
     let site = config.as_deref().map(SiteConfig::load_file).transpose()?;
     if let Some((site, path)) = site.as_ref().zip(output) {
         let page = render_plant_page(site)?;
@@ -51,7 +54,7 @@ pub fn run_command(Command::Dashboard { config, output, port, connection }: Comm
         let secret = format!("{:032x}", rand::random::<u128>());
         let router = match site {
             Some(site) => create_plant_router(site, &secret),
-            None => create_dashboard_router(connection.create_client().await?, &secret),
+            None => create_dashboard_router(connection.create_client().await?.select_task(task.as_deref()), &secret),
         };
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
         let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;

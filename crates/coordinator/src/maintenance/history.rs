@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::peers::BlobCopy;
+use crate::peers::{BlobCopy, Peer};
 use crate::state::Coordinator;
 
 const MOVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,7 +45,15 @@ async fn move_oldest_round(coordinator: &Arc<Coordinator>) -> Result<bool> {
     let mut voters = coordinator.read_ledger(|ledger| ledger.list_nodes())?;
     voters.retain(|node| node.role == NodeRole::Voter);
     let peers: Vec<_> = voters.iter().map(|node| coordinator.peers.get_node_peer(node)).collect();
-    if !peers.iter().all(|peer| peer.health.is_reachable()) {
+    // The ledger's file does not shrink, so a move must not take the space that a round needs.
+    let has_space = |peer: &Peer| {
+        let free_bytes = match coordinator.is_own_peer(peer) {
+            true => coordinator.blobs.measure_free_bytes().ok(),
+            false => peer.last_ping.lock().as_ref().map(|ping| ping.health.free_disk_bytes),
+        };
+        free_bytes > Some(coordinator.config.storage.reserved_bytes.saturating_mul(2))
+    };
+    if !peers.iter().all(|peer| peer.health.is_reachable() && has_space(peer)) {
         return Ok(false);
     }
     let kept_count = coordinator.config.storage.recent_round_count as usize;

@@ -25,6 +25,8 @@ use crate::nodes::{NodeReport, inspect_cluster};
 use crate::page::{render_section, render_table};
 
 const PAGE_SIZE: usize = 50;
+/// Each upload of a site that was ever flagged takes a whole upload list to read, so a large fleet's page has fewer.
+const MAX_EVIDENCE_ENTRY_COUNT: usize = 75_000;
 const OVERVIEW_ROUND_COUNT: usize = 10;
 
 /// An `Option` is the highest number that the page's list shows.
@@ -278,9 +280,10 @@ impl PageRenderer {
         let night = Night::fetch_without_rounds(client).await?;
         let Some(report) = night.sites.iter().find(|report| report.site.id == *id) else { return Ok(None) };
         let uploads = client.list_site_uploads(&report.site.id, query).await?;
-        let (uploads, older) = split_page(&uploads);
-        let evidence =
-            self.fetch_evidence(if report.site.statistics.flagged_count > 0 { uploads } else { &[] }).await?;
+        let is_flagged = report.site.statistics.flagged_count > 0;
+        let max_count = if is_flagged { MAX_EVIDENCE_ENTRY_COUNT / night.sites.len() } else { PAGE_SIZE };
+        let (uploads, older) = uploads.split_at(uploads.len().min(max_count.clamp(1, PAGE_SIZE)));
+        let (older, evidence) = (older.first(), self.fetch_evidence(if is_flagged { uploads } else { &[] }).await?);
         Ok(Some(html! {
             (render_problem_section(&night, vec![report], links))
             section #sites {
