@@ -65,7 +65,7 @@ def test_replies_stay_small_and_every_site_can_be_found(binary, tmp_path, page):
             check_layout(page)
 
 
-def test_each_task_has_its_own_pages(binary, tmp_path, page):
+def test_each_task_has_its_own_pages_which_set_experiments_apart(binary, tmp_path, page):
     with Deployment(binary, tmp_path) as fleet:
         fleet.start_cluster(names="a")
         add_chiller_task(fleet)
@@ -86,6 +86,13 @@ def test_each_task_has_its_own_pages(binary, tmp_path, page):
             check_answer(page, "night", "neutral", "No run has started")
             for path in ["tasks/6e6f/", "tasks/x/runs", "sites/cold"]:
                 assert page.goto(url + path).status == 404
+
+        fleet.start_run(2, *CHILLER, "--experiment", "narrow", "--wait")
         with serve_dashboard(binary, fleet.root, *CHILLER) as url:
             page.goto(url)
             check_answer(page, "night", "success", "A new policy was released")
+            expect(page.locator("#experiment")).to_contain_text("Experiment narrow: finished")
+            follow_link(page, "#experiment", "run 2", "Run 2")
+            check_answer(page, "night", "neutral", "Experiment narrow: finished")
+            follow_link(page, "nav", "Runs", "Runs")
+            expect(page.locator("#runs [data-label=Outcome]").first).to_have_text("Experiment narrow: finished")

@@ -10,7 +10,7 @@ use super::links::Links;
 use super::night::Night;
 use super::nodes::needs_attention;
 use super::policy_state::PolicyState;
-use super::runs::render_run_answer;
+use super::runs::render_night_answer;
 use super::savings::render_savings_answer;
 use super::sites::render_problem_section;
 use crate::format::{format_quantity, format_variant};
@@ -22,7 +22,7 @@ pub fn render_answers(night: &Night, nodes: &[NodeReport], links: &Links) -> Mar
     let schedule = html! { @if let Links::Dashboard(_) = links { p #schedule { (render_schedule(night)) } } };
     html! {
         .columns {
-            (render_run_answer(night, links, schedule))
+            (render_night_answer(night, links, schedule))
             (render_release_answer(night, links))
             (render_savings_answer(night))
             (render_attention_answer(night, nodes, links))

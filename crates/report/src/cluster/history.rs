@@ -16,7 +16,7 @@ pub fn render_runs(runs: &[Run], releases: &[Release], links: &Links) -> Markup 
         render_cells![
             links.link_record("run", run.run),
             render_time(run.started_at_ms),
-            severity.render_text(outcome),
+            html! { .message { (severity.render_text(outcome)) } },
             format!("{} of {}", run.published_count, run.round_count),
             render_optional(run.released_version.map(|version| links.link_record("version", version))),
         ]

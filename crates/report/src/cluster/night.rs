@@ -18,6 +18,8 @@ use crate::fetch::{convert_not_found, fetch_changes, fetch_rounds};
 pub struct Night {
     pub status: ClusterStatus,
     pub rounds: Vec<Round>,
+    /// The last run that is no experiment. It is read with `rounds`, and only if `status.run` is an experiment.
+    pub(super) production_run: Option<Run>,
     pub sites: Vec<SiteReport>,
     pub released_version: Option<Version>,
     /// Absent if a restore lost the released version's run.
@@ -41,6 +43,10 @@ impl Night {
         if let Some(run) = &night.status.run {
             night.rounds = fetch_rounds(client, run).await?;
             night.awaited_sites = fetch_awaited_sites(client, &night.sites, &night.rounds).await?;
+            if run.get_experiment().is_some() {
+                let runs = client.list_runs(PageQuery::default()).await?;
+                night.production_run = runs.into_iter().find(|run| run.get_experiment().is_none());
+            }
         }
         Ok(night)
     }
@@ -67,6 +73,7 @@ impl Night {
         Ok(Self {
             status,
             rounds: Vec::new(),
+            production_run: None,
             sites,
             released_version,
             released_task,

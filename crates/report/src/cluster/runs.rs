@@ -15,6 +15,8 @@ use crate::page::{
     Severity, render_answer, render_cells, render_optional, render_section, render_sentence, render_table, render_time,
 };
 
+const NIGHT_QUESTION: &str = "Did the night work?";
+
 /// Says how the last release of `version` was undone, if it was. `releases` are newest first.
 fn find_reversal(version: u64, releases: &[Release]) -> Option<&'static str> {
     let index = releases.iter().position(|release| release.version == version && !release.is_withdrawal)?;
@@ -29,6 +31,15 @@ pub fn classify_run(run: &Run, releases: &[Release]) -> (Severity, String) {
     }
     let (closed_count, refused_count) = (run.count_closed_rounds(), run.refused_count);
     let is_mostly_refused = 2 * refused_count > closed_count;
+    if let Some(name) = run.get_experiment() {
+        let (severity, outcome) = match run.status {
+            RunStatus::Running => (Severity::Neutral, format!("{closed_count} of {} rounds are done", run.round_count)),
+            RunStatus::Cancelled => (Severity::Neutral, "cancelled".into()),
+            _ if run.has_succeeded() => (Severity::Neutral, "finished".into()),
+            _ => (Severity::Warning, "failed".into()),
+        };
+        return (severity, format!("Experiment {name}: {outcome}"));
+    }
     match (run.status, run.released_version) {
         (RunStatus::Running, _) => (
             if is_mostly_refused { Severity::Warning } else { Severity::Neutral },
@@ -90,11 +101,31 @@ fn find_stall_cause(night: &Night) -> Option<String> {
     }
 }
 
-pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
-    let question = "Did the night work?";
-    let Some(run) = &night.status.run else {
-        return render_answer("night", question, Severity::Neutral, "No run has started", footer);
+/// Answers for the last production run, so that a later experiment does not hide its outcome.
+pub fn render_night_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
+    let Some(experiment) = night.status.run.as_ref().filter(|run| run.get_experiment().is_some()) else {
+        return render_run_answer(night, links, footer);
     };
+    let production = night.production_run.as_ref();
+    let (severity, answer) = production
+        .map_or((Severity::Neutral, "No production run has started".into()), |run| classify_run(run, &night.releases));
+    let details = html! {
+        @if let Some(run) = production {
+            p { "That is " (links.link_record("run", run.run)) ", which started on " (render_time(run.started_at_ms)) "." }
+        }
+        p.message #experiment {
+            (classify_run(experiment, &[]).1) ". The rounds below are those of its " (links.link_record("run", experiment.run)) "."
+        }
+        (footer)
+    };
+    render_answer("night", NIGHT_QUESTION, severity, answer, details)
+}
+
+pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
+    let Some(run) = &night.status.run else {
+        return render_answer("night", NIGHT_QUESTION, Severity::Neutral, "No run has started", footer);
+    };
+    let question = if run.get_experiment().is_some() { "Did the experiment work?" } else { NIGHT_QUESTION };
     // After a change of the task's columns, the operator or `local` makes the run's release.
     let manual_release = (night.released_version.as_ref().map(|version| &version.manifest))
         .filter(|manifest| manifest.run == run.run && run.release_outcome == Some(ReleaseOutcome::NotCompared));

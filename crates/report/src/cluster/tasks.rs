@@ -48,7 +48,7 @@ pub fn render_tasks(status: &ClusterStatus, links: &Links) -> Markup {
             format_count(task.roster_size as usize),
             html! {
                 (render_optional(task.run.as_ref().map(|run| links.link_record("run", run.run))))
-                @if let Some(outcome) = outcome { div { (outcome) } }
+                @if let Some(outcome) = outcome { .message { (outcome) } }
             },
             html! {
                 (render_optional(task.release.map(|release| links.link_record("version", release.version))))
