@@ -81,7 +81,8 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
                     .note.message { (render_sentence(reason)) }
                 }
             },
-            render_optional(health.and_then(|health| Some(links.link_record("release", health.release?)))),
+            // A link would double the keyboard's stops in this table. The policy links to an earlier release.
+            render_optional(health.and_then(|health| Some(format!("release {}", health.release?)))),
             html! {
                 (render_optional(health.and_then(|health| Some(health.mode?.as_str()))))
                 @if let Some(health) = health { .note.message { "agent " (health.agent_version) } }
@@ -102,7 +103,6 @@ pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a Sit
                 "Rejected",
             ],
             rows
-
         ))
         p.note {
             "A negative saving is a loss. Weight is the plant's share of its last merge. Upload counts cover all runs. "
