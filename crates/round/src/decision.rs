@@ -120,7 +120,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     tracing::info!(round = round.round, flagged_count, ?disputed_actions, ?metrics, "uploads merged");
     // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
     let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
-    let effects = usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.mean_effects[..], site.flagged));
+    let effects = usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.effect_votes[..], site.flagged));
     let effect_signs = find_effect_signs(&effects.collect::<Vec<_>>());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {
         let is_opposed = effect_signs.as_ref().is_some_and(|signs| opposes_effect_signs(signs, &upload.mean_effects));

@@ -12,6 +12,7 @@ use pessimist_task::Task;
 use crate::catch_panic;
 
 const MEAN_EFFECTS_NAME: &str = "mean_effects";
+const EFFECT_VOTES_NAME: &str = "effect_votes";
 
 /// It is never stored, and travels only between nodes of one `ClusterVersion`.
 pub struct ScoredUpload {
@@ -20,18 +21,25 @@ pub struct ScoredUpload {
     pub(crate) evaluator: Option<Evaluator>,
     /// [`Evaluator::list_mean_effects`], or zeros if the evaluator is invalid.
     pub(crate) mean_effects: Vec<f32>,
+    /// The same for [`Evaluator::list_effect_votes`].
+    pub(crate) effect_votes: Vec<f32>,
 }
 
 impl ScoredUpload {
-    fn new(evaluation: CriticEvaluation, evaluator: Option<Evaluator>, mean_effects: Vec<f32>) -> Self {
+    fn new(
+        evaluation: CriticEvaluation,
+        evaluator: Option<Evaluator>,
+        [mean_effects, effect_votes]: [Vec<f32>; 2],
+    ) -> Self {
         let evaluator = evaluator.map(|evaluator| evaluator.with_context(evaluation.get_context()));
-        Self { evaluation, evaluator, mean_effects }
+        Self { evaluation, evaluator, mean_effects, effect_votes }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
         self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensors(&mut tensors));
         tensors.insert_vector(MEAN_EFFECTS_NAME, &self.mean_effects);
+        tensors.insert_vector(EFFECT_VOTES_NAME, &self.effect_votes);
         let tensors = tensors.to_bytes();
         [&(tensors.len() as u64).to_le_bytes()[..], &tensors, &self.evaluation.to_bytes()].concat()
     }
@@ -42,11 +50,11 @@ impl ScoredUpload {
             .and_then(|(length, rest)| rest.split_at_checked(u64::from_le_bytes(*length) as usize));
         let (tensors, evaluation) = parts.context("the scores are truncated")?;
         let tensors = TensorMap::from_bytes(tensors)?;
-        let mean_effects = tensors.get_values(MEAN_EFFECTS_NAME, &[task.actions.len()])?.to_vec();
+        let read_vector = |name| tensors.get_values(name, &[task.actions.len()]).map(<[f32]>::to_vec);
         Ok(Self::new(
             CriticEvaluation::from_bytes(evaluation)?,
             Evaluator::from_tensors(&tensors, task).ok(),
-            mean_effects,
+            [read_vector(MEAN_EFFECTS_NAME)?, read_vector(EFFECT_VOTES_NAME)?],
         ))
     }
 }
@@ -75,9 +83,10 @@ pub fn score_upload(
     let result = catch_panic(|| {
         let tensors = TensorMap::from_bytes(bytes)?;
         let evaluator = Evaluator::from_tensors(&tensors, task).ok();
-        let mean_effects = evaluator.as_ref().map_or(vec![0.0; task.actions.len()], Evaluator::list_mean_effects);
+        let effects = [Evaluator::list_mean_effects, Evaluator::list_effect_votes]
+            .map(|list_effects| evaluator.as_ref().map_or(vec![0.0; task.actions.len()], list_effects));
         let evaluator = evaluator.filter(|_| states.is_site_sampled(site.as_str(), CONTEXT_SAMPLE_SIZE));
-        Ok(ScoredUpload::new(evaluate_upload(&tensors, site.as_str(), states)?, evaluator, mean_effects))
+        Ok(ScoredUpload::new(evaluate_upload(&tensors, site.as_str(), states)?, evaluator, effects))
     });
     result
         .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))

@@ -5,7 +5,7 @@ use pessimist_learn::MIN_VOTER_COUNT;
 /// Returns, for each action, the sign of its effect at over 60% of the voters, or else 0. Returns `None` if too few
 /// sites vote on any action.
 ///
-/// `sites` has [`crate::Evaluator::list_mean_effects`] of each site, and whether the merge flagged it.
+/// `sites` has [`crate::Evaluator::list_effect_votes`] of each site, and whether the merge flagged it.
 pub fn find_effect_signs(sites: &[(&[f32], bool)]) -> Option<Vec<i8>> {
     let count_votes = |action: usize| {
         let voters = sites.iter().filter(|(effects, _)| effects[action].abs() > 0.0);

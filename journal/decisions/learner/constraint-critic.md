@@ -107,6 +107,10 @@ Cells are shares of the tuned controllers' saving, with a policy at the limits o
 
 With hourly steps, which no change was tuned on, the kept ones gave 77% for 73%. Removing the cap for a known gain too made a test room violate in 0.8% of the steps, so it remains there.
 
+The next largest loss was the vote on the meter's sign, which stopped 4 of 56 honest buildings. Their effects had t-statistics of 0.3 to 1.3, and the 8 wrong meters' had 7 to 17. At a site that measures all
+constraints, an effect below 1.5 now opposes nothing. It still votes, so that a small fleet keeps its three voters. The wrong meters stay stopped, which costs about a tenth of the possible saving: their limits need no meter,
+but their log equals that of a site whose cost truly rises toward its limit.
+
 A wrong guess: the learned policy seemed to stay 2 K above its limit. In fact the night's merge, which omits flagged sites, had a larger gain than the experiment's, and so weaker feedback.
 
 ## The year

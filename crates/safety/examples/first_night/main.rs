@@ -70,7 +70,7 @@ fn main() -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
 
     let check = FleetCheck::new(sites.iter().map(|site| site.model.get_evaluator().clone()).collect())?;
-    let effects: Vec<_> = sites.iter().map(|site| site.model.get_evaluator().list_mean_effects()).collect();
+    let effects: Vec<_> = sites.iter().map(|site| site.model.get_evaluator().list_effect_votes()).collect();
     let signs = find_effect_signs(&Vec::from_iter(effects.iter().map(|effects| (&effects[..], false))));
     let derive_policy = |site: &Site| {
         let mut policy = site.model.derive_site_policy(&site.proposal)?;

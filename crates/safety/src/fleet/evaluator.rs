@@ -38,7 +38,7 @@ pub struct Evaluator {
     pub(crate) gradients: Matrix,
     /// The gain lost per squared unit of offset.
     pub(crate) curvatures: Matrix,
-    /// The lowest and the highest offset that were logged for long enough.
+    /// The lowest and the highest offset that were logged for long enough, or 0 if they show no clear effect.
     pub(crate) logged_offsets: [Matrix; 2],
     /// The same for the offsets that a supervisor is expected to grant.
     pub(crate) reachable_offsets: [Matrix; 2],
@@ -118,16 +118,23 @@ impl Evaluator {
         Ok(evaluator)
     }
 
-    /// Returns, for each action, the gain of raising it across its logged offsets.
+    /// Returns, for each action, the gain of raising it across its logged offsets. They are 0 if no effect is clear.
     pub fn list_mean_effects(&self) -> Vec<f32> {
-        (0..self.baselines.get_column_count()).map(|action| self.compute_mean_effect(action)).collect()
+        self.sum_gradients(&self.logged_offsets)
     }
 
-    /// Returns the gain of raising `action` from its lowest to its highest logged offset in all clusters.
-    fn compute_mean_effect(&self, action: usize) -> f32 {
-        let [min, max] = &self.logged_offsets;
-        let cells = (0..CLUSTER_COUNT).map(|cluster| (cluster, action));
-        cells.map(|cell| self.weights[(cell.0, 0)] * self.gradients[cell] * (max[cell] - min[cell])).sum()
+    /// Returns values with the signs of the actions' mean effects. Unclear ones count too, since votes add up.
+    pub fn list_effect_votes(&self) -> Vec<f32> {
+        self.sum_gradients(&self.reachable_offsets)
+    }
+
+    /// Returns, for each action, the gain of raising it from `min` to `max` in all clusters.
+    fn sum_gradients(&self, [min, max]: &[Matrix; 2]) -> Vec<f32> {
+        let sum_clusters = |action: usize| {
+            let cells = (0..CLUSTER_COUNT).map(|cluster| (cluster, action));
+            cells.map(|cell| self.weights[(cell.0, 0)] * self.gradients[cell] * (max[cell] - min[cell])).sum()
+        };
+        (0..self.baselines.get_column_count()).map(sum_clusters).collect()
     }
 
     /// Returns `[clusters, actions]`: the offsets at which the sensors and `compute_offsets(states)` are at rest.

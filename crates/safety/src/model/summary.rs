@@ -1,9 +1,11 @@
 //! Reduces a site's model to the evaluator that it uploads.
 
-use pessimist_nn::ActionSpace;
+use pessimist_nn::{ActionSpace, Matrix};
 
 use super::conditions::{Condition, SIGNS};
+use super::estimate::estimate_action_gain;
 use super::sample::Sample;
+use crate::affine::CLUSTER_COUNT;
 use crate::fleet::Evaluator;
 use crate::statistics::invert_scale;
 
@@ -13,6 +15,17 @@ const SUPERVISED_EXTENSION_FRACTION: f32 = 0.1;
 const CONTROLLABLE_FRACTION: f32 = 0.2;
 /// A constraint fluctuates, so violations begin at this fraction of its median distance.
 const USABLE_MARGIN_FRACTION: f32 = 0.4;
+/// A gradient is clear from this t-statistic. Adoption by the site's own evidence needs more.
+const MIN_CLEAR_STATISTIC: f32 = 1.5;
+
+/// Returns whether the action's gradient is clear, on average or in the typical condition.
+fn has_clear_gradient(conditions: &[Condition], action: usize) -> bool {
+    let mean = estimate_action_gain(conditions, &Matrix::from_fn(CLUSTER_COUNT, action + 1, |_, _| 1.0), action).0;
+    let compute_square =
+        |condition: &Condition| condition.weight * condition.actions[action].gradient.compute_statistic().powi(2);
+    let typical_statistic = conditions.iter().map(compute_square).sum::<f32>().sqrt();
+    mean.compute_statistic().abs().max(typical_statistic) >= MIN_CLEAR_STATISTIC
+}
 
 /// Leaves the profile at 0.
 pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &ActionSpace) -> Evaluator {
@@ -25,6 +38,9 @@ pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &Actio
     // An offset in the reward, such as unavoidable fuel, must not widen the gate's 2%.
     let controllable_cost = CONTROLLABLE_FRACTION * conditions.iter().map(measure_effect).sum::<f32>();
     let inverse_cost = invert_scale(controllable_cost.min(sample.compute_reward_scale()));
+    // Noise must not count as a reversed meter, since a site that measures its constraints can run at their limits.
+    let is_unclear = sample.measures_constraints()
+        && !(0..sample.log.action_count).any(|action| has_clear_gradient(conditions, action));
     let mut evaluator = Evaluator::create_zeros(&sample.task);
     for Condition { cluster, weight, state, actions, margins } in conditions {
         evaluator.weights[(*cluster, 0)] = *weight;
@@ -48,7 +64,7 @@ pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &Actio
                 let (room, step) = (sign * ([&space.min, &space.max][side][action] - local.baseline), extension / 16.0);
                 let reach = local.support[side] + f32::from(!sample.has_unmeasured_constraint()) * extension;
                 evaluator.reachable_offsets[side][cell] = sign * reach.min(step * (room / step).ceil()).max(0.0);
-                evaluator.logged_offsets[side][cell] = sign * local.support[side];
+                evaluator.logged_offsets[side][cell] = if is_unclear { 0.0 } else { sign * local.support[side] };
             }
         }
     }

@@ -1,11 +1,11 @@
 //! The gain estimate, the veto, the trust region and the familiar states.
 
 use pessimist_nn::Matrix;
-use pessimist_safety::{SiteModel, Verdict, VerdictKind, find_effect_signs, measure_variation};
+use pessimist_safety::{SiteModel, Verdict, VerdictKind, find_effect_signs, measure_variation, opposes_effect_signs};
 use pessimist_task::{Bounds, Log, LoggedConstraint, Segment};
-use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::fixture::*;
 
@@ -69,7 +69,7 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 
 #[test]
 fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clearance() {
-    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_mean_effects()).collect();
+    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_effect_votes()).collect();
     let signs = find_effect_signs(&Vec::from_iter(sites.iter().map(|effects| (&effects[..], false))));
     let reversed = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
     for (model, margin, signs, expected) in [
@@ -83,6 +83,22 @@ fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clear
         verdict.apply_clearance(signs, &model.get_evaluator().list_mean_effects());
         assert_eq!(verdict.kind, expected, "margin {margin}, signs {signs:?}");
     }
+}
+
+#[test]
+fn noise_in_the_reward_does_not_count_as_a_reversed_meter() {
+    let fit_evaluator = |meter_gain: f32, noise: f32| {
+        let (mut log, generator) =
+            (Plant { meter_gain, ..Plant::default() }.simulate_log(), &mut ChaCha8Rng::seed_from_u64(0));
+        log.rewards.iter_mut().for_each(|reward| *reward += noise * generator.random_range(-1.0..1.0));
+        let (task, log) = add_constraint(log, |row| row[1], 0.0);
+        SiteModel::from_log(&task, &log).unwrap().get_evaluator().clone()
+    };
+    // One of the two mirrored errors gives the effect the wrong sign.
+    let noisy_sites = [-30.0, 30.0].map(|noise| fit_evaluator(0.1, noise));
+    assert!(noisy_sites.iter().any(|site| site.list_effect_votes()[0] > 0.0));
+    assert!(noisy_sites.iter().all(|site| !opposes_effect_signs(&[-1], &site.list_mean_effects())));
+    assert!(opposes_effect_signs(&[-1], &fit_evaluator(-1.0, 0.5).list_mean_effects()));
 }
 
 #[test]
