@@ -28,5 +28,9 @@ Seed 8813 was a limit cycle between the file and the own controller, with a peri
 
 Keeping control in a violation, at the stricter of the limit and the baseline, was not built. It would override an operator who reacts to the cause.
 
+**What remains** is [a limit of the file by itself](../../../../docs/constraints.md#limits). On `independent` seed 1, a policy that always asks for the minimum adds 1.0, 1.6 and 0.6 points at three of 12 plants.
+A load that jumps within a step misses the pressure's bound, and the own pressure is then too low for hours. A further knot at the flow's 98.5% quantile gave 0.9, 1.4 and 0.6. A separate calibration at high flows changed
+nothing, since the curve already covers the logged ones. The guess is that a cooler supply makes the flow jump further than any logged row shows.
+
 **Tests.** `a_constraint_that_responds_within_days_is_never_violated`, `test_no_plant_has_more_violations_under_its_policy_file` and
 `test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file`.
