@@ -24,3 +24,19 @@ Cells are the mean cost, the worst plant and the worst 14 days, in percent, from
 
 **Wrong guess.** The nights' expected loss seemed to cause the long pauses on `independent`. Without it, those plants were still paused, since their loss was real, and the worst plant went from 0.2 to 0.6%.
 So it stays, but only as far as the measurement's error could hide it.
+
+## After the changes
+
+abae663f on seed 202, which was not used for tuning, with the same command. It also has changes to the learner and the constraint critic. No other build ran on this seed, so it shows no gain.
+
+| | alliance | field | independent | pandapipes |
+|---|---|---|---|---|
+| Cost, and the ceiling's | -3.95, -12.6 | -7.25, -17.6 | -6.60, -17.9 | -6.21, -11.9 |
+| Worst plant, worst 14 days, violations | -0.30, 1.6, 0.00 | -2.53, **5.2**, 0.01 | 0.42, **8.0**, 0.03 | -0.04, 2.6, 0.05 |
+| Loss budget spent, % of steps | 2.5 | 5.0 | 16.8 | 5.2 |
+
+Both fortnights over 5% are at stale plants that lack a sensor. They were not traced. The hostile policies were not run again.
+
+The weak sensor's monitor, the gap account, uncapped spikes and a smaller charge for the expected loss also replayed seed 1 at seven plants, most of which the monitor's first version had hurt. They saved 8.7% instead of 9.0%:
+`alliance` plant 0 went from 2.6 to 1.8, `independent` plants 2 and 10 from 5.6 and 3.0 to 4.7 and 2.6, and the others moved by under 0.2. Plant 10's worst fortnight rose from 5.2 to 6.8. Which change caused that is not known.
+The resumption of soft sensors and the clipped correlations have no measurement by themselves.

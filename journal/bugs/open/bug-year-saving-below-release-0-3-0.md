@@ -1,16 +1,13 @@
-# Plants save less over a year than with release 0.3.0 (open)
+# Plants may save less over a year than with release 0.3.0 (open)
 
-**Known issue (a worse policy).** On one simulated fleet per workload, plants saved 4.72% instead of 0.3.0's 5.00%: more on `field`, and less on the other three.
-One plant of 48 ended 0.56% worse than its operator.
+**Known issue (a worse policy).** In the last comparison, plants saved 4.72% over a year instead of 0.3.0's 5.00%. Today they realize 31 to 52% of the possible saving, and two of 48 lost
+over 5% in one fortnight, at worst 8%.
 
-**Symptom.** [The measurement](../../measurements/year-against-release-0-3-0.md) has the command and all figures. The loss budget is spent in 24% of the steps on `independent` and 11% on
-`pandapipes`, against 3 and 4%. Their four plants that lack a sensor save nothing, where 0.3.0 saved 0.1 to 2.2%.
+**Symptom.** [The comparison](../../measurements/year-against-release-0-3-0.md) predates several changes, and was not repeated. On `independent`, the loss budget is still spent in 17% of the steps.
 
-**Cause.** On `alliance` it was mostly an overfitted cost reference, which [is fixed](../../decisions/supervisor/loss-smoother.md). On `independent`, seed 1, four plants were paused for
-a third of the year or more. Their true effect was near 0, and so was the measured one. But the loss that the nights expected is charged too, and was 22 to 41 hours against a budget of 26.
-A paused plant logs no dither, so the next night cannot correct that expectation. That this also stopped the plant that fell from -14.0 to +0.2 is a guess.
+**Cause.** [The ablations](../../measurements/where-the-years-saving-is-lost.md) refute the earlier one, the charge for an expected loss: the paused plants truly lose. Their limits probably lie
+beyond the own controller's setpoints. A false pause of that kind existed too, and `an_expected_loss_pauses_no_plant_whose_measured_effect_is_zero` now passes.
 
-**Next.** Charge the expected loss only as far as the smoother's effect is uncertain. That needs new nights, since a replay learns nothing, and the hostile policies again.
+**Next.** Run both releases on a new seed. Where a limit lies beyond the own controller's setpoint, withdraw the other offsets instead of paying for it.
 
-**Tests.** `an_expected_loss_pauses_no_plant_whose_measured_effect_is_zero` is an expected failure for the pauses: 32% of a year, and under 2% if the expected loss is not charged.
-The comparison needs the old binary and about eight minutes on 32 cores for each seed.
+**Tests.** There is no expected failure. The comparison needs the old binary and about eleven minutes on 32 cores for each seed.
