@@ -4,7 +4,7 @@
 run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs.
 
 With its context, it beats the best operator in every fleet that was run. The file without one now [errs to the safe side of the limits](../../decisions/learner/nearest-sites-and-sensor-noise.md#the-file-without-a-context),
-and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -46.
+and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -46, and its expected failure is `test_the_shared_policy_beats_the_best_operator_of_an_office_building`.
 The rest of this file describes release 0.3.0.
 
 [Site contexts](../../decisions/learner/site-contexts.md) have replaced the bias toward the margin that is described below, and its test.

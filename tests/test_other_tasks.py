@@ -1,0 +1,16 @@
+"""The shared policy on the simulators of benchmarks/tasks."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open/bug-shared-policy-on-unlike-plants.md")
+def test_the_shared_policy_beats_the_best_operator_of_an_office_building(binary: Path, tmp_path: Path) -> None:
+    generator = Path(__file__).parents[1] / "benchmarks/tasks/generate.py"
+    subprocess.run([sys.executable, generator, "building", tmp_path], check=True)
+    night = json.loads(subprocess.check_output([binary, "compare", tmp_path, "--no-check", "--rounds=5", "--json"]))
+    assert night["score"] > night["best_operator"]
