@@ -18,7 +18,7 @@ page = test_dashboard.page
 # The plant's log starts on 1 January 2025, and its trial on 21 January.
 FEBRUARY = slice(31 * STEPS_PER_DAY, 59 * STEPS_PER_DAY)
 # A spreadsheet must not evaluate this name, and a browser must not render it.
-CO2_NAME = "=CO2 <img src=x>"
+CO2_NAME = "=CO2;=1 <img src=x>"
 # The trial only dithers, which saves no cost. In this metric it saves about 5%.
 ENERGY = "(10 * load - 0.4 * abs(supply - 70 - 20 * load)) / 40"
 METERED_TASK = f"""reward_unit = "EUR"
@@ -142,7 +142,11 @@ def check_report(path, rows, site):
         records = list(csv.DictReader(file))
     offsets = [70 + 20 * row["load"] - row["supply"] for row in rows]
     energy = 0.01 * sum(map(abs, offsets))
-    expected = {("cost", "EUR"): 0.05 * sum(offsets), ("energy", "MWh"): energy, (f"'{CO2_NAME}", "t"): 0.2 * energy}
+    expected = {
+        ("cost", "EUR"): 0.05 * sum(offsets),
+        ("energy", "MWh"): energy,
+        ("'=CO2;'=1 <img src=x>", "t"): 0.2 * energy,
+    }
     totals = {
         (record["quantity"], record["unit"]): record for record in records if not record["site"] + record["month"]
     }
@@ -213,5 +217,6 @@ def test_page_sums_the_sites_and_shows_names_as_text(binary, page, tmp_path):
     assert page.locator(".answer h2").all_text_contents() == ["cost", CO2_NAME]
     summary = page.locator("#total-0").text_content()
     assert "A saving of 4,000 EUR" in summary and "It covers 2 of 3 sites. No total is shared by a" in summary
+    assert "2 months, from 2025-02 to 2025-03" in summary
     assert page.locator("#details-0 td[data-label=Month]").all_text_contents() == ["2025-02", "2025-03"]
     check_layout(page)

@@ -118,10 +118,13 @@ impl PeriodReport {
 
     /// A row with an empty `site` or `month` is the sum over all of them.
     pub fn encode_csv(&self) -> anyhow::Result<Vec<u8>> {
-        /// A spreadsheet would evaluate a text that starts like a formula.
+        /// A spreadsheet would evaluate a text that starts like a formula. In many locales, it also splits cells at `;`.
         fn quote_text(text: &str) -> String {
-            let is_formula = text.starts_with(['\t', '\r']) || text.trim_start().starts_with(['=', '+', '-', '@']);
-            if is_formula { format!("'{text}") } else { text.into() }
+            let quote_part = |part: &str| match part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']) {
+                true => format!("'{part}"),
+                false => part.into(),
+            };
+            text.replace(char::is_control, " ").split(';').map(quote_part).collect::<Vec<_>>().join(";")
         }
         // Excel reads a file without the byte-order mark in the local code page.
         let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
@@ -158,6 +161,13 @@ impl PeriodReport {
 }
 
 impl QuantityReport {
+    /// Says which months have a total, since a period may be longer than the sites' measurements.
+    pub fn describe_months(&self) -> String {
+        let [first, last] = [self.months.first(), self.months.last()]
+            .map(|row| row.and_then(|row| row.month.as_deref()).unwrap_or_default());
+        format!("{}, from {first} to {last}", format_quantity(self.months.len(), "month"))
+    }
+
     fn render_summary(&self, index: usize) -> Markup {
         let (Self { name, unit, total, missing_sites, .. }, saving) = (self, self.total.sum.saving);
         let answer = format!("A {} of {} {unit}", name_gain(saving.mean), format_number(saving.mean.abs()));
@@ -171,6 +181,7 @@ impl QuantityReport {
                 "It covers " (total.site_count) " of " (format_quantity(total.site_count + missing_sites.len(), "site")) "."
                 @if !missing_sites.is_empty() { " No total is shared by " (render_list(missing_sites)) }
             }
+            p { "It has totals for " (self.describe_months()) "." }
         };
         render_answer(&format!("total-{index}"), name, Severity::from_gain(saving.into(), None), answer, details)
     }

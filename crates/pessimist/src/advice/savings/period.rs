@@ -80,13 +80,20 @@ impl PeriodArguments {
                 let (total, missing_count) = (&quantity.total, quantity.missing_sites.len());
                 let sites = format!("{} of {}", total.site_count, total.site_count + missing_count);
                 let (name, unit) = (quantity.name.clone(), quantity.unit.clone());
-                [name, unit, total.sum.saving.to_string(), format_option(total.percent), sites]
+                [
+                    name,
+                    unit,
+                    total.sum.saving.to_string(),
+                    format_option(total.percent),
+                    sites,
+                    quantity.describe_months(),
+                ]
             });
             format!(
                 "Measured saving from {} to {}, with 90% intervals\n\n{}",
                 report.first_day,
                 report.last_day,
-                format_table(["quantity", "unit", "saving", "% of baseline", "sites"], rows)
+                format_table(["quantity", "unit", "saving", "% of baseline", "sites", "totals for"], rows)
             )
         })
     }
