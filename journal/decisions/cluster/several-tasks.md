@@ -33,7 +33,26 @@ A cluster had one roster, one chain of versions and one release. A second task w
 
 ## Measurements
 
-`benchmarks.scaling.several_tasks` times a small task beside a large and a failing one.
+All are from a development build on a 32-core machine with a load average of 150 to 550, so they must be repeated on an idle one.
+
+**Delay.** `benchmarks.scaling.several_tasks --process-count 3 --site-count 40 --critic-width 256 --round-count 10` times a task of 5 sites, alternately:
+
+| Beside | Seconds | Ratio of the medians |
+|---|---|---|
+| nothing | 7.3, 7.9, 7.1 | 1 |
+| 120 sites | 61.2, 9.9, 6.0 | 1.36 |
+| 120 sites whose command hangs | 6.2, 7.2, 6.3 | 0.86 |
+
+The cause of the 61 s is unknown; the large task missed three quorums then. An earlier attempt with 20 rounds gave 17.9, 30.6 and 16.6 s, a ratio of 1.7, during which the
+[leader aborted](../../bugs/fixed/cluster/bug-driver-stack-overflow.md). So the bound of 1.5 is not established. The tasks still share the disk, the Raft log, the scoring threads, the permits for copies, and the lock under which a command's files are copied.
+
+**Faults** (`--sites 20 --second-task 7 --faults 35`). No history of either task violated P1 to P5.
+
+| Seeds | Result |
+|---|---|
+| 900, 901 | 70 faults and 9,033 acknowledged uploads. 901 passed, and 900 found the stack overflow |
+| 900, 901, 902, after its fix | 64 faults. All three missed the 30 s for a recovery within the same 18 s, at a load average of about 545. The median request took 1.3 to 3.7 s in the two that were examined |
+| The campaign `two_tasks`, 7 times | 4 passed. In the 3 that ran together, the reference command's 4 s expired in both tasks during the same minute; 2 missed the 30 s, and 1 was stopped |
 
 ## Open
 
