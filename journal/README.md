@@ -122,6 +122,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
+- [promise-check-of-tasks-and-shards](measurements/promise-check-of-tasks-and-shards.md): The promises, checked on tasks, shards, history files and staged releases
 - [promise-check-of-the-archive](measurements/promise-check-of-the-archive.md): The promises, checked on the archive, standbys and segments
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
@@ -181,6 +182,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
+- [delayed-tag-of-another-task](bugs/fixed/cluster/bug-delayed-tag-of-another-task.md): A delayed tag could undo its removal
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
 - [driver-stack-overflow](bugs/fixed/cluster/bug-driver-stack-overflow.md): The leader aborted with a stack overflow
@@ -258,6 +260,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recovered-node-directory-is-old-disk](bugs/fixed/cluster/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote was later an old disk
+- [recovery-around-an-experiment](bugs/fixed/cluster/bug-recovery-around-an-experiment.md): A recovery around an experiment lost production's lineage
 - [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
 - [recovery-from-lagging-disk](bugs/fixed/cluster/bug-recovery-from-lagging-disk.md): A recovery from one disk ignored what only another had
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0

@@ -4,7 +4,9 @@ import shutil
 
 import pytest
 from test_keys import rotate_authority
-from test_recovery import REPLICAS, create_backup, destroy_replicas, list_version_hashes, restore_cluster
+from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, list_version_hashes, restore_cluster
+
+from tools.harness.cluster import wait_until
 
 
 def revoke_without_replica_a(cluster):
@@ -159,3 +161,20 @@ def test_replaced_state_of_another_cluster_adds_nothing(cluster):
     restore_cluster(cluster)
     cluster.run_command("recover", "--force")
     assert cluster.run_command("keys", "list") == []
+
+
+def test_production_continues_if_the_disk_lacks_its_model_from_before_an_experiment(cluster):
+    cluster.add_site("north")
+    cluster.complete_run(1)
+    cluster.run_command("releases", "hold")
+    cluster.complete_run(1)
+    cluster.start_run(1, "--experiment", "trial", "--wait")
+    cluster.stop_process("north")
+    model_hash = cluster.run_command("versions", "show", 2)["manifest"]["model_hash"]
+    cluster.stop_process("a")
+    destroy_replicas(cluster, "bc")
+    (cluster.root / "a/data/blobs/versions" / model_hash).unlink(missing_ok=True)
+    restore_cluster(cluster, "a/data")
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    cluster.complete_run(1)

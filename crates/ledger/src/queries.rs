@@ -9,8 +9,8 @@ use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore,
     Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StagingQueries,
-    StoreError, StoreResult, Subject, TaskId, TaskQueries, Upload, Version, decompress_upload_list, is_fleet_check,
-    is_stale,
+    StoreError, StoreResult, Subject, TaskId, TaskQueries, Upload, Version, VersionKind, decompress_upload_list,
+    is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -209,15 +209,16 @@ pub trait Queries: ReadStore {
         tables::MANIFESTS.list_from(self, &from, limit)?.iter().map(|bytes| parse_stored_version(bytes)).collect()
     }
 
-    /// Returns the best version of the current policy whose model the ledger has. It may read all of its versions.
-    fn find_best_version_with_model(&self, state: &LedgerState) -> StoreResult<Option<u64>> {
+    /// Returns `known_best`, or else the best version of the policy of `latest` whose model the ledger has. It may read all
+    /// of that policy's versions.
+    fn find_best_version_with_model(&self, latest: Option<u64>, known_best: Option<u64>) -> StoreResult<Option<u64>> {
         let mut best: Option<Manifest> = None;
-        for Version { manifest, .. } in self.list_versions(state.first_policy_version, usize::MAX)? {
+        for manifest in list_lineage(self, latest)? {
             if get_blob_table(BlobKind::Model).get_record(self, &manifest.model_hash)?.is_none() {
                 continue;
             }
-            if state.best_version == Some(manifest.version) {
-                return Ok(state.best_version);
+            if known_best == Some(manifest.version) {
+                return Ok(known_best);
             }
             if best.as_ref().map_or(Ok(true), |earlier| is_better_version(self, &manifest, earlier))? {
                 best = Some(manifest);
@@ -381,6 +382,20 @@ fn follow_uploads(
 /// Returns a version that another record refers to.
 pub(crate) fn get_existing_version(store: &(impl ReadStore + ?Sized), version: u64) -> StoreResult<Version> {
     parse_stored_version(&tables::MANIFESTS.get_existing(store, &version)?)
+}
+
+/// Lists the versions of the policy of `latest`, oldest first. Production's lineage passes over each experiment.
+fn list_lineage(store: &(impl ReadStore + ?Sized), latest: Option<u64>) -> StoreResult<Vec<Manifest>> {
+    let (mut next_version, mut manifests) = (latest, Vec::new());
+    while let Some(Version { manifest, .. }) = next_version.map_or(Ok(None), |version| store.get_version(version))? {
+        next_version = match manifest.kind {
+            VersionKind::Merged => manifest.parent_version,
+            _ => manifest.source_version.filter(|_| manifest.experiment.is_none()),
+        };
+        manifests.push(manifest);
+    }
+    manifests.reverse();
+    Ok(manifests)
 }
 
 /// Compares two versions of one policy. Scores of two checks, or of two rounds of the fleet check, are not comparable.

@@ -20,18 +20,29 @@ impl Coordinator {
 
     async fn confirm_needed_models(&self) -> Result<()> {
         let state = self.read_ledger(|ledger| ledger.get_state())?;
-        if state.restore.is_some() {
-            // Without the latest model, the recovery skips numbers.
-            if let Some(latest) = state.latest_version {
-                self.confirm_model(latest).await?;
+        if state.restore.is_none() {
+            return Ok(());
+        }
+        self.confirm_policy_models(state.latest_version, state.best_version).await?;
+        // The run after an experiment begins with a copy of one of these.
+        if let Some(production) = state.production {
+            self.confirm_policy_models(Some(production.latest_version), production.best_version).await?;
+            if let Some(release) = self.read_ledger(|ledger| ledger.get_release())? {
+                self.confirm_model(release.version).await?;
             }
-            // The ledger forgets each unconfirmed model, so the next query returns the next best version.
-            while let Some(best) =
-                self.read_ledger(|ledger| ledger.find_best_version_with_model(&ledger.get_state()?))?
-            {
-                if self.confirm_model(best).await? {
-                    break;
-                }
+        }
+        Ok(())
+    }
+
+    async fn confirm_policy_models(&self, latest: Option<u64>, known_best: Option<u64>) -> Result<()> {
+        // Without the latest model, the recovery skips numbers.
+        if let Some(latest) = latest {
+            self.confirm_model(latest).await?;
+        }
+        // The ledger forgets each unconfirmed model, so the next query returns the next best version.
+        while let Some(best) = self.read_ledger(|ledger| ledger.find_best_version_with_model(latest, known_best))? {
+            if self.confirm_model(best).await? {
+                break;
             }
         }
         Ok(())

@@ -36,6 +36,7 @@ impl Ledger<'_> {
         self.set_merge_states(self.state.production_merge_state, None)?;
         // A recovery can have lost any model. Without one, the run starts a new policy.
         self.state.best_version = None;
+        let best_version = self.store.find_best_version_with_model(Some(latest_version), best_version)?;
         let released_version = self.store.get_release()?.map(|release| release.version);
         let mut sources = Vec::new();
         for version in [best_version.map(|_| latest_version), best_version, released_version].into_iter().flatten() {

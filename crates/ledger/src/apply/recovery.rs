@@ -517,7 +517,7 @@ impl Ledger<'_> {
     /// by subtraction. If no model of the current policy survives, the next run starts a new policy.
     fn continue_versions(&mut self, now_ms: u64) -> Outcome<()> {
         let Some(latest) = self.state.latest_version else { return Ok(()) };
-        self.state.best_version = self.store.find_best_version_with_model(&self.state)?;
+        self.state.best_version = self.store.find_best_version_with_model(Some(latest), self.state.best_version)?;
         let Some(best) = self.state.best_version else { return Ok(()) };
         if self.state.next_version == latest + 1 {
             return Ok(());

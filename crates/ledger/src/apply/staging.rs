@@ -3,7 +3,7 @@
 use super::{Ledger, Outcome, require};
 use crate::records::STAGING_POLICY;
 use crate::tables::SITES;
-use crate::{CommandError, Queries, Release, Response, SiteId, StagingCommand, StagingPolicy, StagingQueries};
+use crate::{CommandError, Queries, Release, Response, SiteId, StagingCommand, StagingPolicy, StagingQueries, Subject};
 
 const MAX_TAG_COUNT: usize = 16;
 
@@ -79,6 +79,8 @@ impl Ledger<'_> {
                 site.id
             );
         }
+        // A delayed request about these sites can name any task.
+        self.run_in_each_task(|ledger| Ok(ledger.outdate_requests(&Subject::Staging)?))?;
         sites.iter().try_for_each(|site| {
             self.run_in_site_task(&site.id, |ledger| {
                 SITES.put_record(ledger.store, &site.id, site)?;

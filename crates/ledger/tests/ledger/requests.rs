@@ -198,3 +198,21 @@ fn revision_from_the_future_is_refused() {
     request.revision.sequence += 1;
     assert!(matches!(apply_request(&mut ledger, &request), Err(CommandError::InvalidArgument(_))));
 }
+
+#[test]
+fn delayed_tag_cannot_undo_a_removal_that_named_another_task() {
+    let change_tag = |is_added: bool| {
+        let tags = vec!["pilot".to_owned()];
+        let (added, removed) = if is_added { (tags, Vec::new()) } else { (Vec::new(), tags) };
+        Command::Staging(StagingCommand::TagSites { sites: vec![get_site_id(0)], added, removed })
+    };
+    let tasks = [TaskId::FIRST, TaskId::from_name("chiller")];
+    for [delayed_task, later_task] in [tasks, [tasks[1], tasks[0]]] {
+        let mut ledger = Harness::with_sites(1);
+        ledger.apply_valid(Command::Task(TaskCommand::Create { name: "chiller".into() }));
+        let [delayed, later] = [true, false].map(|is_added| create_request(&ledger, change_tag(is_added)));
+        ledger.apply_valid(Command::OperatorRequest(later).with_task(later_task));
+        ledger.apply_invalid(Command::OperatorRequest(delayed).with_task(delayed_task));
+        assert!(ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().tags.is_empty());
+    }
+}

@@ -77,6 +77,36 @@ fn recovery_from_an_earlier_backup_does_not_make_an_experiment_the_parent() {
 }
 
 #[test]
+fn recovery_after_the_return_to_production_keeps_its_best_version() {
+    let mut lost = create_production();
+    run_experiment(&mut lost, &[150.0]);
+    lost.run_night(&[108.0]);
+    let mut ledger = lost.start_recovery(1);
+    ledger.finish_recovery(true);
+    assert_eq!(get_model(&ledger, ledger.get_state().best_version.unwrap()), get_model(&ledger, 1));
+}
+
+#[test]
+fn recovery_without_a_model_since_an_experiment_continues_the_earlier_production() {
+    let backup = create_production();
+    let mut lost = backup.clone();
+    for score in [110.5, 110.6] {
+        lost.run_night(&[score]);
+        run_experiment(&mut lost, &[150.0]);
+    }
+    let mut resumed = lost.clone();
+    resumed.run_night(&[111.0]);
+    for history in [lost, resumed] {
+        let mut ledger = backup.start_recovery(1);
+        ledger.return_records(&history);
+        ledger.finish_recovery(true);
+        ledger.start_run("task", 1);
+        ledger.open_round();
+        assert_eq!(get_model(&ledger, ledger.get_last_round().base_version), get_model(&ledger, 1));
+    }
+}
+
+#[test]
 fn scheduled_run_cancels_an_experiment() {
     let mut ledger = create_production();
     let (start_time, time_zone, spec) = ("09:00".into(), "UTC".into(), create_spec("task", 1));
