@@ -74,3 +74,19 @@ def test_hosted_site_restarts_alone_and_the_host_ends_when_all_are_revoked(clust
     cluster.complete_run(1)
     cluster.run_command("sites", "revoke", "north")
     assert cluster.processes["host"].wait(TIMEOUT_SECONDS) == REVOKED_EXIT_STATUS
+
+
+def test_hung_source_delays_no_restart_and_configs_of_one_name_get_their_own_logs(cluster):
+    enrol_sites(cluster, ["north", "south"])
+    with (cluster.root / "north/site.toml").open("a") as file:
+        file.write('[source]\ncommand = ["sh", "-c", "echo >> fetches; exec sleep 900"]\ntimeout_seconds = 900\n')
+    shutil.copy(cluster.root / "north/site.toml", cluster.root / "north/agent.toml")
+    shutil.copy(cluster.root / "south/site.toml", cluster.root / "south/agent.toml")
+    (cluster.root / "host").mkdir()
+    configs = ["../north/agent.toml", "../south/agent.toml"]
+    cluster.start_process("host", "site", "--config", *configs, "--log-directory", "logs")
+    wait_until((cluster.root / "north/fetches").exists, "the first fetch")
+    enrol_sites(cluster, ["north"])
+    wait_until(lambda: (cluster.root / "north/fetches").read_text() == "\n\n", "the fetch of the restarted agent")
+    wait_until((cluster.root / "host/logs/south_agent.log").exists, "the log of south")
+    assert "site=north" in (cluster.root / "host/logs/north_agent.log").read_text()

@@ -21,10 +21,10 @@ WIDE_TABLE = (
     "create table history (timestamp timestamptz, series text, level real, outflow numeric, inflow float8, reward real)"
 )
 QUERY = 'select * from history where "timestamp" >= $1 and "timestamp" < $2'
-# Prints the rows of export.csv in a period. It hangs after half of them while the file `hang` holds the period's start.
+# Prints the rows of export.csv in a period. It hangs after half of them while the file `hang` holds the period.
 EXPORT_SCRIPT = """\
 awk -F, -v from="$1" -v to="$2" 'NR == 1 || ($1 >= from && $1 < to)' export.csv > "period-$$"
-if [ "$(cat hang 2>/dev/null)" = "$1" ]; then head -c 99999 "period-$$"; touch is-hanging; exec sleep 600; fi
+if [ "$(cat hang 2>/dev/null)" = "$1 $2" ]; then head -c 99999 "period-$$"; touch is-hanging; exec sleep 600; fi
 cat "period-$$"
 """
 COMMAND_SOURCE = '[source]\ncommand = ["sh", "export.sh", "{from}", "{to}"]\n'
@@ -133,6 +133,8 @@ def test_init_drafts_a_long_table_with_local_times(deployment, postgres, databas
     assert (deployment.root / "north/source-password").stat().st_mode & 0o077 == 0
     assert_same_log(check_log(deployment), check_exported_rows(deployment, rows))
 
+    postgres.execute_sql('alter table "Tag Values" add corrected_at timestamptz', database)
+    assert "where corrected_at >= $1" in deployment.run_process("init", url, *options, "south").stderr
     postgres.execute_sql("create table alarms (ts timestamptz)", database)
     assert "select * from alarms where ts >= $1" in deployment.run_process("init", url, *options, "south").stderr
 
@@ -151,6 +153,7 @@ def test_postgres_certificate_is_verified_and_errors_hold_no_password(deployment
         (format_source(f"{url.replace('localhost', '127.0.0.1')}?sslrootcert={certificate}"), "not valid for name"),
         (format_source(f"{url}?sslmode=disable"), "no encryption"),
         (format_source(url, "select * from absent"), 'relation "absent" does not exist'),
+        (format_source(url, "select null::timestamptz as corrected_at, * from history"), "has 2 timestamp columns"),
         (format_source(url, "delete from history returning *"), "syntax error"),
         (wrong_login, "password authentication failed"),
         (wrong_login.replace('"\nquery', "\nquery"), "line 5"),
@@ -200,7 +203,7 @@ def test_opc_ua_history_is_drafted_and_read_in_pages(deployment, is_secure, page
 def test_killed_fetch_resumes_with_each_row_once(deployment):
     directory, rows = write_site(deployment, COMMAND_SOURCE), create_rows("north", 25_000)
     write_log(directory / "export.csv", rows)
-    (directory / "hang").write_text("2023-12-01T00:00:00Z")
+    (directory / "hang").write_text("2023-12-01T00:00:00Z 2024-01-01T00:00:00Z")
     deployment.start_process("north", "check-log", "../task/task.toml", "--config", "site.toml")
     wait_until((directory / "is-hanging").exists, "the request for December")
     deployment.kill_process("north")
@@ -212,6 +215,56 @@ def test_killed_fetch_resumes_with_each_row_once(deployment):
     (directory / "hang").unlink()
     assert check_log(deployment)["transition_count"] == 24_999
     assert read_fetched_rows(directory) == [tuple(map(str, row.values())) for row in rows]
+
+
+@pytest.mark.parametrize(
+    "output_filter",
+    [
+        "sed '1a ,,,m3/h,m3/h,'",
+        "sed '1i Historian export\\nPlant: north'",
+        """awk '{ print } END { printf "(%d rows)", NR - 1 }'""",
+        r"tr -d '\r' | tr '\n' '\r'",
+    ],
+    ids=["units", "title", "footer", "carriage_returns"],
+)
+def test_command_may_print_more_lines_than_a_header_and_rows(deployment, output_filter):
+    directory, rows = write_site(deployment, COMMAND_SOURCE), create_rows("north", 6000)
+    write_log(directory / "export.csv", rows)
+    (directory / "export.sh").write_text(EXPORT_SCRIPT.replace('cat "period-$$"', f'<"period-$$" {output_filter}'))
+    assert_same_log(check_log(deployment), check_exported_rows(deployment, rows))
+    assert len(list(directory.glob("data/fetched/*/*.csv"))) == 2
+
+
+def test_pause_at_the_border_of_two_periods_ends_no_hold(deployment):
+    rows = create_rows("north", 6000)
+    rows[1:] = [row | {"inflow": None} if index % 1000 else row for index, row in enumerate(rows[1:], 1)]
+    border_index = next(index for index, row in enumerate(rows) if row["timestamp"] >= "2023-12")
+    for index in [border_index - 3, 2500, 1200, 300]:
+        del rows[index : index + 6]
+    columns = '[format.columns]\ninflow = { tag = "inflow", hold_seconds = 1e6 }\n'
+    write_log(write_site(deployment, COMMAND_SOURCE + columns) / "export.csv", rows)
+    expected = deployment.run_command("check-log", "task/task.toml", "north/export.csv", "--config", "north/site.toml")
+    assert expected["transition_count"] > 5900
+    assert_same_log(check_log(deployment), expected)
+
+
+def test_contracts_are_stored_only_after_the_first_fetch_is_complete(cluster):
+    directory = write_site(cluster, "")
+    write_log(directory / "export.csv", create_rows("north", 8000))
+    (directory / "export.sh").write_text(
+        f'[ "$1 $2" != "2023-11-01T00:00:00Z 2023-12-01T00:00:00Z" ] || exit 1\n{EXPORT_SCRIPT}'
+    )
+    cluster.invite_site("north", BASE_CONFIG + COMMAND_SOURCE)
+    assert cluster.enrol_site("north").returncode == 0
+    cluster.start_agent("north")
+    cluster.wait_for_health("north", "transition_count", lambda count: count == 3370)
+    assert not (directory / "data/signals.json").exists()
+
+    cluster.stop_process("north")
+    (directory / "export.sh").write_text(EXPORT_SCRIPT)
+    assert check_log(cluster)["transition_count"] == 7999
+    cluster.start_agent("north")
+    wait_until((directory / "data/signals.json").exists, "the contracts")
 
 
 def test_command_without_a_period_prints_the_whole_history(deployment):
@@ -243,9 +296,9 @@ def test_each_run_fetches_and_a_broken_source_or_an_old_log_is_reported(cluster,
     postgres.insert_rows(database, "history", (row.values() for row in rows[600:]))
     cluster.complete_run(2)
     wait_until(lambda: "run=1 transition_count=899" in cluster.read_output("north"), "the import of the new rows")
-    status = cluster.run_command("status")
-    assert [log["site"] for log in status["old_logs"]] == ["south"]
-    assert "newest row is over 7 days old: 1" in cluster.run_process("status").stdout
+    old_logs = wait_until(lambda: cluster.run_command("status")["old_logs"], "an old log in the status")
+    assert [log["site"] for log in old_logs] == ["south"]
+    wait_until(lambda: "newest row is over 7 days old: 1" in cluster.run_process("status").stdout, "the status text")
 
     def list_problems():
         return str(cluster.run_command("status")["site_problems"])

@@ -220,6 +220,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn agents_other_threads_do_not_count_while_a_job_is_blocked() {
+        let ((start_sender, start), (sender, receiver)) = (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+        let blocked_job = run_in_background(move || Ok((start_sender.send(()), receiver.recv())));
+        let measure_time = async {
+            start.await.unwrap();
+            use_cpu();
+            tokio::task::spawn_blocking(use_cpu).await.unwrap();
+            let cpu_time = measure_background_cpu_time();
+            sender.send(()).unwrap();
+            cpu_time
+        };
+        let (_, cpu_time) = futures::join!(blocked_job, measure_time);
+        assert!(cpu_time < 10 * CLOCK_TICK, "{cpu_time:?}");
+    }
+
+    #[tokio::test]
     async fn hosted_jobs_that_compute_never_exceed_the_permits() {
         enter_hosted_site(2);
         let running_jobs = Arc::new(());

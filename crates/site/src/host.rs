@@ -3,6 +3,7 @@
 //! Each agent has a thread that mostly sleeps, so one site's blocked disk or panic stops no other. Their imports,
 //! training and derivations share a bounded number of permits. See journal/decisions/site/hosted-sites.md.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
@@ -19,6 +20,8 @@ const RESTART_DELAY: Duration = Duration::from_secs(5);
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The agent runs a few short file operations at a time. A host would otherwise keep several idle threads for each site.
 const BLOCKING_THREAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// That of a main thread, on which a single agent runs. An agent uses 820 kB in a dev build, and an overflow ends all sites.
+const STACK_BYTES: usize = 8 << 20;
 
 /// A site's index, with the error that ended its agent, or `None` when its agent starts again.
 type SiteEvent = (usize, Option<anyhow::Error>);
@@ -27,6 +30,17 @@ type SiteEvent = (usize, Option<anyhow::Error>);
 fn find_site_label(config_path: &Path) -> String {
     let directory_name = config_path.parent().and_then(Path::file_name).filter(|_| config_path.ends_with("site.toml"));
     directory_name.or(config_path.file_stem()).unwrap_or_default().to_string_lossy().into_owned()
+}
+
+/// A label that several sites would share is replaced by the config's path, so that their logs stay apart.
+fn assign_site_labels(config_paths: &[PathBuf]) -> Vec<String> {
+    let mut counts = HashMap::<_, usize>::new();
+    config_paths.iter().for_each(|path| *counts.entry(find_site_label(path)).or_default() += 1);
+    let assign_label = |path: &PathBuf| {
+        let path_label = || path.with_extension("").to_string_lossy().trim_start_matches(['.', '/']).replace('/', "_");
+        Some(find_site_label(path)).filter(|label| counts[label] == 1).unwrap_or_else(path_label)
+    };
+    config_paths.iter().map(assign_label).collect()
 }
 
 /// Returns after the agent's tasks and jobs have ended, since they may still write.
@@ -71,10 +85,12 @@ fn supervise_agent(index: usize, config_path: &Path, context: Arc<SiteContext>, 
 pub fn host_sites(config_paths: &[PathBuf], job_count: usize) -> Result<()> {
     crate::allocator::retain_freed_memory();
     let (permits, (sender, events)) = (Arc::new(Semaphore::new(job_count)), channel());
-    for (index, config_path) in config_paths.iter().cloned().enumerate() {
-        let hosting = Hosting { label: find_site_label(&config_path), permits: permits.clone() };
+    for (index, (config_path, label)) in config_paths.iter().cloned().zip(assign_site_labels(config_paths)).enumerate()
+    {
+        let hosting = Hosting { label, permits: permits.clone() };
         let (context, sender) = (Arc::new(SiteContext::new(hosting)), sender.clone());
-        let thread = std::thread::Builder::new().spawn(move || supervise_agent(index, &config_path, context, sender));
+        let builder = std::thread::Builder::new().stack_size(STACK_BYTES);
+        let thread = builder.spawn(move || supervise_agent(index, &config_path, context, sender));
         thread.context("cannot start a site's thread")?;
     }
     let mut errors: Vec<_> = config_paths.iter().map(|_| None).collect();

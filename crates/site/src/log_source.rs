@@ -171,10 +171,15 @@ impl LogSource {
 
     pub(crate) fn import_files(&self, task: &Task) -> Result<Log, Problem> {
         let plant = restrict_plant_config(&self.config, task)?;
+        let is_fetch_complete =
+            self.config.source.iter().all(|source| source.get_completion_path(&self.config.data_directory).exists());
         let mut result = import_log(task, &self.config.list_log_paths(), &plant);
         if let Ok((_, report)) = &mut result {
             plant.report_ignored_entries(task, report);
-            plant.store_signals(task, report).unwrap_or_else(|error| tracing::warn!("{error}"));
+            // The stored contracts are final, so the newest months of an unfinished first fetch must not decide them.
+            if is_fetch_complete || !self.config.has_fetched_rows() {
+                plant.store_signals(task, report).unwrap_or_else(|error| tracing::warn!("{error}"));
+            }
         }
         let report = result.as_ref().map_or_else(|error| error.report.as_deref(), |(_, report)| Some(report));
         *self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner) =

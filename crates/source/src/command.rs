@@ -20,11 +20,15 @@ const BUFFER_BYTES: usize = 1 << 16;
 const MAX_ERROR_BYTES: usize = 2000;
 /// Shorter parts of the arguments are left in error output, since they occur in ordinary words.
 const MIN_SECRET_LENGTH: usize = 4;
+/// A longer output for a period without rows comes from a command that ignores the period.
+const MAX_DECORATION_LINE_COUNT: u64 = 32;
 
 pub(crate) struct CommandSource<'a> {
     pub config: &'a SourceConfig,
     pub arguments: &'a [String],
     pub password: Option<String>,
+    /// The output for a period without rows. It may have a title, units or a footer such as `(0 rows)`.
+    pub empty_output: LineCounter,
 }
 
 /// Kills the command and its children, unless it has exited.
@@ -51,6 +55,21 @@ async fn read_tail(mut input: impl AsyncRead + Unpin, tail: &mut Vec<u8>) {
 impl CommandSource<'_> {
     pub fn takes_period(&self) -> bool {
         self.arguments.iter().any(|argument| argument.contains(PERIOD_PLACEHOLDERS[0]))
+    }
+
+    /// Sets `empty_output` from the output for `empty_period`.
+    pub async fn read_empty_output(&mut self, empty_period: Period) -> Result<()> {
+        let output = self.count_output(empty_period, MAX_DECORATION_LINE_COUNT).await?;
+        self.empty_output = output.unwrap_or_default();
+        Ok(())
+    }
+
+    /// Returns `None` as soon as the output has more than `max_row_count` lines after the first.
+    async fn count_output(&self, period: Period, max_row_count: u64) -> Result<Option<LineCounter>> {
+        let mut counter = LineCounter::default();
+        self.run_command(period, |bytes| Ok(counter.write(bytes).map(|_| counter.count_rows() <= max_row_count)?))
+            .await?;
+        Ok(Some(counter).filter(|counter| counter.count_rows() <= max_row_count))
     }
 
     fn spawn_command(&self, period: Period) -> Result<ProcessGroup> {
@@ -91,11 +110,16 @@ impl CommandSource<'_> {
         let (mut group, timeout) = (self.spawn_command(period)?, self.config.timeout);
         let (mut stdout, stderr) = group.0.stdout.take().zip(group.0.stderr.take()).expect("both are piped");
         let copy_output = async {
-            let mut buffer = vec![0; BUFFER_BYTES];
+            let (mut buffer, mut last_byte) = (vec![0; BUFFER_BYTES], b'\n');
             while let byte_count @ 1.. = apply_timeout(timeout, stdout.read(&mut buffer)).await?? {
                 if !handle_output(&buffer[..byte_count])? {
                     return Ok(None);
                 }
+                last_byte = buffer[byte_count - 1];
+            }
+            // Import could take a last line without an end for a cut one. UTF-16 ends in a zero byte.
+            if !b"\r\n\0".contains(&last_byte) {
+                handle_output(b"\n")?;
             }
             anyhow::Ok(Some(apply_timeout(timeout, group.0.wait()).await??))
         };
@@ -115,22 +139,15 @@ impl CommandSource<'_> {
 
 impl Source for CommandSource<'_> {
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
-        let mut last_byte = b'\n';
-        let write_output = |bytes: &[u8]| {
-            last_byte = bytes[bytes.len() - 1];
-            Ok(output.write_all(bytes).map(|()| true)?)
-        };
-        self.run_command(period, write_output).await?;
-        // Import could take a last line without an end for a cut one. UTF-16 ends in a zero byte.
-        if ![b'\n', 0].contains(&last_byte) {
-            output.write_all(b"\n")?;
-        }
-        Ok(())
+        self.run_command(period, |bytes| Ok(output.write_all(bytes).map(|()| true)?)).await
     }
 
     async fn has_rows(&mut self, period: Period) -> Result<bool> {
-        let mut counter = LineCounter::default();
-        self.run_command(period, |bytes| Ok(counter.write(bytes).map(|_| counter.count_rows() == 0)?)).await?;
-        Ok(counter.count_rows() > 0)
+        let output = self.count_output(period, self.empty_output.count_rows()).await?;
+        Ok(output.is_none_or(|output| !self.is_empty_response(&output)))
+    }
+
+    fn is_empty_response(&self, response: &LineCounter) -> bool {
+        response.count_rows() == 0 || response.compute_hash() == self.empty_output.compute_hash()
     }
 }

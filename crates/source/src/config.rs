@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use pessimist_opc_ua::Node;
+use pessimist_task::FETCH_DIRECTORY;
 use serde::Deserialize;
 
 use crate::command::PERIOD_PLACEHOLDERS;
@@ -143,8 +144,14 @@ impl SourceConfig {
             SourceKind::OpcUa { nodes, .. } => nodes.iter().map(|(tag, node)| format!("{tag}\0{node}")).collect(),
             SourceKind::Command { arguments } => arguments.clone(),
         };
-        let text = format!("{}\0{}", self.get_url().map_or("", |url| &url.address), parts.join("\0"));
-        data_directory.join("fetched").join(&blake3::hash(text.as_bytes()).to_hex()[..ID_LENGTH])
+        let text =
+            format!("{}\0{}", self.get_url().map(SourceUrl::format_location).unwrap_or_default(), parts.join("\0"));
+        data_directory.join(FETCH_DIRECTORY).join(&blake3::hash(text.as_bytes()).to_hex()[..ID_LENGTH])
+    }
+
+    /// The file exists if a fetch has succeeded since the row directory was last empty.
+    pub fn get_completion_path(&self, data_directory: &Path) -> PathBuf {
+        self.get_row_directory(data_directory).with_extension("complete")
     }
 
     /// Returns the paths that the settings may name, for a backup.

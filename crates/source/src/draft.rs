@@ -38,7 +38,7 @@ async fn draft_query(connection: &Connection) -> Result<String> {
     match &connection.list_table_queries().await?[..] {
         [] => bail!("the user can read no table with a timestamp column; pass --query"),
         [query] => Ok(query.clone()),
-        queries => bail!("several tables have a timestamp column; pass --query, such as:\n  {}", queries.join("\n  ")),
+        queries => bail!("there are several timestamp columns; pass --query, such as:\n  {}", queries.join("\n  ")),
     }
 }
 

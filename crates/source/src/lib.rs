@@ -16,5 +16,5 @@ mod url;
 
 pub use config::SourceConfig;
 pub use draft::{SourceOptions, draft_source};
-pub use fetch::{FetchSummary, fetch_history};
+pub use fetch::{FetchSummary, fetch_history, fetch_history_until};
 pub use url::is_source_url;

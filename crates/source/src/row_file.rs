@@ -40,7 +40,7 @@ impl LineCounter {
 impl Write for LineCounter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.hasher.update(bytes);
-        for (index, part) in bytes.split(|&byte| byte == b'\n').enumerate() {
+        for (index, part) in bytes.split(|byte| b"\r\n".contains(byte)).enumerate() {
             self.is_line_counted &= index == 0;
             if !self.is_line_counted && part.iter().any(|&byte| byte > b' ') {
                 (self.line_count, self.is_line_counted) = (self.line_count + 1, true);

@@ -65,6 +65,21 @@ impl SourceUrl {
         Some(decode_text(self.parameters.remove(index).split_once('=')?.1))
     }
 
+    /// Returns `address`, followed by whatever else selects PostgreSQL's server, database or schema.
+    pub fn format_location(&self) -> String {
+        const LOCATION_KEYS: [&str; 5] = ["host", "hostaddr", "port", "dbname", "options"];
+        let mut url = self.clone();
+        let mut parts: Vec<_> =
+            LOCATION_KEYS.iter().filter_map(|key| Some(format!("{key}={}", url.take_parameter(key)?))).collect();
+        let has_path = self.address.splitn(4, '/').nth(3).is_some_and(|path| !path.is_empty());
+        // The default database has the user's name.
+        if self.scheme == Scheme::Postgres && !has_path && !parts.iter().any(|part| part.starts_with("dbname=")) {
+            parts.extend(url.take_parameter("user").or(url.user));
+        }
+        parts.insert(0, url.address);
+        parts.join("\0")
+    }
+
     pub fn format_without_password(&self) -> String {
         let encode_user = |user| percent_encoding::utf8_percent_encode(user, USER_ESCAPES);
         let login = self.user.as_deref().map_or(String::new(), |user| format!("{}@", encode_user(user)));
@@ -79,6 +94,23 @@ const USER_ESCAPES: &percent_encoding::AsciiSet =
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn location_differs_for_another_database_but_not_for_another_login() {
+        let format_location = |text| SourceUrl::parse_text(&format!("postgresql://{text}")).unwrap().format_location();
+        for (first, second, is_same) in [
+            ("a@host?dbname=north", "a@host?dbname=south", false),
+            ("/db?host=north", "/db?host=south", false),
+            ("host/db?port=1", "host/db?port=2", false),
+            ("host/db?options=-csearch_path%3Dnorth", "host/db?options=-csearch_path%3Dsouth", false),
+            ("north@host/", "south@host/", false),
+            ("host?user=north", "host?user=south", false),
+            ("a:x@host/db", "b:y@host/db?sslmode=require&connect_timeout=5", true),
+            ("a@host?dbname=db&port=1", "b@host?port=1&dbname=db", true),
+        ] {
+            assert_eq!(format_location(first) == format_location(second), is_same, "{first} and {second}");
+        }
+    }
 
     #[test]
     fn password_is_separated_in_each_spelling() {

@@ -83,10 +83,10 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
     table.permute_rows(&order);
     check_sources((&table, &all_series), (&order, &origins), &label_columns, settings, &mut report);
     drop(label_columns);
-    let get_file_index = |row: usize| origins.get_file_index(order[row]);
-    let fine_reward_interval_seconds = find_fine_reward_interval(&table, &all_series, settings, get_file_index);
+    let get_export_index = |row: usize| origins.get_export_index(order[row]);
+    let fine_reward_interval_seconds = find_fine_reward_interval(&table, &all_series, settings, get_export_index);
     let coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
-        .map(|series| Coverage::new(&table, series.rows.clone(), settings, get_file_index))
+        .map(|series| Coverage::new(&table, series.rows.clone(), settings, get_export_index))
         .collect();
     let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
         .map_err(|_| {

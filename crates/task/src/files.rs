@@ -98,3 +98,15 @@ impl LogFiles {
         self.skipped.push(ImportError::from_unreadable_file(path.display(), cause).to_string());
     }
 }
+
+/// Has a directory for each `[source]` of a site, with a file `START_END.csv` for each period.
+pub const FETCH_DIRECTORY: &str = "fetched";
+
+/// Returns the directory of the file at `path`, if that holds a period of a `[source]`.
+pub(crate) fn find_fetch_directory(path: &str) -> Option<&Path> {
+    let path = Path::new(path);
+    let (start, end) = path.file_name()?.to_str()?.strip_suffix(".csv")?.split_once('_')?;
+    let is_period = [start, end].iter().all(|date| date.parse::<jiff::civil::Date>().is_ok());
+    path.parent()
+        .filter(|directory| is_period && directory.parent().is_some_and(|path| path.ends_with(FETCH_DIRECTORY)))
+}

@@ -27,6 +27,26 @@ These options were weighed on paper. Only the last was built.
 - Other settings get another directory. Mixing could keep the rows of a query for the wrong plant, and replacing could
   lose years.
 
+## What a test against exported files found
+
+| Case | Result | Now |
+|---|---|---|
+| A command prints a title, units or `(0 rows)` | Two empty periods looked like a command that ignores its period, so every fetch failed | Each fetch first requests a day in a year's time. An equal output has no rows |
+| Lines end in a carriage return | No row was counted, so none was stored | Both line ends count |
+| A pause or a nightly stop spans midnight in UTC | Import took the gap between two files for a lost export, and ended every hold | A source's files are one export |
+| The first fetch is interrupted | The newest months alone decided the stored contracts, which are final | They are stored after the first complete fetch |
+| `?dbname=`, `?host=`, `?port=`, `?options=` or the default database changes | Two plants' rows were mixed in one directory | They are part of the directory's hash |
+| A table has a second timestamp column, such as `corrected_at` | The first one filtered, so rows in which it is null were lost | The query must say which |
+| A wrong row is deleted at the source | The file stayed without a word, and so did its other rows after a correction | A warning names it |
+
+Ignoring digits in the comparison with the empty output would also recognize a title with the export's time, but could discard a
+sparse period of a source that repeats its last value. Such a title only costs a file for each month since `start`.
+
+Keeping the longer file is a limit. These histories give the same responses: an engineer deletes a faulty afternoon, or the
+historian is restored from that noon's backup and resumes at midnight. Only a retention period can be told apart, since it leaves no older rows.
+
+Local times without an offset lose their two autumn hours, with a warning, if an index returns them sorted.
+
 ## PostgreSQL
 
 `copy` takes no parameters, and inserting them as text needs a lexer for SQL. The query is wrapped instead, and the server casts

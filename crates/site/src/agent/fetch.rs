@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_source::fetch_history;
-use tokio::sync::{Notify, watch};
+use pessimist_source::fetch_history_until;
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::background::{Problem, run_in_background};
 use crate::log_source::LogSource;
@@ -41,7 +41,12 @@ impl<'a> Fetcher<'a> {
         loop {
             let (start, config, directory) =
                 (Instant::now(), config.clone(), self.source.config.data_directory.clone());
-            let job = move || fetch_history(&config, &directory).map_err(|error| Problem::new(FAILURE_SUMMARY, error));
+            // The fetch ends with this future, because a hosted agent restarts only after its jobs have ended.
+            let (_guard, cancellation) = oneshot::channel::<()>();
+            let job = move || {
+                fetch_history_until(&config, &directory, cancellation)
+                    .map_err(|error| Problem::new(FAILURE_SUMMARY, error))
+            };
             let result = run_in_background(job).await;
             match &result {
                 Ok(summary) => {
@@ -57,7 +62,7 @@ impl<'a> Fetcher<'a> {
         }
     }
 
-    /// An import during the site's first fetch would store contracts that only part of the history proposes.
+    /// An import during the site's first fetch would find no log, or only a part of it.
     pub(super) async fn wait_for_first_rows(&self) {
         if self.source.config.source.is_some() && !self.had_rows {
             self.last_start.subscribe().wait_for(Option::is_some).await.ok();

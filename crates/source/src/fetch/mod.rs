@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
@@ -29,6 +29,10 @@ pub(crate) trait Source {
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()>;
 
     async fn has_rows(&mut self, period: Period) -> Result<bool>;
+
+    fn is_empty_response(&self, response: &LineCounter) -> bool {
+        response.count_rows() == 0
+    }
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -40,6 +44,8 @@ pub struct FetchSummary {
     pub request_count: u64,
     /// They hold the rows of earlier settings, which import does not read.
     pub unused_directories: Vec<PathBuf>,
+    /// They have more rows than the source returns, although that still has older rows.
+    pub outdated_files: Vec<PathBuf>,
 }
 
 impl FetchSummary {
@@ -47,7 +53,12 @@ impl FetchSummary {
         let format_warning = |path: &PathBuf| {
             format!("{} holds the rows of an earlier [source]; add it to `logs`, or delete it", path.display())
         };
-        self.unused_directories.iter().filter(|path| !logs.contains(path)).map(format_warning).collect()
+        let format_deletion = |path: &PathBuf| {
+            let path = path.display();
+            format!("{path} has more rows than the source returns, so it stays as it is; delete it to fetch it again")
+        };
+        let warnings = self.unused_directories.iter().filter(|path| !logs.contains(path)).map(format_warning);
+        warnings.chain(self.outdated_files.iter().map(format_deletion)).collect()
     }
 }
 
@@ -67,6 +78,15 @@ pub(crate) fn run_to_completion<T>(future: impl Future<Output = Result<T>>) -> R
 /// Updates the files in [`SourceConfig::get_row_directory`]. It blocks, also while another process fetches. After an
 /// error, every stored file is complete.
 pub fn fetch_history(config: &SourceConfig, data_directory: &Path) -> Result<FetchSummary> {
+    fetch_history_until(config, data_directory, std::future::pending::<()>())
+}
+
+/// [`fetch_history`], which fails as soon as `cancellation` completes.
+pub fn fetch_history_until(
+    config: &SourceConfig,
+    data_directory: &Path,
+    cancellation: impl Future,
+) -> Result<FetchSummary> {
     let directory = config.get_row_directory(data_directory);
     let parent_directory = directory.parent().expect("it is in data_directory");
     let lock_directory = || {
@@ -76,7 +96,12 @@ pub fn fetch_history(config: &SourceConfig, data_directory: &Path) -> Result<Fet
     let lock = lock_directory().with_context(|| format!("cannot open {}", directory.display()))?;
     let today = Offset::UTC.to_datetime(Timestamp::now()).date();
     let mut fetch = Fetch { config, directory: &directory, today, summary: FetchSummary::default(), last_hash: None };
-    let result = run_to_completion(async {
+    let has_files = |path: &PathBuf| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
+    let completion_path = config.get_completion_path(data_directory);
+    if !has_files(&directory) {
+        fs::remove_file(&completion_path).ok();
+    }
+    let update_files = async {
         let password = config.read_password()?;
         match &config.kind {
             SourceKind::Postgres { url, query } => {
@@ -89,13 +114,22 @@ pub fn fetch_history(config: &SourceConfig, data_directory: &Path) -> Result<Fet
                 result
             }
             SourceKind::Command { arguments } => {
-                let mut source = CommandSource { config, arguments, password };
-                match source.takes_period() {
-                    true => fetch.update_periods(&mut source).await,
-                    false => fetch.replace_history(&mut source).await,
+                let mut source = CommandSource { config, arguments, password, empty_output: LineCounter::default() };
+                if !source.takes_period() {
+                    return fetch.replace_history(&mut source).await;
                 }
+                let start = today + 1.year();
+                source.read_empty_output(Period { start, end: start + 1.day() }).await?;
+                fetch.update_periods(&mut source).await
             }
         }
+    };
+    let result = run_to_completion(async {
+        tokio::select! { biased; _ = cancellation => bail!("the agent has stopped"), result = update_files => result? }
+        if has_files(&directory) && !completion_path.exists() {
+            File::create(&completion_path).with_context(|| format!("cannot create {}", completion_path.display()))?;
+        }
+        Ok(())
     });
     // The agent must be able to replace the files that root's `check-log` created.
     let owner_result = inherit_owner(data_directory);
@@ -104,7 +138,6 @@ pub fn fetch_history(config: &SourceConfig, data_directory: &Path) -> Result<Fet
     tracing::debug!(summary = ?fetch.summary, "the fetch has ended");
     owner_result.unwrap_or_else(|error| tracing::warn!("cannot set the owner of the fetched files: {error}"));
     let paths = fs::read_dir(parent_directory)?.flatten().map(|entry| entry.path());
-    let has_files = |path: &PathBuf| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
     let unused_directories = paths.filter(|path| *path != directory && has_files(path)).collect();
     Ok(FetchSummary { unused_directories, ..fetch.summary })
 }
@@ -181,7 +214,18 @@ impl Fetch<'_> {
     /// Returns whether the source has rows in `period`.
     async fn update_period(&mut self, source: &mut impl Source, period: Period) -> Result<bool> {
         let file = self.request_rows(source, period).await?;
-        if file.counter.count_rows() == 0 {
+        let (name, is_empty) = (period.format_file_name(), source.is_empty_response(&file.counter));
+        let stored = self.read_stored_rows(&name)?;
+        // A source that has deleted old rows, or was restored from an old backup, must not delete the site's copy.
+        if stored.count_rows() > if is_empty { 0 } else { file.counter.count_rows() } {
+            // A retention period deletes the oldest rows first, and needs no attention.
+            let earlier = Period { start: self.config.start, end: period.start };
+            if !earlier.is_empty() && source.has_rows(earlier).await? {
+                self.summary.outdated_files.push(self.directory.join(name));
+            }
+            return Ok(!is_empty);
+        }
+        if is_empty {
             return Ok(false);
         }
         let hash = file.counter.compute_hash();
@@ -189,23 +233,26 @@ impl Fetch<'_> {
             self.last_hash.replace(hash) != Some(hash),
             "two periods gave the same rows; return a header, and then only the rows from the period's start until its end"
         );
-        // A source that has deleted old rows, or was restored from an old backup, must not delete the site's copy.
-        self.store_rows(file, &period.format_file_name(), true).map(|()| true)
+        self.store_rows(file, &name, &stored).map(|()| true)
     }
 
     async fn replace_history(&mut self, source: &mut impl Source) -> Result<()> {
         let file = self.request_rows(source, self.get_whole_period()).await?;
         ensure!(file.counter.count_rows() > 0, "source.command printed no rows");
-        self.store_rows(file, WHOLE_HISTORY_FILE, false)
+        self.store_rows(file, WHOLE_HISTORY_FILE, &self.read_stored_rows(WHOLE_HISTORY_FILE)?)
+    }
+
+    fn read_stored_rows(&self, name: &str) -> Result<LineCounter> {
+        let path = self.directory.join(name);
+        Ok(LineCounter::read_file(&path)
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .unwrap_or_default())
     }
 
     /// Leaves an unchanged file as it is, so that the agent does not import it again.
-    fn store_rows(&mut self, file: RowFile, name: &str, keeps_longer_file: bool) -> Result<()> {
-        let path = self.directory.join(name);
-        let stored = LineCounter::read_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (stored, row_count) = (stored.unwrap_or_default(), file.counter.count_rows());
-        if stored.compute_hash() == file.counter.compute_hash() || keeps_longer_file && stored.count_rows() > row_count
-        {
+    fn store_rows(&mut self, file: RowFile, name: &str, stored: &LineCounter) -> Result<()> {
+        let (path, row_count) = (self.directory.join(name), file.counter.count_rows());
+        if stored.compute_hash() == file.counter.compute_hash() {
             return Ok(());
         }
         self.summary.new_row_count += row_count.saturating_sub(stored.count_rows());

@@ -119,7 +119,22 @@ fn rows_that_the_source_deletes_after_two_days_stay() {
         historian.add_rows(hour - 24..hour);
         expected.extend_from_slice(&historian.rows[historian.rows.len() - 24..]);
         historian.rows.retain(|row| row.0 >= hour - 48);
-        site.fetch_on_day(&mut historian, day).unwrap();
+        assert!(site.fetch_on_day(&mut historian, day).unwrap().outdated_files.is_empty(), "day is {day}");
     }
     assert!(site.read_rows() == expected);
+}
+
+#[test]
+fn file_with_rows_that_no_retention_period_deleted_is_named_until_it_is_deleted() {
+    for deleted_hours in [219..220, 216..240] {
+        let (site, mut historian) = (Site::new(), Historian::default());
+        historian.add_rows(0..240);
+        site.fetch_on_day(&mut historian, 9).unwrap();
+        historian.rows.retain(|row| !deleted_hours.contains(&row.0));
+        let paths = site.fetch_on_day(&mut historian, 10).unwrap().outdated_files;
+        assert_eq!((site.read_rows().len(), paths.len()), (240, 1));
+        fs::remove_file(&paths[0]).unwrap();
+        assert!(site.fetch_on_day(&mut historian, 10).unwrap().outdated_files.is_empty());
+        assert!(site.read_rows() == historian.rows);
+    }
 }

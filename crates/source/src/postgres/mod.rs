@@ -25,9 +25,9 @@ const BOUND_OFFSET: SignedDuration = SignedDuration::from_micros(1);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 const SESSION_SETTINGS: &str =
     "set default_transaction_read_only = on; set datestyle = iso; set extra_float_digits = 3";
-/// Lists a query for each readable table or view with a timestamp column, other than partitions.
+/// Lists a query for each timestamp column of the readable tables and views, other than partitions.
 const TABLE_QUERY: &str = r"
-    select distinct on (c.oid) format('select * from %s where %2$I >= $1 and %2$I < $2', c.oid::regclass, a.attname)
+    select format('select * from %s where %2$I >= $1 and %2$I < $2', c.oid::regclass, a.attname)
     from pg_class c join pg_namespace n on n.oid = c.relnamespace join pg_attribute a on a.attrelid = c.oid
     where c.relkind in ('r', 'p', 'v', 'm', 'f') and a.attnum > 0
         and a.atttypid in ('timestamp'::regtype, 'timestamptz'::regtype)
@@ -103,12 +103,16 @@ impl PostgresSource {
         let query = query.trim_end_matches(|character: char| character.is_whitespace() || character == ';');
         let statement = connection.prepare_query(query).await.context("cannot prepare source.query")?;
         let columns = statement.columns();
-        let time_index =
-            columns.iter().position(|column| [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(column.type_()));
-        let filter = match time_index {
+        let is_timestamp = |&index: &usize| [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(columns[index].type_());
+        let time_indexes: Vec<_> = (0..columns.len()).filter(is_timestamp).collect();
+        let filter = match time_indexes[..] {
             _ if query.contains("$1") && query.contains("$2") => String::new(),
-            Some(index) => format!("where c{index} >= $1 and c{index} < $2"),
-            None => bail!("source.query has no timestamp column, so it must select the rows from the time $1 until $2"),
+            [index] => format!("where c{index} >= $1 and c{index} < $2"),
+            // A filter on another time, such as that of a correction, would lose or repeat rows.
+            _ => bail!(
+                "source.query has {} timestamp columns, so it must select the rows from the time $1 until $2",
+                time_indexes.len()
+            ),
         };
         let list_columns =
             |suffix| (0..columns.len()).map(|index| format!("c{index}{suffix}")).collect::<Vec<_>>().join(",");

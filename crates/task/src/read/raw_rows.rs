@@ -12,6 +12,7 @@ use super::sources::LabelColumn;
 use super::swapped_dates::SwapEvidence;
 use super::tag_spellings::TagSpellings;
 use super::year_order::YearEvidence;
+use crate::files::find_fetch_directory;
 use crate::report::join_messages;
 use crate::schema::Slot;
 use crate::settings::Settings;
@@ -37,11 +38,18 @@ struct Origin {
 pub(crate) struct Origins {
     /// Each file's label, and whether Pessimist recorded it.
     files: Vec<(FileLabel, bool)>,
+    /// For each file, the index of the first file of its export.
+    export_indexes: Vec<u32>,
     runs: Vec<Origin>,
 }
 
 impl Origins {
     pub(super) fn push_file(&mut self, label: FileLabel, is_recorded: bool) {
+        let directory = find_fetch_directory(&label.name);
+        let continues_export =
+            directory.is_some() && directory == self.files.last().and_then(|file| find_fetch_directory(&file.0.name));
+        let previous_index = self.export_indexes.last().copied().filter(|_| continues_export);
+        self.export_indexes.push(previous_index.unwrap_or(self.files.len() as u32));
         self.files.push((label, is_recorded));
     }
 
@@ -66,6 +74,11 @@ impl Origins {
 
     pub fn get_file_index(&self, row: u32) -> u32 {
         self.find_run(row).file_index
+    }
+
+    /// The files of one `[source]` are one export, since their borders say nothing about lost rows. Any other file is its own.
+    pub fn get_export_index(&self, row: u32) -> u32 {
+        self.export_indexes[self.get_file_index(row) as usize]
     }
 
     pub(super) fn get_file_name(&self, file_index: u32) -> &str {
