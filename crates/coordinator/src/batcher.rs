@@ -14,21 +14,23 @@ use crate::error::{Error, Result};
 
 /// The pause after a batch grows with its size. So below 1,000 items a second nothing waits, and above that batches grow.
 const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
-const MAX_PAUSE: Duration = Duration::from_millis(20);
+/// For batches that cost a file, a Raft entry or a request with much work.
+pub const LONG_PAUSE: Duration = Duration::from_millis(20);
 
 type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);
 
 /// Only items with equal keys share a batch.
 pub struct Batcher<Key, Item, Reply> {
     max_item_count: usize,
+    max_pause: Duration,
     /// `None` while no task dispatches batches.
     #[expect(clippy::type_complexity, reason = "the type is used once")]
     queue: Arc<Mutex<Option<Vec<(Key, Batch<Item, Reply>)>>>>,
 }
 
 impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'static> Batcher<Key, Item, Reply> {
-    pub fn new(max_item_count: usize) -> Self {
-        Self { max_item_count, queue: Arc::default() }
+    pub fn new(max_item_count: usize, max_pause: Duration) -> Self {
+        Self { max_item_count, max_pause, queue: Arc::default() }
     }
 
     /// Returns the reply for `item`. All callers must pass the same `process_batch`, which returns one reply for each
@@ -51,7 +53,7 @@ impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'stati
             was_idle
         };
         if let Some(process_batch) = was_idle.then_some(process_batch) {
-            let queue = self.queue.clone();
+            let (queue, max_pause) = (self.queue.clone(), self.max_pause);
             tokio::spawn(async move {
                 loop {
                     let batches = {
@@ -65,7 +67,7 @@ impl<Key: PartialEq + Send + 'static, Item: Send + 'static, Reply: Send + 'stati
                         item_count += items.len() as u32;
                         tokio::spawn(deliver_replies(process_batch(key, items), senders));
                     }
-                    tokio::time::sleep(MAX_PAUSE.min(PAUSE_PER_ITEM * item_count)).await;
+                    tokio::time::sleep(max_pause.min(PAUSE_PER_ITEM * item_count)).await;
                 }
             });
         }
@@ -111,7 +113,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn concurrent_items_share_a_batch_within_their_key_and_the_size_limit() {
-        let (batcher, start) = (Batcher::new(2), Instant::now());
+        let (batcher, start) = (Batcher::new(2, LONG_PAUSE), Instant::now());
         let items = [(1, 10), (2, 20), (1, 11), (1, 12), (0, 1), (0, 2)];
         let replies = join_all(items.map(|(key, item)| batcher.submit_item(key, item, echo_batch))).await;
         let replies = Vec::from_iter(replies.into_iter().map(Result::ok));
@@ -123,7 +125,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn batch_is_cancelled_only_with_its_last_caller() {
-        let (batcher, token) = (Batcher::new(2), Arc::new(()));
+        let (batcher, token) = (Batcher::new(2, LONG_PAUSE), Arc::new(()));
         let submit_item = |timeout_seconds| {
             let token = token.clone();
             let process_batch = move |(), _| {

@@ -19,7 +19,7 @@ use pessimist_protocol::wire::{ErrorCode, LEARNER_VERSION_KEY, UploadQuery, deco
 use pessimist_round::create_rejection;
 
 use crate::api::find_authorized_site;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, LONG_PAUSE};
 use crate::blob::{BlobKey, SegmentUploads};
 use crate::error::{Error, Result};
 use crate::peers::BlobCopy;
@@ -38,7 +38,10 @@ pub struct IngestBatchers {
 
 impl Default for IngestBatchers {
     fn default() -> Self {
-        Self { copies: Batcher::new(MAX_COPY_BATCH_COUNT), commits: Batcher::new(MAX_COMMIT_BATCH_COUNT) }
+        Self {
+            copies: Batcher::new(MAX_COPY_BATCH_COUNT, LONG_PAUSE),
+            commits: Batcher::new(MAX_COMMIT_BATCH_COUNT, LONG_PAUSE),
+        }
     }
 }
 
@@ -62,7 +65,7 @@ impl Coordinator {
         let round_record =
             self.read_ledger(|ledger| ledger.get_round(round))?.ok_or(CommandError::UnknownRound(round))?;
         let context = self.get_run_context(round_record.run).await?;
-        let UploadQuery { hash, size_bytes, offset } = query;
+        let UploadQuery { hash, size_bytes, offset, base_round } = query;
         let max_bytes = context.get_max_upload_bytes();
         if size_bytes > max_bytes {
             let message =
@@ -71,6 +74,10 @@ impl Coordinator {
         }
 
         let (key, start) = (BlobKey::for_upload(self.task, round, hash), Instant::now());
+        let body = match base_round {
+            Some(base_round) => self.expand_upload_patch(&site, base_round, body).await?,
+            None => body,
+        };
         let mut body = body.into_data_stream();
         let staged =
             self.partial_uploads.receive_upload(&self.blobs, &site, key, size_bytes, offset, &mut body).await?;

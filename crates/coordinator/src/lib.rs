@@ -26,6 +26,7 @@ mod history_reads;
 mod ingest;
 mod maintenance;
 mod metrics;
+mod patches;
 mod peers;
 mod run_context;
 mod scoring;

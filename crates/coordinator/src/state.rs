@@ -39,6 +39,8 @@ pub struct Coordinator {
     pub admission: Admission,
     pub ingest_batchers: IngestBatchers,
     pub version_blobs: RecentCache<Hash, Bytes>,
+    /// Keyed by (the base's hash, epoch, version).
+    pub model_patches: RecentCache<(Hash, u64, u64), Bytes>,
     /// The models that were served since the last repair pass, which verifies their files.
     pub served_models: Mutex<HashSet<Hash>>,
     /// Keyed by (epoch, run), since a restore can reuse a run number.
@@ -145,6 +147,7 @@ impl Coordinator {
             admission: Admission::default(),
             ingest_batchers: IngestBatchers::default(),
             version_blobs: RecentCache::new(6),
+            model_patches: RecentCache::new(8),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
             // A delayed request can still need that of the previous run.

@@ -4,6 +4,8 @@
 
 mod administration;
 mod client;
+pub mod compression;
+pub mod patch;
 pub mod pki;
 pub mod probe;
 pub mod runtime;

@@ -215,7 +215,7 @@ impl FromRequestParts<Arc<Coordinator>> for SiteCaller {
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         let certificate = require_role(parts, &[Role::Site])?;
-        coordinator.wait_for_read_barrier().await?;
+        coordinator.wait_for_site_barrier().await?;
         coordinator.require_no_lost_decision()?;
         let has_valid_issuer = !get_peer(parts).has_replaced_issuer || has_pinned_key(coordinator, &certificate)?;
         let error = match find_authorized_site(coordinator, &certificate) {

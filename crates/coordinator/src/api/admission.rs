@@ -10,8 +10,10 @@ use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::access::ReadCaller;
+use crate::batcher::Batcher;
 use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
+use crate::state::Coordinator;
 
 /// Below the 18 s of silence after which a site abandons a request.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,11 +21,13 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// small one holds only its bytes, so more sites can send over slow links at once.
 const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
+const MAX_BARRIER_PAUSE: Duration = Duration::from_millis(4);
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
 const REPLY_BUDGET_BYTES: u32 = 32 << 20;
 
 pub struct Admission {
     upload_bytes: Arc<Semaphore>,
+    site_barriers: Batcher<(), (), ()>,
     pub site_reads: ReadQueue,
     /// Operators do not wait behind the fleet.
     pub operator_reads: ReadQueue,
@@ -34,7 +38,8 @@ impl Default for Admission {
         // The other cores remain for the rounds.
         let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
         let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
-        Self { upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(), site_reads, operator_reads }
+        let site_barriers = Batcher::new(usize::MAX, MAX_BARRIER_PAUSE);
+        Self { upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(), site_barriers, site_reads, operator_reads }
     }
 }
 
@@ -49,6 +54,19 @@ impl Admission {
     pub async fn admit_upload(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
         let permit_count = size_bytes.clamp(MIN_UPLOAD_BYTES, MAX_SEGMENT_UPLOAD_BYTES) as u32;
         wait_in_queue(acquire_permits(&self.upload_bytes, permit_count)).await
+    }
+}
+
+impl Coordinator {
+    /// [`Self::wait_for_read_barrier`] for the requests of a fleet, each of which would wake the Raft thread.
+    pub async fn wait_for_site_barrier(&self) -> Result<()> {
+        let consensus = self.consensus.clone();
+        let pass_barrier = move |(), callers: Vec<()>| {
+            let consensus = consensus.clone();
+            async move { Ok(vec![Ok(consensus.wait_for_read_barrier().await?); callers.len()]) }
+        };
+        self.admission.site_barriers.submit_item((), (), pass_barrier).await?;
+        self.require_own_version()
     }
 }
 

@@ -13,6 +13,7 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
+use pessimist_protocol::compression::{CONTENT_CODING, MAX_REPLY_BYTES, compress_reply};
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
 
@@ -47,7 +48,11 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
             return refusal;
         }
     }
+    let accepts_compression = parts.headers.get(header::ACCEPT_ENCODING).is_some_and(|value| value == CONTENT_CODING);
     let mut response = next.run(Request::from_parts(parts, body)).await;
+    if accepts_compression {
+        response = compress_response(response).await.into_response();
+    }
     // A refusal would starve a site that reaches only this node.
     if coordinator.slow_disk_cause.lock().is_some() {
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));
@@ -57,6 +62,18 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
         tracing::info!(operator, method = %route.0, path = route.1.path(), status, "answered an operator's request");
     }
     convert_plain_error(response, &route, &has_body_failed).await
+}
+
+async fn compress_response(response: Response) -> Result<Response, Error> {
+    let is_small = response.body().size_hint().upper().is_some_and(|size_bytes| size_bytes <= MAX_REPLY_BYTES as u64);
+    if response.status() != StatusCode::OK || !is_small {
+        return Ok(response);
+    }
+    let (mut parts, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, MAX_REPLY_BYTES).await.map_err(std::io::Error::other)?;
+    parts.headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(CONTENT_CODING));
+    parts.headers.remove(header::CONTENT_LENGTH);
+    Ok(Response::from_parts(parts, compress_reply(&bytes)?.into()))
 }
 
 fn wrap_body(body: Body, has_failed: Arc<AtomicBool>) -> Body {

@@ -15,7 +15,7 @@ use pessimist_round::ScoredUpload;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{EvaluationKey, RoundScores, ScoreBatch, ScoreOutcome, ScoreRequest, get_software_version};
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, LONG_PAUSE};
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::peers::{PERMITS_PER_SCORING_SLOT, Peer, collect_successes};
@@ -81,7 +81,8 @@ impl ScoreCollector {
             software_version: get_software_version(),
         };
         let round_scores = coordinator.get_round_scores(&key).await?;
-        let (batcher, (is_awaited, last_error)) = (Batcher::new(MAX_BATCH_UPLOAD_COUNT), Default::default());
+        let (batcher, (is_awaited, last_error)) =
+            (Batcher::new(MAX_BATCH_UPLOAD_COUNT, LONG_PAUSE), Default::default());
         let collection =
             Collection { coordinator, key, round_scores: round_scores.clone(), batcher, is_awaited, last_error };
         Ok(Self { round_scores, tasks: Mutex::default(), collection: Arc::new(collection) })

@@ -4,6 +4,7 @@ mod access;
 mod changed_tasks;
 mod harness;
 mod links;
+mod patches;
 mod reference_commands;
 mod releases;
 mod repair;

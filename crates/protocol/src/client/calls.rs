@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pessimist_ledger::{Change, Evidence, Release, Round, Run, Schedule, Site, SiteId, SiteStatus, Upload, Version};
+use reqwest::header::ACCEPT_ENCODING;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -11,6 +12,7 @@ use serde::de::DeserializeOwned;
 use super::exchange::Activity;
 use super::transfer::attach_body;
 use super::{Client, ClientError, Failure};
+use crate::compression::CONTENT_CODING;
 use crate::wire::*;
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -29,6 +31,7 @@ impl Client {
             async move {
                 let activity = Activity::new(Duration::from_millis(request.wait_ms));
                 let request = self.build_request(Method::POST, &address, "/v1/poll").json(&request);
+                let request = request.header(ACCEPT_ENCODING, CONTENT_CODING);
                 let view: SiteView = self.fetch_json(&address, request, &activity).await?;
                 self.roster_size.store(view.roster_size, Ordering::Relaxed);
                 self.shard_addresses.lock().expect("lock is not poisoned").clone_from(&view.shard_addresses);

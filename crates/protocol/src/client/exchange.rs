@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::diagnosis::diagnose_error;
 use super::{Client, Failure};
+use crate::compression::decompress_reply;
 use crate::pki::Role;
 use crate::wire::{AVOID_HEADER, ApiError, ErrorCode};
 
@@ -125,7 +126,8 @@ impl Client {
         request: RequestBuilder,
         activity: &Activity,
     ) -> Result<T, Failure> {
-        serde_json::from_slice(&self.fetch_bytes(address, request, activity).await?).map_err(|error| {
+        let json = decompress_reply(self.fetch_bytes(address, request, activity).await?);
+        json.and_then(|json| Ok(serde_json::from_slice(&json)?)).map_err(|error| {
             Failure::Persistent(format!(
                 "cannot decode the reply ({error}); install the replicas' version of pessimist"
             ))

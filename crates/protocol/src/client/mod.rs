@@ -96,6 +96,7 @@ pub struct Client {
     /// These two are from the last poll.
     roster_size: Arc<AtomicU32>,
     shard_addresses: Arc<Mutex<Vec<String>>>,
+    patch_bases: Arc<Mutex<transfer::PatchBases>>,
     pinned_address: Option<String>,
     /// See `begin_change`.
     revision: Option<String>,
@@ -119,6 +120,7 @@ impl Client {
             login_refusal: Arc::default(),
             roster_size: Arc::default(),
             shard_addresses: Arc::default(),
+            patch_bases: Arc::default(),
             pinned_address: None,
             revision: None,
             task: TaskQuery::default(),

@@ -1,8 +1,8 @@
-//! Resumable uploads and downloads.
+//! Resumable uploads and downloads. The first attempt for a small file transfers only a patch against the previous one.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,12 +13,20 @@ use tokio::time::Instant;
 
 use super::exchange::Activity;
 use super::{Client, ClientError, Failure};
+use crate::patch::{self, apply_patch, create_patch};
 use crate::wire::{BLOB_FETCH_FAILURE, DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
 const CHUNK_BYTES: usize = 64 * 1024;
-/// The slowest supported link, 1 Mbit/s.
+/// The slowest supported link for large uploads, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;
 const WRONG_HASH_CAUSE: &str = "has a wrong hash";
+
+#[derive(Default)]
+pub(super) struct PatchBases {
+    /// With its round, and the address of the node that has acknowledged it and so has a copy.
+    upload: Option<(u64, String, Bytes)>,
+    model: Option<(Hash, Bytes)>,
+}
 
 impl ClientError {
     /// Whether [`Client::download_model`] has failed because of an outage, and not because of a wrong or missing model.
@@ -57,31 +65,42 @@ impl Client {
         let (hash, size_bytes, contents) = (Hash::digest_bytes(&contents), contents.len() as u64, &contents);
         let result = self.run_with_failover(|address| {
             let is_retry = std::mem::replace(&mut is_retry, true);
-            async move {
+            let transfer = async move |address: &str| {
+                let query = UploadQuery { hash, size_bytes, offset: 0, base_round: None };
+                if !is_retry && let Some(upload) = self.send_patch(address, path, query, contents, unsent_bytes).await?
+                {
+                    return Ok(upload);
+                }
                 let mut previous_offset = None;
                 loop {
                     let activity = Activity::new(Duration::ZERO);
                     let mut offset = 0;
                     if is_retry || previous_offset.is_some() {
-                        let request = self.build_request(Method::GET, &address, &format!("{path}/transfer"));
+                        let request = self.build_request(Method::GET, address, &format!("{path}/transfer"));
                         let status: TransferStatus =
-                            self.fetch_json(&address, request.query(&TransferQuery { hash }), &activity).await?;
+                            self.fetch_json(address, request.query(&TransferQuery { hash }), &activity).await?;
                         if let Some(upload) = status.upload {
                             return Ok(upload);
                         }
                         offset = status.received_bytes.min(size_bytes);
                     }
-                    let request = self.build_request(Method::PUT, &address, path);
-                    let request = request.query(&UploadQuery { hash, size_bytes, offset });
+                    let request = self.build_request(Method::PUT, address, path);
+                    let request = request.query(&UploadQuery { offset, ..query });
                     let request =
                         attach_body(request, contents.slice(offset as usize..), &activity, unsent_bytes.clone());
-                    let result = self.fetch_json(&address, request, &activity).await;
+                    let result = self.fetch_json(address, request, &activity).await;
                     // Only this node has the received part, so a stalled connection is replaced while that part grows.
                     let has_timed_out = result.is_err() && Instant::now() >= self.get_silence_deadline(&activity);
                     if !has_timed_out || previous_offset.replace(offset) >= Some(offset) {
                         return result;
                     }
                 }
+            };
+            async move {
+                let upload: Upload = transfer(&address).await?;
+                let is_base = upload.receipt.hash == hash && contents.len() <= patch::MAX_FILE_BYTES;
+                self.lock_patch_bases().upload = is_base.then(|| (round, address, contents.clone()));
+                Ok(upload)
             }
         });
         match result.await {
@@ -92,17 +111,64 @@ impl Client {
         }
     }
 
+    fn lock_patch_bases(&self) -> MutexGuard<'_, PatchBases> {
+        self.patch_bases.lock().expect("lock is not poisoned")
+    }
+
+    /// Returns `None` if the whole file must be sent.
+    async fn send_patch(
+        &self,
+        address: &str,
+        path: &str,
+        query: UploadQuery,
+        contents: &[u8],
+        unsent_bytes: &Arc<AtomicUsize>,
+    ) -> Result<Option<Upload>, Failure> {
+        let base = self.lock_patch_bases().upload.clone();
+        let base = base.filter(|(_, holder, _)| holder == address && contents.len() <= patch::MAX_FILE_BYTES);
+        let Some((base_round, Ok(patch))) = base.map(|(round, _, base)| (Some(round), create_patch(&base, contents)))
+        else {
+            return Ok(None);
+        };
+        let request = self.build_request(Method::PUT, address, path).query(&UploadQuery { base_round, ..query });
+        let activity = Activity::new(Duration::ZERO);
+        let request = attach_body(request, patch.into(), &activity, unsent_bytes.clone());
+        match self.fetch_json(address, request, &activity).await {
+            Err(Failure::Refused(error)) if error.code == ErrorCode::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Applies `reply` to `base` if it is a patch, and keeps the model as the next base.
+    fn decode_model(&self, base: Option<&(Hash, Bytes)>, reply: Vec<u8>) -> Result<Vec<u8>, Failure> {
+        let model = match base.filter(|_| reply.starts_with(patch::MAGIC)) {
+            Some((_, base)) => apply_patch(base, &reply).map_err(|error| Failure::Transient(error.to_string()))?,
+            None => reply,
+        };
+        let is_base = model.len() <= patch::MAX_FILE_BYTES;
+        self.lock_patch_bases().model = is_base.then(|| (Hash::digest_bytes(&model), Bytes::copy_from_slice(&model)));
+        Ok(model)
+    }
+
     /// Returns the model that `manifest` names, verified against its hash.
     pub async fn download_model(&self, manifest: &Manifest) -> Result<Vec<u8>, ClientError> {
         let path = &format!("/v1/versions/{}/model", manifest.version);
         let received = &Mutex::new(Vec::new());
         let lock_received = || received.lock().expect("lock is not poisoned");
+        let base = &Mutex::new(self.lock_patch_bases().model.clone());
         self.run_with_failover(|address| async move {
-            let query = DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0 };
+            // A patch is not resumed, so only the first attempt asks for one.
+            let base = base.lock().expect("lock is not poisoned").take();
+            let base_hash = base.as_ref().map(|(hash, _)| *hash);
+            let query = DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0, base_hash };
             let request = self.build_request(Method::GET, &address, path).query(&query);
             let append_chunk = |chunk: Bytes| lock_received().extend_from_slice(&chunk);
-            self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await?;
-            let model = std::mem::take(&mut *lock_received());
+            let result = self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await;
+            let mut reply = std::mem::take(&mut *lock_received());
+            if result.is_err() && !reply.iter().zip(patch::MAGIC).all(|(left, right)| left == right) {
+                std::mem::swap(&mut reply, &mut lock_received());
+            }
+            let model = result.and_then(|()| self.decode_model(base.as_ref(), reply))?;
             if Hash::digest_bytes(&model) != manifest.model_hash {
                 return Err(Failure::Transient(format!(
                     "the model of version {} {WRONG_HASH_CAUSE}",
@@ -118,9 +184,11 @@ impl Client {
     pub async fn wait_for_model(&self, version: u64, timeout: Duration) -> Result<Vec<u8>, ClientError> {
         let path = &format!("/v1/versions/{version}/model");
         self.run_with_failover(|address| async move {
-            let query = DownloadQuery { offset: 0, wait_ms: timeout.as_millis() as u64 };
+            let base = self.lock_patch_bases().model.clone();
+            let base_hash = base.as_ref().map(|(hash, _)| *hash);
+            let query = DownloadQuery { offset: 0, wait_ms: timeout.as_millis() as u64, base_hash };
             let request = self.build_request(Method::GET, &address, path).query(&query);
-            self.fetch_bytes(&address, request, &Activity::new(timeout)).await
+            self.decode_model(base.as_ref(), self.fetch_bytes(&address, request, &Activity::new(timeout)).await?)
         })
         .await
     }

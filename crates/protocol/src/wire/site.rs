@@ -143,6 +143,8 @@ pub struct UploadQuery {
     /// 0, or the `received_bytes` that the same node reported.
     #[serde(default)]
     pub offset: u64,
+    /// Makes the body a patch against the site's upload of this round. A node that lacks that one answers `not_found`.
+    pub base_round: Option<u64>,
 }
 
 /// The query of `GET /v1/sites/{site}/uploads/{round}/transfer`.
@@ -171,6 +173,8 @@ pub struct DownloadQuery {
     /// The node waits this long (at most 30,000) for the version to be published.
     #[serde(default)]
     pub wait_ms: u64,
+    /// The hash of a model that the caller has. The reply can then be a patch against it.
+    pub base_hash: Option<Hash>,
 }
 
 /// The body of `POST /v1/enrol`.

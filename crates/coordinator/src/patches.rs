@@ -1,0 +1,48 @@
+//! A node's side of `pessimist_protocol::patch`. Only whole files are stored, copied and hashed.
+
+use axum::body::Body;
+use bytes::Bytes;
+use pessimist_ledger::{Hash, MAX_STALENESS, Queries, SiteId};
+use pessimist_protocol::patch::{MAX_FILE_BYTES, apply_patch, create_patch};
+use pessimist_protocol::runtime::run_blocking;
+use pessimist_protocol::wire::ErrorCode;
+
+use crate::blob::BlobKey;
+use crate::error::{Error, Result};
+use crate::state::Coordinator;
+
+impl Coordinator {
+    /// Returns the file that the patch in `body` makes of the upload of `site` for `base_round`.
+    pub async fn expand_upload_patch(&self, site: &SiteId, base_round: u64, body: Body) -> Result<Body> {
+        let create_missing_error = move || Error::from_missing_item(format!("this node's copy for round {base_round}"));
+        let base = self.read_ledger(|ledger| ledger.get_upload(site, base_round))?.ok_or_else(create_missing_error)?;
+        let (key, blobs) = (BlobKey::for_upload(self.task, base_round, base.receipt.hash), self.blobs.clone());
+        let patch = axum::body::to_bytes(body, 2 * MAX_FILE_BYTES).await;
+        let patch = patch.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
+        run_blocking(move || {
+            let file = apply_patch(&blobs.read_from_segment(key).ok_or_else(create_missing_error)?, &patch);
+            file.map(Body::from).map_err(|error| Error::new(ErrorCode::TransferFailed, error))
+        })
+        .await
+    }
+
+    /// Returns a patch from the model `base_hash` to `model`, which is that of `version`.
+    ///
+    /// A patch reveals its base, so that must be a version that is still in use, which every site may download.
+    pub async fn find_model_patch(&self, base_hash: Hash, version: u64, model: &Bytes) -> Option<Bytes> {
+        let build_patch = async {
+            let versions = self.read_ledger(|ledger| {
+                let latest_version = ledger.get_state()?.latest_version.unwrap_or(0);
+                ledger.list_versions(latest_version.saturating_sub(MAX_STALENESS), usize::MAX)
+            });
+            let is_in_use = versions.map_err(drop)?.iter().any(|version| version.manifest.model_hash == base_hash);
+            if !is_in_use || model.len() > MAX_FILE_BYTES {
+                return Err(());
+            }
+            let base = self.load_version_blob(base_hash).await.map_err(drop)?;
+            create_patch(&base, model).map(Bytes::from).map_err(drop)
+        };
+        let epoch = self.read_ledger(|ledger| ledger.get_state()).ok()?.epoch;
+        self.model_patches.get_or_load((base_hash, epoch, version), Box::pin(build_patch)).await.ok()
+    }
+}
