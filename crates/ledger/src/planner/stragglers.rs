@@ -3,7 +3,8 @@
 //!
 //! A site's cycle is its time to download, train and upload. Its work stays usable for three publications, so the wait
 //! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum for
-//! sites that are about to report, and never for a site that cannot arrive.
+//! sites that are about to report, and never for a site that cannot arrive. A large fleet always has some very slow sites, and
+//! waits for those only until each is merged once in the run.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,8 @@ const ROUNDS_PER_MERGE: u32 = 3;
 const UNPACED_ROUND_PERCENT: u64 = 20;
 /// Those rounds go on without the first cycles of this percentage of the sites.
 const UNPACED_SITE_PERCENT: u32 = 10;
+/// One in this many sites is an outlier. Rounds wait for it only in the second half of a run that has not merged it.
+const SITES_PER_OUTLIER: u32 = 200;
 const SPARE_TIME_DIVISOR: u64 = 4;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
@@ -75,13 +78,22 @@ struct Straggler {
     remaining_round_count: u64,
     /// Its estimate comes from a complete cycle of this run. Otherwise it is often too low, so half a round is reserved.
     has_uploaded: bool,
+    is_merge_due: bool,
+}
+
+/// Returns the longest of `waits`, without the `outlier_count` longest unless their merge is due.
+fn find_longest_wait(mut waits: Vec<(u64, bool)>, outlier_count: usize) -> u64 {
+    waits.sort_unstable();
+    let ranked_waits = waits.into_iter().rev().enumerate();
+    let mut awaited = ranked_waits.filter(|&(rank, (_, is_merge_due))| rank >= outlier_count || is_merge_due);
+    awaited.next().map_or(0, |(_, (wait_ms, _))| wait_ms)
 }
 
 /// Returns when to seal `round`, if nothing changes until then.
 pub(super) fn compute_seal_time(
     store: &(impl ReadStore + ?Sized),
     round: &Round,
-    Run { timing, round_count, .. }: &Run,
+    Run { timing, round_count, published_count, .. }: &Run,
     finish_by_ms: Option<u64>,
     clock: &RoundClock,
     input: &PlannerInput,
@@ -101,8 +113,8 @@ pub(super) fn compute_seal_time(
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
 
-    let (mut seal_ms, mut first_cycle_ms, mut first_cycle_count) = (0, 0, 0);
-    let mut stragglers = Vec::new();
+    let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
+    let first_base_version = round.base_version.saturating_sub((*published_count).into());
     for site in SITES.list_all(store)? {
         if site.status != SiteStatus::Active || site.first_round > round.round || reported.contains(&site.id) {
             continue;
@@ -122,6 +134,8 @@ pub(super) fn compute_seal_time(
             seal_ms = min_grace_end_ms; // Nothing is known about its work, so it may report at any moment.
             continue;
         };
+        let is_merge_due =
+            2 * round.index_in_run >= *round_count && site.statistics.last_merged_version <= Some(first_base_version);
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(silent_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Such work would go stale even if every round ran to its cap.
@@ -132,8 +146,7 @@ pub(super) fn compute_seal_time(
         // stale, so that the run does not use up its rounds before the site can take part. It can be an endless loop, so
         // it does that for one cap in all.
         if progress.remaining_ms.is_none() && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
-            first_cycle_count += 1;
-            first_cycle_ms = first_cycle_ms.max(cycle_ms);
+            first_cycles.push((cycle_ms, is_merge_due));
         }
         if is_stale(progress.base_version, round.base_version) {
             continue;
@@ -142,6 +155,7 @@ pub(super) fn compute_seal_time(
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
             expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
             has_uploaded: site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run)),
+            is_merge_due,
             remaining_round_count: match progress.remaining_ms {
                 Some(_) => progress.count_remaining_rounds(round, *round_count),
                 None => ROUNDS_PER_CYCLE,
@@ -150,15 +164,15 @@ pub(super) fn compute_seal_time(
     }
 
     let is_early = u64::from(round.index_in_run) < u64::from(*round_count) * UNPACED_ROUND_PERCENT / 100;
-    if is_early && first_cycle_count <= (round.roster_size * UNPACED_SITE_PERCENT).div_ceil(100) {
-        first_cycle_ms = 0;
+    if is_early && first_cycles.len() as u32 <= (round.roster_size * UNPACED_SITE_PERCENT).div_ceil(100) {
+        first_cycles.clear();
     }
     // The merge is part of the round, so it uses up to a third of the grace.
     let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
     // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.
     let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
-    for straggler in stragglers {
+    let waits = stragglers.into_iter().map(|straggler| {
         let wait_end_ms = match straggler.remaining_round_count {
             _ if needs_voter && straggler.arrival_ms <= cap_ms => cap_ms,
             1 if straggler.arrival_ms <= cap_ms => cap_ms,
@@ -168,7 +182,10 @@ pub(super) fn compute_seal_time(
                 straggler.arrival_ms.saturating_mul(2) / (2 * round_count - u64::from(!straggler.has_uploaded))
             }
         };
-        seal_ms = seal_ms.max(wait_end_ms.min(straggler.expiry_ms));
-    }
+        (wait_end_ms.min(straggler.expiry_ms), straggler.is_merge_due)
+    });
+    let outlier_count = (round.roster_size / SITES_PER_OUTLIER) as usize;
+    let seal_ms = seal_ms.max(find_longest_wait(waits.collect(), outlier_count));
+    let first_cycle_ms = find_longest_wait(first_cycles, outlier_count);
     Ok(clock.opened_at_ms.saturating_add(seal_ms.max(first_cycle_ms / 2).min(cap_ms)))
 }

@@ -110,6 +110,28 @@ fn site_about_to_go_stale_is_awaited_up_to_the_cap() {
 }
 
 #[test]
+fn large_fleet_waits_for_its_slowest_site_only_until_a_run_has_merged_it_once() {
+    // Each completed round merges the sites from this index on.
+    for (first_sites, expected_ms) in [(&[1][..], 0), (&[1, 1], 20_000), (&[0, 1], 0)] {
+        let mut ledger = Harness::with_sites(200);
+        ledger.start_run("task", 4);
+        ledger.open_round();
+        first_sites.iter().for_each(|first_site| ledger.complete_round(*first_site..200, 100.0));
+        ledger.record_uploads(1..200);
+        let round = ledger.get_last_round().round;
+        let (opened_at_ms, mut planner) = (ledger.now_ms, Planner::default());
+        let is_sealed = |&time_ms: &u64| {
+            let progress = describe_work(round, 0, 50_000)(time_ms).map(|(_, progress)| progress);
+            let activity = SiteActivity { seen_at_ms: opened_at_ms + time_ms, progress };
+            let input =
+                PlannerInput { now_ms: activity.seen_at_ms, activity: &BTreeMap::from([(get_site_id(0), activity)]) };
+            matches!(planner.plan_next_action(&ledger.store, &input).unwrap(), Action::Propose(_))
+        };
+        assert_eq!((0..).step_by(1000).find(is_sealed), Some(expected_ms), "{first_sites:?}");
+    }
+}
+
+#[test]
 fn round_without_a_quorum_is_refused_at_the_timeout_or_once_the_roster_is_too_small() {
     let mut ledger = Harness::with_open_round(10);
     let mut small_ledger = ledger.clone();
