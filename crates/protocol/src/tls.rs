@@ -26,6 +26,7 @@ use tokio_rustls::server::TlsStream;
 use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME, Role};
 use crate::runtime::{convert_to_ms, get_now_ms};
 
+pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes the connection of a peer that takes no byte of a response for this long.
 #[cfg(target_os = "linux")]
@@ -72,6 +73,8 @@ fn create_server_config(credentials: &Credentials) -> ServerConfig {
         .with_cert_resolver(Arc::new(credentials.clone()));
     // A resumed session would skip the expiry check.
     config.send_tls13_tickets = 0;
+    // Only a client that offers nothing else gets HTTP/2.
+    config.alpn_protocols = vec![b"http/1.1".into(), HTTP2_PROTOCOL.into()];
     config
 }
 
@@ -332,6 +335,13 @@ fn is_refusal_warning_due() -> bool {
 /// An HTTP client builder for `https://host:port` of any node. It uses no proxy unless the caller adds one.
 pub fn create_http_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
     reqwest::Client::builder().tls_backend_preconfigured(create_client_config(credentials)).no_proxy()
+}
+
+/// Like [`create_http_client_builder`], but all requests to a node share one HTTP/2 connection.
+pub fn create_multiplexed_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
+    let mut config = create_client_config(credentials);
+    config.alpn_protocols = vec![HTTP2_PROTOCOL.into()];
+    reqwest::Client::builder().tls_backend_preconfigured(config).http2_prior_knowledge().no_proxy()
 }
 
 /// Like [`create_http_client_builder`], but ignores the validity period of the node's certificate.

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use super::access::ReadCaller;
 use crate::batcher::Batcher;
@@ -21,12 +23,20 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// small one holds only its bytes, so more sites can send over slow links at once.
 const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
+/// A download starts a site's cycle, which costs a node about 2 ms of CPU time. Starting more cycles than it can finish
+/// would only fill the network's queues, whose losses silence connections for seconds.
+const DOWNLOADS_PER_CORE_SECOND: u32 = 500;
+/// This many downloads are not paced, so a small fleet never waits.
+const DOWNLOAD_BURST_COUNT: u32 = 256;
 const MAX_BARRIER_PAUSE: Duration = Duration::from_millis(4);
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
 const REPLY_BUDGET_BYTES: u32 = 32 << 20;
 
 pub struct Admission {
     upload_bytes: Arc<Semaphore>,
+    download_interval: Duration,
+    /// When the next download would start without the burst.
+    next_download_at: Mutex<Instant>,
     site_barriers: Batcher<(), (), ()>,
     pub site_reads: ReadQueue,
     /// Operators do not wait behind the fleet.
@@ -35,11 +45,21 @@ pub struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
+        let rate = std::env::var("EXPERIMENT_RATE").map_or(DOWNLOADS_PER_CORE_SECOND, |text| text.parse().unwrap());
+        let download_interval = Duration::from_secs(1) / (rate * core_count as u32);
         // The other cores remain for the rounds.
-        let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2));
+        let thread_count = core_count.div_ceil(2);
         let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
         let site_barriers = Batcher::new(usize::MAX, MAX_BARRIER_PAUSE);
-        Self { upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(), site_barriers, site_reads, operator_reads }
+        Self {
+            upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(),
+            download_interval,
+            next_download_at: Mutex::new(Instant::now()),
+            site_barriers,
+            site_reads,
+            operator_reads,
+        }
     }
 }
 
@@ -49,6 +69,23 @@ impl Admission {
             ReadCaller::Operator => &self.operator_reads,
             ReadCaller::Site(_) => &self.site_reads,
         }
+    }
+
+    /// Paces the sites' downloads of a model. A download that would wait beyond `QUEUE_TIMEOUT` is refused at once.
+    pub async fn admit_download(&self) -> Result<()> {
+        let delay = {
+            let (mut next_download_at, now) = (self.next_download_at.lock(), Instant::now());
+            let delay = (*next_download_at - now).saturating_sub(self.download_interval * DOWNLOAD_BURST_COUNT);
+            if delay > QUEUE_TIMEOUT {
+                return Err(create_busy_error());
+            }
+            *next_download_at = now.max(*next_download_at) + self.download_interval;
+            delay
+        };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(())
     }
 
     pub async fn admit_upload(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
@@ -116,8 +153,11 @@ async fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32) -> OwnedSemapho
 }
 
 async fn wait_in_queue<T>(admission: impl Future<Output = T>) -> Result<T> {
-    let describe_timeout = |_| Error::new(ErrorCode::Busy, "the node has too many such requests; repeat this one");
-    tokio::time::timeout(QUEUE_TIMEOUT, admission).await.map_err(describe_timeout)
+    tokio::time::timeout(QUEUE_TIMEOUT, admission).await.map_err(|_| create_busy_error())
+}
+
+fn create_busy_error() -> Error {
+    Error::new(ErrorCode::Busy, "the node has too many such requests; repeat this one")
 }
 
 #[cfg(test)]
@@ -131,6 +171,15 @@ mod tests {
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap_err().get_code(), ErrorCode::Busy);
         drop(unsent_reply);
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap(), vec![1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn downloads_beyond_the_burst_are_paced_and_then_refused() {
+        let (admission, start) =
+            (Admission { download_interval: QUEUE_TIMEOUT / 2, ..Admission::default() }, Instant::now());
+        let measure_wait = async |_| admission.admit_download().await.map(|()| start.elapsed().as_secs()).ok();
+        let waits = futures::future::join_all((0..DOWNLOAD_BURST_COUNT + 4).map(measure_wait)).await;
+        assert_eq!(waits[DOWNLOAD_BURST_COUNT as usize..], [Some(0), Some(5), Some(10), None]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,20 +1,21 @@
 //! Serves HTTP connections, and closes those of clients that stop sending. `axum::serve` has no such timeouts.
 
 use std::convert::Infallible;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::ConnectInfo;
+use axum::http::header::CONNECTION;
 use axum::serve::Listener;
-use futures::FutureExt;
-use hyper::server::conn::http1;
+use futures::{FutureExt, TryFutureExt};
+use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pessimist_protocol::pki::Role;
-use pessimist_protocol::tls::TlsListener;
+use pessimist_protocol::tls::{HTTP2_PROTOCOL, TlsListener};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_http::add_extension::AddExtension;
@@ -22,7 +23,7 @@ use tower_http::timeout::RequestBodyTimeout;
 
 use super::ApiRouter;
 use super::connection_limits::ConnectionLimits;
-use super::idle_connections::{IdleConnections, IdleState};
+use super::idle_connections::{IdleConnections, IdleState, RequestGuard};
 
 /// From the last response to the end of the next request's headers. Clients drop idle connections sooner, after 90 s.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,6 +34,14 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The buffers of a large fleet's sites shrink to share this memory, down to hyper's minimum.
 const BUFFER_BUDGET_BYTES: usize = 16 << 20;
 const MIN_BUFFER_BYTES: usize = 8 << 10;
+
+/// The same as the connections of a site's key.
+const MAX_STREAM_COUNT: u32 = 64;
+
+enum Protocol {
+    Http1 { buffer_bytes: usize },
+    Http2,
+}
 
 pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
     // The last 5% of the descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
@@ -52,7 +61,11 @@ pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordi
             (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
         // A copy that raced with the closing of its connection would get its node penalized.
         let idle_state = (peer.certificate.identity.role != Role::Node).then(|| idle_connections.add_connection());
-        let connection = serve_connection(stream, router.clone(), peer.clone(), buffer_bytes, idle_state);
+        let protocol = match stream.get_ref().1.alpn_protocol() {
+            Some(HTTP2_PROTOCOL) => Protocol::Http2,
+            _ => Protocol::Http1 { buffer_bytes },
+        };
+        let connection = serve_connection(stream, router.clone(), peer.clone(), protocol, idle_state);
         // The connection is served only after the key's oldest one is aborted, so that no excess one is answered.
         let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
         let task = tokio::spawn(start_receiver.then(|_| connection));
@@ -65,27 +78,51 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     peer: Peer,
-    buffer_bytes: usize,
-    idle_state: Option<IdleState>,
+    protocol: Protocol,
+    idle_state: Option<Arc<IdleState>>,
 ) -> hyper::Result<()> {
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
-    let (service, idle_state) = (TowerToHyperService::new(service), idle_state.map(Arc::new));
-    let serve_request = |request| {
-        let idle_state = idle_state.clone().inspect(|state| state.set_idle(false));
-        service.call(request).inspect(move |_| idle_state.into_iter().for_each(|state| state.set_idle(true)))
-    };
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .max_buf_size(buffer_bytes)
-        .header_read_timeout(HEADER_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), service_fn(serve_request));
+    let (service, idle_state) = (TowerToHyperService::new(service), idle_state.as_ref());
+    let service = service_fn(move |request| {
+        let guard = idle_state.map(IdleState::begin_request);
+        // HTTP/2 ignores the header by itself.
+        service.call(request).inspect_ok(move |response| {
+            guard
+                .iter()
+                .filter(|_| response.headers().contains_key(CONNECTION))
+                .for_each(RequestGuard::close_connection)
+        })
+    });
+    let stream = TokioIo::new(stream);
+    match protocol {
+        Protocol::Http1 { buffer_bytes } => {
+            let connection = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .max_buf_size(buffer_bytes)
+                .header_read_timeout(HEADER_TIMEOUT)
+                .serve_connection(stream, service);
+            run_connection(connection, idle_state, |connection| connection.graceful_shutdown()).await
+        }
+        Protocol::Http2 => {
+            let mut builder = http2::Builder::new(TokioExecutor::new());
+            let connection = builder.max_concurrent_streams(MAX_STREAM_COUNT).serve_connection(stream, service);
+            run_connection(connection, idle_state, |connection| connection.graceful_shutdown()).await
+        }
+    }
+}
+
+/// After the close signal, `start_shutdown` lets the responses in progress finish.
+async fn run_connection<Connection: Future>(
+    connection: Connection,
+    idle_state: Option<&Arc<IdleState>>,
+    start_shutdown: impl FnOnce(Pin<&mut Connection>),
+) -> Connection::Output {
     let mut connection = pin!(connection);
-    if let Some(state) = &idle_state {
+    if let Some(state) = idle_state {
         tokio::select! {
             biased;
             result = &mut connection => return result,
-            // A response that is still being sent is completed first.
-            () = state.wait_for_close_signal() => connection.as_mut().graceful_shutdown(),
+            () = state.wait_for_close_signal() => start_shutdown(connection.as_mut()),
         }
     }
     connection.await
@@ -111,7 +148,13 @@ mod tests {
         ] {
             let (mut client, server) = tokio::io::duplex(1024);
             let router = Router::new().route("/", post(async |_: String| sleep(HANDLER_DURATION).await));
-            tokio::spawn(serve_connection(server, router, (), MIN_BUFFER_BYTES, None));
+            tokio::spawn(serve_connection(
+                server,
+                router,
+                (),
+                Protocol::Http1 { buffer_bytes: MIN_BUFFER_BYTES },
+                None,
+            ));
             let (start, mut response) = (Instant::now(), String::new());
             client.write_all(request.as_bytes()).await.unwrap();
             timeout(2 * HANDLER_DURATION, client.read_to_string(&mut response)).await.unwrap().unwrap();

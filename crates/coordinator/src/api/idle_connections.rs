@@ -17,20 +17,22 @@ struct CloseSignals {
     by_sequence_number: BTreeMap<u64, Arc<Notify>>,
 }
 
-/// One connection's entry, which exists only while it is idle.
+/// One connection's entry, which exists only while it has no request.
 pub struct IdleState {
     connections: IdleConnections,
     close_signal: Arc<Notify>,
-    sequence_number: Mutex<Option<u64>>,
+    /// The number of requests in progress, and the entry's sequence number.
+    usage: Mutex<(usize, Option<u64>)>,
 }
 
+pub struct RequestGuard(Arc<IdleState>);
+
 impl IdleConnections {
-    pub fn add_connection(&self) -> IdleState {
-        let state =
-            IdleState { connections: self.clone(), close_signal: Arc::default(), sequence_number: Mutex::default() };
+    pub fn add_connection(&self) -> Arc<IdleState> {
+        let state = IdleState { connections: self.clone(), close_signal: Arc::default(), usage: Mutex::default() };
         self.0.lock().connection_count += 1;
-        state.set_idle(true);
-        state
+        state.change_request_count(0);
+        Arc::new(state)
     }
 
     /// Counts the busy ones too.
@@ -46,10 +48,17 @@ impl IdleConnections {
 }
 
 impl IdleState {
-    pub fn set_idle(&self, is_idle: bool) {
-        let (mut sequence_number, mut signals) = (self.sequence_number.lock(), self.connections.0.lock());
+    pub fn begin_request(self: &Arc<Self>) -> RequestGuard {
+        self.change_request_count(1);
+        RequestGuard(self.clone())
+    }
+
+    fn change_request_count(&self, change: isize) {
+        let (request_count, sequence_number) = &mut *self.usage.lock();
+        *request_count = request_count.strict_add_signed(change);
+        let mut signals = self.connections.0.lock();
         sequence_number.take().and_then(|number| signals.by_sequence_number.remove(&number));
-        if is_idle {
+        if *request_count == 0 {
             let number = *sequence_number.insert(signals.next_sequence_number);
             signals.next_sequence_number += 1;
             signals.by_sequence_number.insert(number, self.close_signal.clone());
@@ -61,9 +70,21 @@ impl IdleState {
     }
 }
 
+impl RequestGuard {
+    pub fn close_connection(&self) {
+        self.0.close_signal.notify_one();
+    }
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.0.change_request_count(-1);
+    }
+}
+
 impl Drop for IdleState {
     fn drop(&mut self) {
-        self.set_idle(false);
+        self.change_request_count(1);
         self.connections.0.lock().connection_count -= 1;
     }
 }
@@ -79,11 +100,11 @@ mod tests {
         let connections = IdleConnections::default();
         let [dropped, busy, reused, unused] = [(); 4].map(|()| connections.add_connection());
         drop(dropped);
-        busy.set_idle(false);
-        reused.set_idle(true);
+        let _request = busy.begin_request();
+        drop([busy.begin_request(), reused.begin_request()]);
         for expected in [[false, false, true], [false, true, false], [false; 3]] {
             connections.close_oldest_connection();
-            let is_closed = |state: &IdleState| state.wait_for_close_signal().now_or_never().is_some();
+            let is_closed = |state: &Arc<IdleState>| state.wait_for_close_signal().now_or_never().is_some();
             assert_eq!([&busy, &reused, &unused].map(is_closed), expected);
         }
     }

@@ -236,6 +236,7 @@ async fn download_model(
     }
     let model = load_model(&coordinator, version).await?;
     if let ReadCaller::Site(caller) = caller {
+        coordinator.admission.admit_download().await?;
         // The site may have been revoked during the wait.
         find_authorized_site(&coordinator, &caller.certificate)?;
         check_site_access(&coordinator, &caller.id, version, &model)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use pessimist_ledger::{RoundStatus, UploadStatus};
 use pessimist_protocol::wire::{ErrorCode, PollRequest, SiteView};
 
@@ -44,6 +44,27 @@ async fn sites_and_their_uploads_move_to_the_shards_and_operators_do_not() {
         (holders == [REPLICA_COUNT, REPLICA_COUNT + 1]).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn site_of_a_large_fleet_uses_one_connection_and_leaves_a_stopped_node() {
+    let mut cluster = start_cluster(1, 1).await;
+    cluster.operator.register_sites((0..1000).map(get_site_id).collect()).await.unwrap();
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    let (site, request) = (cluster.sites[0].pin_address(cluster.get_address(REPLICA_COUNT)), PollRequest::default());
+    wait_until("the shard answers", async || site.poll_cluster(&request).await.ok()).await;
+    // With a connection for each, the node would close those beyond the 64 of a key.
+    let request = PollRequest {
+        revision: Some(cluster.sites[0].poll_cluster(&request).await.unwrap().revision),
+        wait_ms: 300,
+        ..request
+    };
+    let poll_concurrently = async || try_join_all((0..100).map(|_| site.poll_cluster(&request))).await.ok();
+    wait_until("the shard answers all polls", poll_concurrently).await;
+
+    cluster.stop_node(REPLICA_COUNT);
+    assert_eq!(cluster.send_upload(0, &round).await.status, UploadStatus::Pending);
 }
 
 #[tokio::test]

@@ -33,7 +33,11 @@ impl Client {
                 let request = self.build_request(Method::POST, &address, "/v1/poll").json(&request);
                 let request = request.header(ACCEPT_ENCODING, CONTENT_CODING);
                 let view: SiteView = self.fetch_json(&address, request, &activity).await?;
+                let was_multiplexed = self.is_multiplexed();
                 self.roster_size.store(view.roster_size, Ordering::Relaxed);
+                if self.is_multiplexed() != was_multiplexed {
+                    self.discard_connections();
+                }
                 self.shard_addresses.lock().expect("lock is not poisoned").clone_from(&view.shard_addresses);
                 Ok(view)
             }

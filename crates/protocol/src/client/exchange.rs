@@ -63,14 +63,6 @@ impl Activity {
 }
 
 impl Client {
-    pub(super) fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
-        self.http
-            .lock()
-            .expect("lock is not poisoned")
-            .request(method, format!("https://{address}{path}"))
-            .query(&self.task)
-    }
-
     /// Passes each chunk of a successful response to `receive_chunk`.
     pub(super) async fn stream_response(
         &self,
@@ -168,6 +160,8 @@ impl Client {
                 continue;
             }
             self.stalled_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
+            // Unlike a separate connection, a shared one outlives its abandoned request.
+            self.discard_multiplexed_connections();
             self.stall_events.send(address.to_owned()).ok();
             let seconds = silence.start.elapsed().as_secs_f64();
             if has_timed_out {
@@ -221,7 +215,7 @@ impl Client {
         if self.check_login_backoff().is_err() {
             return false;
         }
-        let Err(error) = self.build_request(Method::GET, address, "/v1/ping").send().await else {
+        let Err(error) = self.build_separate_request(Method::GET, address, "/v1/ping").send().await else {
             self.stalled_at.lock().expect("lock is not poisoned").remove(address);
             return true;
         };

@@ -9,20 +9,22 @@ mod tasks;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use reqwest::Url;
+use reqwest::{Method, RequestBuilder, Url};
 use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 use crate::pki::{Credentials, PkiError};
+use crate::tls::{create_http_client_builder, create_multiplexed_client_builder};
 use crate::wire::{ApiError, ErrorCode, TaskQuery};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// To each node: one for a site's poll and one for its transfers.
-const MAX_IDLE_CONNECTION_COUNT: usize = 2;
+/// In a fleet of this size, a site's requests share one connection, since a node lacks the descriptors for three of each
+/// site. In a smaller one they do not, so that no heartbeat queues behind an upload on a slow link.
+const MIN_MULTIPLEXED_ROSTER_SIZE: u32 = 1000;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a node that failed is tried last. Afterwards its clients return, which restores the balance of load.
@@ -84,7 +86,9 @@ enum Failure {
 #[derive(Clone)]
 pub struct Client {
     credentials: Credentials,
-    http: Arc<Mutex<reqwest::Client>>,
+    /// Each is created when it is first used.
+    http: Arc<Mutex<Option<reqwest::Client>>>,
+    multiplexed_http: Arc<Mutex<Option<reqwest::Client>>>,
     proxy_url: Option<Url>,
     retry_timeout: Duration,
     login_refusal: Arc<Mutex<Option<proxy::LoginRefusal>>>,
@@ -110,7 +114,8 @@ impl Client {
         }
         let proxy_url = options.proxy.as_deref().map(proxy::parse_proxy_url).transpose()?;
         Ok(Self {
-            http: Arc::new(Mutex::new(create_http_client(&credentials, proxy_url.as_ref()))),
+            http: Arc::default(),
+            multiplexed_http: Arc::default(),
             credentials,
             proxy_url,
             retry_timeout: options.retry_timeout,
@@ -129,8 +134,41 @@ impl Client {
 
     /// Makes every later request open a new connection.
     pub fn discard_connections(&self) {
-        *self.http.lock().expect("lock is not poisoned") =
-            create_http_client(&self.credentials, self.proxy_url.as_ref());
+        self.http.lock().expect("lock is not poisoned").take();
+        self.discard_multiplexed_connections();
+    }
+
+    fn discard_multiplexed_connections(&self) {
+        self.multiplexed_http.lock().expect("lock is not poisoned").take();
+    }
+
+    fn is_multiplexed(&self) -> bool {
+        self.roster_size.load(Ordering::Relaxed) >= MIN_MULTIPLEXED_ROSTER_SIZE
+    }
+
+    fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
+        if !self.is_multiplexed() {
+            return self.build_separate_request(method, address, path);
+        }
+        let mut http = self.multiplexed_http.lock().expect("lock is not poisoned");
+        let http =
+            http.get_or_insert_with(|| self.build_http_client(create_multiplexed_client_builder(&self.credentials)));
+        http.request(method, format!("https://{address}{path}")).query(&self.task)
+    }
+
+    /// The request shares its connection with no concurrent one.
+    fn build_separate_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
+        let mut http = self.http.lock().expect("lock is not poisoned");
+        let http = http.get_or_insert_with(|| self.build_http_client(create_http_client_builder(&self.credentials)));
+        http.request(method, format!("https://{address}{path}")).query(&self.task)
+    }
+
+    fn build_http_client(&self, builder: reqwest::ClientBuilder) -> reqwest::Client {
+        let mut builder = builder.connect_timeout(CONNECT_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        if let Some(url) = &self.proxy_url {
+            builder = builder.proxy(reqwest::Proxy::all(url.clone()).expect("an HTTP URL is a valid proxy"));
+        }
+        builder.build().expect("the TLS configuration is valid")
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -220,15 +258,4 @@ impl Client {
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
-}
-
-fn create_http_client(credentials: &Credentials, proxy_url: Option<&Url>) -> reqwest::Client {
-    let mut builder = crate::tls::create_http_client_builder(credentials)
-        .connect_timeout(CONNECT_TIMEOUT)
-        .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
-        .redirect(reqwest::redirect::Policy::none());
-    if let Some(url) = proxy_url {
-        builder = builder.proxy(reqwest::Proxy::all(url.clone()).expect("an HTTP URL is a valid proxy"));
-    }
-    builder.build().expect("the TLS configuration is valid")
 }

@@ -84,7 +84,10 @@ impl Client {
                         }
                         offset = status.received_bytes.min(size_bytes);
                     }
-                    let request = self.build_request(Method::PUT, address, path);
+                    let request = match contents.len() {
+                        ..=patch::MAX_FILE_BYTES => self.build_request(Method::PUT, address, path),
+                        _ => self.build_separate_request(Method::PUT, address, path),
+                    };
                     let request = request.query(&UploadQuery { offset, ..query });
                     let request =
                         attach_body(request, contents.slice(offset as usize..), &activity, unsent_bytes.clone());
