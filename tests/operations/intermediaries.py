@@ -60,9 +60,14 @@ class RelayHandler(http.server.BaseHTTPRequestHandler):
         self.server.requests.append((f"{self.requestline}\n{self.headers}", body))
         if self.command in self.server.refused_methods:
             return self.send_error(503)
+        if "base_round=" in self.path:
+            # Like a node without the patch's base, so that the agent also sends the whole file, which tests can read.
+            return self.send_reply(404, b'{"code": "not_found", "message": "the relay has no base"}')
         upstream_reply = send_request(*self.server.upstream, self.command, self.path, body)
-        reply = self.server.alter_reply(self.path, upstream_reply.body)
-        self.send_response_only(upstream_reply.status)
+        self.send_reply(upstream_reply.status, self.server.alter_reply(self.path, upstream_reply.body))
+
+    def send_reply(self, status, reply):
+        self.send_response_only(status)
         self.send_header("Content-Length", str(len(reply)))
         self.end_headers()
         self.wfile.write(reply)

@@ -66,7 +66,7 @@ def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
         # The relay sees everything: the agent has no other connection and no listening socket.
         connections = psutil.Process(cluster.processes["north"].pid).net_connections("inet")
         assert {connection.raddr and connection.raddr.port for connection in connections} == {relay.server_address[1]}
-        uploads = [body for head, body in relay.requests if head.startswith("PUT")]
+        uploads = [body for head, body in relay.requests if head.startswith("PUT") and "base_round=" not in head]
         assert len(uploads) >= 3 and any(b"check-log" in body for _, body in relay.requests)
         assert find_canaries(relay.requests) == set()
 

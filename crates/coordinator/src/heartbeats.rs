@@ -108,6 +108,9 @@ impl Heartbeats {
         let (table, now) = (self.table.lock(), Instant::now());
         // A higher cursor is from before a restart of this node.
         let cursor = cursor.filter(|cursor| *cursor <= table.direct_count);
+        if max_age.is_zero() || cursor == Some(table.direct_count) {
+            return (Vec::new(), table.direct_count);
+        }
         let recent = table
             .details
             .iter()

@@ -178,8 +178,9 @@ impl ProgressTracker {
     pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
         let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
         let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);
-        let min_wait = min_wait.max(POLL_WAIT_PER_SITE * self.roster_size);
-        self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait)).as_millis() as u64
+        let fleet_wait = (POLL_WAIT_PER_SITE * self.roster_size).min(2 * max_wait);
+        let wait = self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait));
+        wait.max(fleet_wait).as_millis() as u64
     }
 
     pub fn estimate_progress(&self, now: Instant) -> Option<SiteProgress> {

@@ -8,6 +8,7 @@ mod fault;
 mod log;
 mod replaced;
 mod reserve;
+mod row_cache;
 mod runtime_record;
 mod simulated;
 mod state_machine;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use pessimist_ledger::{FileRange, Hash, LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
 
 use super::fault::{FaultLatch, StorageResult};
+use super::row_cache::get_cached_row;
 use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
 use crate::archive::ArchiveState;
 use crate::types::SnapshotMeta;
@@ -123,7 +124,7 @@ fn scan_ledger(table: &impl ReadRows, start: &[u8], end: &[u8], order: Order, li
 
 impl ReadStore for LedgerView {
     fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        convert_result(&self.faults, self.table.get_row(&add_prefix(key)))
+        convert_result(&self.faults, get_cached_row(&self.table, key, || self.table.get_row(&add_prefix(key))))
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {

@@ -46,8 +46,7 @@ pub struct Admission {
 impl Default for Admission {
     fn default() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
-        let rate = std::env::var("EXPERIMENT_RATE").map_or(DOWNLOADS_PER_CORE_SECOND, |text| text.parse().unwrap());
-        let download_interval = Duration::from_secs(1) / (rate * core_count as u32);
+        let download_interval = Duration::from_secs(1) / (DOWNLOADS_PER_CORE_SECOND * core_count as u32);
         // The other cores remain for the rounds.
         let thread_count = core_count.div_ceil(2);
         let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));

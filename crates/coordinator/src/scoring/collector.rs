@@ -122,7 +122,8 @@ impl ScoreCollector {
 
     async fn wait_for_outcomes<T>(&self, outcomes: impl Future<Output = T>) -> Result<T> {
         self.collection.is_awaited.store(true, Ordering::Relaxed);
-        tokio::time::timeout(STEP_TIMEOUT, outcomes).await.map_err(|_| {
+        // Tokio's budget would make all but 128 of the finished tasks pending again in each pass, which is quadratic.
+        tokio::time::timeout(STEP_TIMEOUT, tokio::task::coop::unconstrained(outcomes)).await.map_err(|_| {
             let summary = format!("round {} still waits for the scores of an upload", self.collection.key.round);
             Error::from_causes(ErrorCode::Unavailable, &summary, self.collection.last_error.lock().take().as_slice())
         })

@@ -47,7 +47,7 @@ async fn sites_and_their_uploads_move_to_the_shards_and_operators_do_not() {
 }
 
 #[tokio::test]
-async fn site_of_a_large_fleet_uses_one_connection_and_leaves_a_stopped_node() {
+async fn site_of_a_large_fleet_multiplexes_its_requests_and_leaves_a_stopped_node() {
     let mut cluster = start_cluster(1, 1).await;
     cluster.operator.register_sites((0..1000).map(get_site_id).collect()).await.unwrap();
     cluster.start_run(1).await;

@@ -28,6 +28,9 @@ const MIN_SILENCE_BEFORE_PING: Duration = Duration::from_millis(400);
 /// Limits a whole fleet to 2,500 pings a second, which would otherwise add to the overload that causes them.
 const SILENCE_PER_SITE: Duration = Duration::from_micros(400);
 const MAX_SILENCE_BEFORE_PING: Duration = Duration::from_secs(8);
+/// A fleet whose share exceeds that sends no pings, since their handshakes keep a congested node congested. It abandons a
+/// request after this much silence, and after as much more for each node that it has abandoned lately.
+const SILENCE_WITHOUT_PINGS: Duration = Duration::from_secs(12);
 /// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
 const MAX_COMPARED_NODE_COUNT: usize = 2;
@@ -145,17 +148,22 @@ impl Client {
             let silence = activity.get_silence();
             let ping_delay = (start.elapsed() + silence.drain_time).clamp(MIN_SILENCE_BEFORE_PING, SILENCE_BEFORE_PING);
             let fleet_delay = SILENCE_PER_SITE * self.roster_size.load(Ordering::Relaxed);
-            let ping_delay = ping_delay.max(fleet_delay).min(MAX_SILENCE_BEFORE_PING);
+            let sends_pings = fleet_delay <= MAX_SILENCE_BEFORE_PING;
+            let ping_delay = match sends_pings {
+                true => ping_delay.max(fleet_delay),
+                false => silence.drain_time + SILENCE_WITHOUT_PINGS * (1 + self.count_recent_stalls() as u32),
+            };
             sleep_until(silence.start.max(Instant::now()) + ping_delay).await;
             if activity.get_silence() != silence {
                 continue;
             }
-            let has_timed_out = tokio::select! {
-                biased;
-                () = sleep_until(self.get_silence_deadline(activity)) => true,
-                true = self.send_ping(address) => continue,
-                () = self.wait_for_other_node(address, ping_delay / 2) => false,
-            };
+            let has_timed_out = sends_pings
+                && tokio::select! {
+                    biased;
+                    () = sleep_until(self.get_silence_deadline(activity)) => true,
+                    true = self.send_ping(address) => continue,
+                    () = self.wait_for_other_node(address, ping_delay / 2) => false,
+                };
             if activity.get_silence() != silence {
                 continue;
             }
@@ -176,9 +184,13 @@ impl Client {
     /// When more than a minority has stalled lately, the cause is more likely overload, which a failover would add to.
     fn scale_head_start(&self, head_start: Duration) -> Duration {
         let minority_size = self.credentials.get_replica_addresses().len().saturating_sub(1) / 2;
+        head_start * (1 << self.count_recent_stalls().saturating_sub(minority_size).min(4))
+    }
+
+    fn count_recent_stalls(&self) -> usize {
         let mut stalled_at = self.stalled_at.lock().expect("lock is not poisoned");
         stalled_at.retain(|_, time| time.elapsed() < super::DEMOTION_DURATION);
-        head_start * (1 << stalled_at.len().saturating_sub(minority_size).min(4))
+        stalled_at.len()
     }
 
     /// Returns once another node has answered a series of pings. If none does, failing over gains nothing, so this

@@ -234,6 +234,10 @@ impl Client {
                     Err(Failure::Persistent(cause)) => cause,
                     Err(Failure::Busy(cause, pause)) => {
                         (may_recover, retry_after) = (true, retry_after.max(Some(pause)));
+                        // In a large fleet the other nodes are as busy, and a handshake would add to that.
+                        if self.is_multiplexed() {
+                            break;
+                        }
                         cause
                     }
                     Err(Failure::Transient(cause)) => {

@@ -1,0 +1,26 @@
+# A site's traffic
+
+## Problem
+
+A building on a metered link should need at most 1 MB a night, which is 33 kB in each of 30 rounds. An upload had 44 to 54 kB, and a model 24 kB.
+
+## What changes between rounds
+
+Consecutive uploads of one building, and consecutive models:
+
+| Part | Bytes | Change | Bytes after DEFLATE of the XOR, by byte plane |
+|---|---|---|---|
+| Behavior model, behavior critic, origin, evaluator, logged states | 26,300 | none | |
+| Critic | 9,990 | 15 to 29% of its standard deviation | 8,400 to 8,800 |
+| Visited states | 3,520 | drawn again | 2,950 |
+| The model's two policies | 19,972 | small | 14,900 |
+
+DEFLATE alone shrinks an upload by 16%, and a policy by 7%.
+
+## Decision
+
+A lossless patch against the previous file, in the transport only. The ledger, the hashes, the copies and the learner see whole files, so no promise depends on it.
+A node without the base answers `not_found`, and the site sends the whole file. A model's patch reveals its base, so the base must be a version that every site may download.
+A poll's reply is compressed.
+
+Not built: quantized differences, which change what is learned, and uploads that refer to the tensors of earlier ones, which would make an upload depend on a deleted file.
