@@ -36,6 +36,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [several-tasks](decisions/cluster/several-tasks.md): Several tasks in one cluster
 - [shards](decisions/cluster/shards.md): Shards
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
+- [site-traffic](decisions/cluster/site-traffic.md): A site's traffic
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
 - [staged-releases](decisions/cluster/staged-releases.md): Staged releases
 - [standbys-and-zones](decisions/cluster/standbys-and-zones.md): Standbys and zones

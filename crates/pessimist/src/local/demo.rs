@@ -28,6 +28,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         round_count: FIRST_ROUND_COUNT,
         site_process_count: None,
         replica_count: DEFAULT_REPLICA_COUNT,
+        shard_count: 0,
         method: None,
         seed: None,
         settings: None,

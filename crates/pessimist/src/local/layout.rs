@@ -19,6 +19,7 @@ use pessimist_site::{PolicyStore, SiteConfig, SiteLog, list_task_columns, record
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::shards::SHARD_NAME_PREFIX;
 use super::supervisor::{ProcessKind, ProcessSpec};
 use super::task_directory::TaskDirectory;
 
@@ -47,6 +48,7 @@ pub struct Layout {
     pub authority: Authority,
     pub operator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
+    pub shards: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
     pub site_config_paths: Vec<PathBuf>,
     pub policy_stores: BTreeMap<SiteId, PolicyStore>,
@@ -59,6 +61,7 @@ impl Layout {
         task_directory: &TaskDirectory,
         output_directory: &Path,
         replica_count: usize,
+        shard_count: usize,
         site_process_count: Option<NonZeroUsize>,
     ) -> Result<Self> {
         let output_directory = std::path::absolute(output_directory)?;
@@ -71,7 +74,9 @@ impl Layout {
 
         let operator_directory = writer.state_directory.join("operator");
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
-        let replicas = writer.nodes.iter().map(|node| writer.write_replica(node)).collect::<Result<_>>()?;
+        let replicas = writer.nodes.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
+        let shards = if shard_count > 0 { create_shard_nodes(&writer.nodes, shard_count)? } else { Vec::new() };
+        let shards = shards.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let policy_stores: BTreeMap<_, _> = sites.collect::<Result<_>>()?;
         let site_count = policy_stores.len();
@@ -88,6 +93,7 @@ impl Layout {
             authority: writer.authority,
             operator_credentials,
             replicas,
+            shards,
             sites,
             policy_stores,
             log_directory: writer.log_directory,
@@ -122,7 +128,7 @@ impl LayoutWriter<'_> {
         Ok(self.authority.issue_credentials(directory, &identity, &addresses, DEFAULT_CERTIFICATE_LIFETIME)?)
     }
 
-    fn write_replica(&self, node: &NodeConfig) -> Result<ProcessSpec> {
+    fn write_node(&self, node: &NodeConfig) -> Result<ProcessSpec> {
         let directory = self.state_directory.join(&node.name);
         let config = CoordinatorConfig {
             initial_archive: None,
@@ -138,19 +144,27 @@ impl LayoutWriter<'_> {
             exclusion_delay_seconds: None,
             is_sole_replica: false,
             zone: None,
-            shard: false,
+            shard: node.worker,
             replacement_delay_seconds: None,
             has_unique_names: false,
             storage: StorageConfig::default(),
             // The command is the user's own, so only the keys under OUT/state are closed to it.
             sandbox: SandboxConfig { allowed_paths: vec!["/".into()], denied_paths: vec!["..".into()] },
-            nodes: self.nodes.clone(),
+            nodes: self.nodes.iter().chain(node.worker.then_some(node)).cloned().collect(),
         };
+        if node.worker && directory.exists() {
+            fs::remove_dir_all(&directory)?;
+        }
         self.issue_credentials(&config.credentials_directory, Role::Node, &node.name)?;
         self.authority.save_files(&config.credentials_directory)?;
         let config_path = directory.join("coordinator.toml");
         let (data_directory, credentials_directory) = (DATA_DIRECTORY.into(), CREDENTIALS_DIRECTORY.into());
         write_config(&config_path, &CoordinatorConfig { data_directory, credentials_directory, ..config })?;
+        let log_path = self.log_directory.join(format!("{}.log", node.name));
+        if node.worker {
+            let arguments = vec!["coordinator".into(), "--config".into(), config_path.into()];
+            return Ok(ProcessSpec { kind: ProcessKind::Shard { node: node.clone() }, arguments, log_path });
+        }
         let kind = ProcessKind::Replica {
             address: node.api_address.clone(),
             data_directory: config.data_directory,
@@ -160,7 +174,7 @@ impl LayoutWriter<'_> {
         // excludes a second process under a replica's name.
         let arguments = ["coordinator", "--bootstrap", "--sole-replica", "--unique-names", "--config"];
         let arguments = arguments.map(OsString::from).into_iter().chain([config_path.into()]).collect();
-        Ok(ProcessSpec { kind, arguments, log_path: self.log_directory.join(format!("{}.log", node.name)) })
+        Ok(ProcessSpec { kind, arguments, log_path })
     }
 
     fn get_site_config_path(&self, site: &SiteId) -> PathBuf {
@@ -275,6 +289,18 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
 pub fn read_local_replicas(directory: &Path) -> Result<Option<Vec<NodeConfig>>> {
     let text = pessimist_files::read_if_present(&directory.join("membership.toml"))?;
     Ok(text.map(|bytes| toml::from_slice::<Membership>(&bytes)).transpose()?.map(|membership| membership.nodes))
+}
+
+/// A shard keeps nothing between nights, so it gets new ports and an empty directory.
+fn create_shard_nodes(replicas: &[NodeConfig], shard_count: usize) -> Result<Vec<NodeConfig>> {
+    let list_addresses = |node: &NodeConfig| [node.api_address.clone(), node.raft_address.clone()];
+    // The replicas do not listen yet.
+    let used_addresses = Vec::from_iter(replicas.iter().flat_map(list_addresses));
+    let mut nodes = create_nodes(shard_count + used_addresses.len())?;
+    nodes.retain(|node| list_addresses(node).iter().all(|address| !used_addresses.contains(address)));
+    let convert_node =
+        |(number, node)| NodeConfig { name: format!("{SHARD_NAME_PREFIX}{number}"), worker: true, ..node };
+    Ok((1..=shard_count).zip(nodes).map(convert_node).collect())
 }
 
 fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {

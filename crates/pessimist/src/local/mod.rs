@@ -6,6 +6,7 @@ mod layout;
 mod night;
 mod outputs;
 mod progress;
+mod shards;
 mod site_results;
 mod summary;
 mod supervisor;
@@ -54,6 +55,9 @@ pub struct LocalArguments {
     #[arg(long = "replicas", value_name = "COUNT", default_value_t = DEFAULT_REPLICA_COUNT)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=7))]
     replica_count: u8,
+    /// Number of shards, which take the sites and their uploads off the replicas
+    #[arg(long = "shards", value_name = "COUNT", default_value_t = 0)]
+    shard_count: u8,
     /// Number of processes among which the sites are divided [default: one per site up to 128 sites, else one per core]
     #[arg(long = "site-processes", value_name = "COUNT")]
     site_process_count: Option<NonZeroUsize>,

@@ -17,6 +17,7 @@ use super::LocalArguments;
 use super::layout::{Layout, get_agent_log_path, lock_output_directory};
 use super::outputs::Outputs;
 use super::progress::Progress;
+use super::shards::replace_shards;
 use super::site_results::wait_for_site_policies;
 use super::summary::PendingSummary;
 use super::supervisor::Supervisor;
@@ -61,7 +62,13 @@ async fn run_cluster_night(
         timing: RoundTiming { grace_percent: 300, min_grace_ms: 200, ..RoundTiming::default() },
     };
     let (replica_count, process_count) = (arguments.replica_count.into(), arguments.site_process_count);
-    let layout = Layout::prepare_directory(&task_directory, &arguments.output_directory, replica_count, process_count)?;
+    let layout = Layout::prepare_directory(
+        &task_directory,
+        &arguments.output_directory,
+        replica_count,
+        arguments.shard_count.into(),
+        process_count,
+    )?;
     remove_unmanaged_policies(&task_directory, &arguments.output_directory)?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
     let client = Client::new(layout.operator_credentials.clone(), options)?;
@@ -74,8 +81,8 @@ async fn run_cluster_night(
     supervisor.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
-        let is_restoring =
-            supervisor.supervise_during(async { Ok(client.get_status().await?) }).await?.state.restore.is_some();
+        let status = supervisor.supervise_during(async { Ok(client.get_status().await?) }).await?;
+        let is_restoring = status.state.restore.is_some();
         if is_restoring {
             supervisor.start_processes(&layout.sites)?;
             supervisor.write_cluster_file()?;
@@ -84,6 +91,8 @@ async fn run_cluster_night(
         // The agent of an unregistered site exits.
         let state = supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
         supervisor.supervise_during(activate_task(&client, &layout, &task_directory)).await?;
+        supervisor.start_processes(&layout.shards)?;
+        supervisor.supervise_during(replace_shards(&client, &status.nodes, &layout.shards)).await?;
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;

@@ -10,6 +10,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use pessimist_coordinator::NodeConfig;
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::SiteId;
 use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
@@ -29,6 +30,7 @@ const SITE_NICE_VALUE: i32 = 15;
 
 pub enum ProcessKind {
     Replica { address: String, data_directory: PathBuf, runtime_record_path: PathBuf },
+    Shard { node: NodeConfig },
     Sites { ids: Vec<SiteId> },
 }
 
@@ -156,6 +158,7 @@ impl<'a> Supervisor<'a> {
                     let data_directory = serde_json::to_value(data_directory)?;
                     replicas.push(json!({"pid": pid, "address": address, "data_directory": data_directory}));
                 }
+                ProcessKind::Shard { .. } => {}
                 ProcessKind::Sites { ids } => sites.extend(ids.iter().map(|id| (id, json!({"pid": pid, "id": id})))),
             }
         }
@@ -203,9 +206,11 @@ impl Drop for Supervisor<'_> {
     fn drop(&mut self) {
         self.stop_processes(|_| true);
         for process in &self.processes {
-            if let ProcessKind::Replica { runtime_record_path, .. } = &process.spec.kind {
-                // The replica may have failed before it wrote one.
-                std::fs::remove_file(runtime_record_path).ok();
+            // The node may have failed before it wrote its record.
+            match &process.spec.kind {
+                ProcessKind::Replica { runtime_record_path, .. } => _ = fs::remove_file(runtime_record_path),
+                ProcessKind::Shard { node } => _ = fs::remove_file(node.get_runtime_record_path()),
+                ProcessKind::Sites { .. } => {}
             }
         }
     }
