@@ -118,7 +118,9 @@ async def test_time_in_control_promotes_and_a_loss_or_more_violations_roll_back(
 
         alliance.run_command("releases", "configure", "--first", "pilot", "--promote-after", "300d")
         alliance.stop_process("south")
-        version = fleet_release["version"] - 1
+        # The release can be any version of the night, and an early one may not be adopted.
+        versions = {entry["manifest"]["version"] for entry in alliance.run_command("versions", "list")}
+        version = max(versions - {fleet_release["version"]})
         candidate = await stage_version(alliance, site, version)
         await site.stop_control()
         rows = plant.generate_log(day_count=2)

@@ -27,14 +27,21 @@ def start_fleet(deployment: Deployment) -> None:
         deployment.add_site(name)
 
 
-def list_history_files(fleet: Deployment, name: str) -> list[Path]:
-    def is_history_file(path: Path) -> bool:
-        try:
-            return path.read_bytes().startswith(b"PESSHIS1")
-        except FileNotFoundError:
-            return False
+def read_blob(path: Path) -> bytes:
+    """Returns no bytes for a file that its node has deleted."""
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return b""
 
-    return sorted(filter(is_history_file, (fleet.root / name).glob("data/blobs/versions/*")))
+
+def list_history_files(fleet: Deployment, name: str) -> list[Path]:
+    paths = (fleet.root / name).glob("data/blobs/versions/*")
+    return sorted(path for path in paths if read_blob(path).startswith(b"PESSHIS1"))
+
+
+def wait_for_copies(fleet: Deployment) -> None:
+    wait_until(lambda: all(len(list_history_files(fleet, name)) == FILE_COUNT for name in REPLICAS), "all copies")
 
 
 def complete_and_move_run(fleet: Deployment, expected_file_count: int) -> None:
@@ -72,17 +79,18 @@ def test_files_survive_lost_disks_damage_and_a_recovery_from_a_backup(deployment
         shutil.rmtree(fleet.root / name / "data")
         fleet.start_node(name)
         wait_until(lambda name=name: is_ready(fleet, name), f"the return of {name}")
-    wait_until(lambda: all(len(list_history_files(fleet, name)) == FILE_COUNT for name in REPLICAS), "all copies")
+    wait_for_copies(fleet)
     path = list_history_files(fleet, "a")[0]
     contents = path.read_bytes()
     path.write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
     check_records(fleet, expected)
-    wait_until(lambda: path.exists() and path.read_bytes() == contents, "the repair")
+    wait_until(lambda: read_blob(path) == contents, "the repair")
 
     assert fleet.run_command("recover", "backup", "--verify")["violations"] == []
     destroy_machines(fleet)
     assert restore_cluster(fleet)["history_file_count"] == FILE_COUNT
     check_records(fleet, expected)
+    wait_for_copies(fleet)
 
     # With the last copy of a file lost, each command names it, and the previous backup stays.
     find_backup_blob(fleet.root / "backup", path.name).unlink()
