@@ -8,9 +8,9 @@ the authors' own, and were not measured again.
 |---|---|---|
 | 0 | The gate refuses whole nights; 5bc6d82 had no second reader | [Fixed and read](../bugs/fixed/cluster/bug-night-without-better-candidate.md); [false refusals](../bugs/open/bug-fleet-check-prefers-early-version.md) remain at plants with a tank |
 | 1 | Lying sites lower the published scores; a faulty quarter controls the check where few have evidence | [Mostly fixed](../bugs/fixed/learner/bug-false-evaluators.md) |
-| 1 | 18 of 240 plants exceeded a bound in a year: the worst 14 days cost 11% more, and violations rose by 0.55 points | Open; see [hidden losses](../bugs/fixed/supervisor/bug-reference-error-hides-loss.md) and [residual violations](../bugs/fixed/learner/bug-residual-violations.md) |
+| 1 | 18 of 240 plants exceeded a bound in a year: the worst 14 days cost 11% more, and violations rose by 0.55 points | Open; see [hidden losses](../bugs/fixed/supervisor/bug-reference-error-hides-loss.md) and [residual violations](../bugs/open/bug-residual-violations.md) |
 | 1 | Hostile policies cost 16.5% in 14 days and add 4.7 points of violations, since the cost reference errs for days | [Open](../bugs/fixed/supervisor/bug-reference-error-hides-loss.md) |
-| 1 | A policy file overrides an operator's reaction to a fault: up to 1.24 points of violations | [A limit](../bugs/fixed/learner/bug-policy-file-overrides-operator.md); `advise` and `control` yield |
+| 1 | A policy file overrides an operator's reaction to a fault: up to 1.24 points of violations | [Open](../bugs/open/bug-policy-file-overrides-operator.md); `advise` and `control` yield |
 | 1 | A soft sensor on a setpoint hides a pump loss, and soft sensors ignore each other | [Open](../bugs/fixed/supervisor/bug-soft-sensor-hides-violation.md) |
 | 1 | Undersupplying customers still pays in the bare reward, where no constraint is measured | [Fixed](../bugs/fixed/learner/bug-reward-pays-for-undersupply.md) |
 | L | The shared policy cost +827% on `alliance`, and its score fell from 24 to 7 | [Partly fixed](../bugs/open/bug-shared-policy-on-unlike-plants.md) |

@@ -242,6 +242,24 @@ fn one_step_episodes_with_a_clear_gain_are_not_vetoed() {
     assert!((estimate.lower..estimate.upper).contains(&gain), "the gain is {gain}, estimated as {estimate:?}");
 }
 
+/// See `journal/bugs/open/bug-policy-file-overrides-operator.md`.
+#[test]
+#[should_panic(expected = "the file added violations with heat_loss 3")]
+fn policy_file_keeps_an_operators_compensation_for_a_fault() {
+    const MIN_TEMPERATURE: f32 = 76.0;
+    let policy = derive_policy(&MODELS[0], -2.0);
+    // No sensor shows the fault, which cools the customers by `heat_loss`. The operator raises the supply by as much.
+    for heat_loss in [0.0, 3.0] {
+        let (mut delivered, mut violation_count) = (80.0 + heat_loss, 0);
+        for _ in 0..100 {
+            let supply = compute_action(&policy, create_state(0.0, delivered - 80.0)).unwrap_or(80.0 + heat_loss);
+            delivered += 0.3 * (supply - delivered);
+            violation_count += usize::from(delivered - heat_loss < MIN_TEMPERATURE);
+        }
+        assert_eq!(violation_count, 0, "the file added violations with heat_loss {heat_loss}");
+    }
+}
+
 #[test]
 fn estimated_gain_does_not_overstate_the_true_gain() {
     for model in MODELS.iter() {

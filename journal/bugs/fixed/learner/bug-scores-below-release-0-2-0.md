@@ -51,3 +51,4 @@ The cap stays, but it no longer [stalls the policy where only one site is near](
 `small_standard_fleet_scores_as_well_as_with_version_0_2_0`.
 
 The smaller saving of the files remains, by design: a plant without a measured constraint stays within its own log until a trial has extended that.
+Two plants give that same log: one has a margin below its logged setpoints, and the other's customers are undersupplied just below them.

@@ -9,7 +9,7 @@
 **Failed attempt.** The fortnight's account forgave 12 hours' cost of single readings in 25 days. The wrong readings then paused under 5% of the steps. But a real daily spike of the same size came twice
 before a pause, and `test_a_daily_cost_spike_under_advice_loses_under_5_percent` lost 5.1%.
 
-**Limit.** Those two histories have the same rows up to the second day: a meter that errs once, and advice that causes a spike of one step each day. Only a pause after the first keeps the
-fortnight's bound, so the wrong reading pauses too. Its expected failure was removed.
+**Limit.** Those two histories have the same rows up to the second day: a meter that errs once, and advice that causes a spike of one step each day. Only a pause after the first keeps that
+test's bound of 5%, so the wrong reading pauses too. Its expected failure was removed.
 
 **Test.** `a_spike_of_several_readings_above_the_yearly_budget_stops_advice`.

@@ -1,13 +1,16 @@
-# Policies added some violations
+# Policy files still add some violations (partly open)
+
+**Known issue (harm to a plant).** Without the supervisor, a policy file that runs at its limits can add violations: up to 1.6 points at three of 12 `independent` plants, against a target of 0.2.
+Run it through `advise` or `control`.
 
 Cases: J18, J20. **Found by** a reader of the journal.
 
 **Symptom.** In 0.2.0, trials raised violations by up to 1.68 points, and first-night files by up to 0.4. With the constraint critic, one file on `field` seed 8813
 added 0.78 points at a skilled operator's plant. The target is 0.2.
 
-**Causes.** A trust region grew faster than a very slow constraint responds (J18). [The supervisor](../../../decisions/supervisor/supervisor.md) ended that.
+**Causes.** A trust region grew faster than a very slow constraint responds (J18). [The supervisor](../../decisions/supervisor/supervisor.md) ended that.
 
-A file's margins came from the log's quantiles, and missed unlogged disturbances (J20). [Limits](../../../decisions/learner/constraint-critic.md) that are fitted to the logged
+A file's margins came from the log's quantiles, and missed unlogged disturbances (J20). [Limits](../../decisions/learner/constraint-critic.md) that are fitted to the logged
 demand cut seed 311 from 0.33 to 0.05 points. The 99.9% quantile instead of 99% had given 0.28, and less saving.
 
 Seed 8813 was a limit cycle between the file and the own controller, with a period of about three hours:
@@ -28,9 +31,9 @@ Seed 8813 was a limit cycle between the file and the own controller, with a peri
 
 Keeping control in a violation, at the stricter of the limit and the baseline, was not built. It would override an operator who reacts to the cause.
 
-**What remains** is [a limit of the file by itself](../../../../docs/constraints.md#limits). On `independent` seed 1, a policy that always asks for the minimum adds 1.0, 1.6 and 0.6 points at three of 12 plants.
+**Open.** On `independent` seed 1, a policy that always asks for the minimum adds 1.0, 1.6 and 0.6 points at three of 12 plants.
 A load that jumps within a step misses the pressure's bound, and the own pressure is then too low for hours. A further knot at the flow's 98.5% quantile gave 0.9, 1.4 and 0.6. A separate calibration at high flows changed
 nothing, since the curve already covers the logged ones. The guess is that a cooler supply makes the flow jump further than any logged row shows.
 
 **Tests.** `a_constraint_that_responds_within_days_is_never_violated`, `test_no_plant_has_more_violations_under_its_policy_file` and
-`test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file`.
+`test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file`, whose seed was tuned on. The open part has no expected failure yet.
