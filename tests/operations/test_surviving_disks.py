@@ -178,3 +178,34 @@ def test_production_continues_if_the_disk_lacks_its_model_from_before_an_experim
     cluster.start_agent("north")
     wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
     cluster.complete_run(1)
+
+
+def test_old_disks_of_a_later_term_replace_no_version_that_a_site_has_too(cluster):
+    cluster.add_site("north")
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    for name in REPLICAS:
+        shutil.copytree(cluster.root / name / "data", cluster.root / f"old-{name}")
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    cluster.wait_for_policy("north", cluster.complete_run(1)["released_version"])
+    cluster.stop_process("north")
+    hashes, term = list_version_hashes(cluster), get_term(cluster)
+    for name in REPLICAS:
+        cluster.lose_power(name)
+    for name in REPLICAS:
+        (cluster.root / name / "data").rename(cluster.root / f"current-{name}")
+        (cluster.root / f"old-{name}").rename(cluster.root / name / "data")
+        cluster.start_node(name)
+    cluster.wait_for_nodes(3)
+    while get_term(cluster) <= term + 1:
+        for name in REPLICAS:
+            cluster.restart_node(name)
+        cluster.wait_for_nodes(3)
+    cluster.run_command("releases", "hold")
+    for name in REPLICAS:
+        cluster.stop_process(name)
+    restore_cluster(cluster, "current-a", "--other-disk", "current-b")
+    cluster.start_agent("north")
+    wait_until(lambda: get_restore(cluster) is None, "the end of the recovery")
+    assert hashes.items() <= list_version_hashes(cluster).items()

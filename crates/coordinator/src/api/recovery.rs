@@ -121,6 +121,10 @@ impl Coordinator {
         let _guard = self.record_offers.lock().await;
         let has_records = |mark| self.read_ledger(|ledger| ledger.has_records(mark));
         let (mut mark, mut generation) = (statement.records, statement.head.generation);
+        // A site whose records the ledger has offers none, but no other disk may replace them any more.
+        if rank.is_none() && self.read_ledger(|ledger| ledger.has_unconfirmed_records(mark))? {
+            self.propose_command(Command::Recovery(RecoveryCommand::ConfirmRecords { mark })).await?;
+        }
         let mut offers = Vec::<Vec<_>>::new();
         for OpaqueBytes(bytes) in records.into_iter().rev() {
             if has_records(mark)? {

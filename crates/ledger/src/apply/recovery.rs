@@ -77,6 +77,10 @@ impl Ledger<'_> {
                 Ok(REPORTS.put_record(self.store, &(key_hash, site.clone()), &(site, key_hash, history))?)
             }
             RecoveryCommand::Finish { force, now_ms } => self.finish_recovery(force, now_ms),
+            RecoveryCommand::ConfirmRecords { mark } => match self.store.has_unconfirmed_records(mark)? {
+                true => self.update_recovery(|recovery| recovery.committed_count = mark.count),
+                false => Ok(()),
+            },
         }
     }
 

@@ -74,6 +74,8 @@ pub enum RecoveryCommand {
     ReportSite { site: SiteId, key_hash: Hash, history: SiteHistory, outcomes: Vec<Upload> },
     /// Needs the reports of over half of the sites, or `force`. Does nothing outside a recovery.
     Finish { force: bool, now_ms: u64 },
+    /// Records that a node has signed the chain up to `mark`. Does nothing if the ledger lacks those records.
+    ConfirmRecords { mark: RecordMark },
 }
 
 /// The withdrawals and revocations of a recovery in progress. They enter the chain only at its end, so until then the
@@ -199,6 +201,12 @@ pub trait RecoveryQueries: ReadStore {
     fn is_report_due(&self, site: &SiteId, key_hash: Hash) -> StoreResult<bool> {
         let has_recovery = RECOVERY.get_record(self, &())?.is_some() || self.get_state()?.restore.is_some();
         Ok(has_recovery && REPORTS.get_record(self, &(key_hash, site.clone()))?.is_none())
+    }
+
+    /// Tells whether the recovery in progress has the records up to `mark`, but only from a disk.
+    fn has_unconfirmed_records(&self, mark: RecordMark) -> StoreResult<bool> {
+        let committed_count = RECOVERY.get_record(self, &())?.unwrap_or_default().committed_count;
+        Ok(self.get_state()?.restore.is_some() && mark.count > committed_count && self.has_records(mark)?)
     }
 
     /// Tells whether a recovery has ended, and can still skip the numbers that a site unknown to it has seen. Only the

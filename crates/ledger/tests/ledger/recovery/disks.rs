@@ -60,3 +60,13 @@ fn no_disk_replaces_a_record_of_a_backup_or_of_a_signed_chain() {
         assert_eq!(list_records(&ledger), list_records(&committed));
     }
 }
+
+#[test]
+fn neither_a_disk_nor_a_shorter_signed_chain_replaces_confirmed_records_of_the_source() {
+    let [_, longer, shorter] = create_fork();
+    let mut ledger = start_from_disk(&longer, DEPOSED_POSITION);
+    ledger.apply_recovery(RecoveryCommand::ConfirmRecords { mark: longer.get_state().chain.records });
+    offer_disk(&mut ledger, &shorter, COMMITTED_POSITION);
+    ledger.return_records(&shorter);
+    assert_eq!(list_records(&ledger), list_records(&longer));
+}
