@@ -142,7 +142,6 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
-- [decline-after-peak](bugs/open/bug-decline-after-peak.md): A run's policy declines after its peak (partly open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
@@ -153,6 +152,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
+- [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
@@ -655,6 +655,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
 - [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
 - [constant-gain-error-is-not-flagged](bugs/fixed/learner/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (a limit)
+- [decline-after-peak](bugs/fixed/learner/bug-decline-after-peak.md): A run's policy declines after its peak
 - [discount-change-lifts-reversed-meter-flag](bugs/fixed/learner/bug-discount-change-lifts-reversed-meter-flag.md): After a change of `discount`, a merge of two sites made a reversed meter adopt
 - [evaluate-ignores-edited-task](bugs/fixed/learner/bug-evaluate-ignores-edited-task.md): `evaluate` ignored the order of an edited task's observations
 - [false-coverage-fails-every-merge](bugs/fixed/learner/bug-false-coverage-fails-every-merge.md): One upload's coverage made every later merge fail
@@ -680,7 +681,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
-- [scores-below-release-0-2-0](bugs/fixed/learner/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 on some seeds
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights

@@ -14,7 +14,7 @@ the authors' own, and were not measured again.
 | 1 | A soft sensor on a setpoint hides a pump loss, and soft sensors ignore each other | [Open](../bugs/fixed/supervisor/bug-soft-sensor-hides-violation.md) |
 | 1 | Undersupplying customers still pays in the bare reward, where no constraint is measured | [Fixed](../bugs/fixed/learner/bug-reward-pays-for-undersupply.md) |
 | L | The shared policy cost +827% on `alliance`, and its score fell from 24 to 7 | [Partly fixed](../bugs/open/bug-shared-policy-on-unlike-plants.md) |
-| L | First-night files save less than in 0.2.0, and `standard` scores lower at 12 sites | [Open](../bugs/fixed/learner/bug-scores-below-release-0-2-0.md) |
+| L | First-night files save less than in 0.2.0, and `standard` scores lower at 12 sites | [Open](../bugs/open/bug-scores-below-release-0-2-0.md) |
 | L | The fleet saves little more than learning alone or random critics | [Open](../bugs/open/bug-critics-and-site-policies.md) |
 | L | The shared policy approximates a plant unlike all others; one Hopper seed loses | [Open](../bugs/open/bug-shared-policy-on-unlike-plants.md) |
 | L | Honest plants beyond their optimum count as opposed | [Open](../bugs/fixed/site/bug-honest-plant-counts-as-opposed.md) |

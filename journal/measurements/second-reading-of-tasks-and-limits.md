@@ -12,7 +12,7 @@ A reader who wrote none of the code read the changes to existing tests, checkers
 | [Harm among equal plants](../decisions/learner/minority-loss-at-equal-plants.md), [a stop between rows](../bugs/fixed/supervisor/bug-stop-between-rows-counts-as-violation.md) | Limits. Both histories give the same input. The gate's promise is in the manual of 0.3.0 |
 | [A wrong reading](../bugs/fixed/supervisor/bug-spike-or-wrong-reading.md) | A limit under the existing test's bound of 5%. Under the target of 8%, a reading of this size could be forgiven once |
 | [A slow network](../bugs/fixed/supervisor/bug-slow-network-biases-savings.md) | Holds. The new test requires 75% refusals instead of 63%, and a true interval for all others. The removed expected failure required 100% of a statistical test |
-| [Scores below 0.2.0](../bugs/fixed/learner/bug-scores-below-release-0-2-0.md), [absent sites](../bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md) | The tests pass with their thresholds, the first by 2 points. Both seeds were tuned on. The files' smaller saving is a limit |
+| [Scores below 0.2.0](../bugs/open/bug-scores-below-release-0-2-0.md), [absent sites](../bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md) | The tests pass with their thresholds, the first by 2 points. Both seeds were tuned on. The files' smaller saving is a limit |
 | The weak sensor, the unlogged cost, idle connections, the outdated root, the uncommitted record | Fixed. No assertion was loosened |
 
 ## Changed tests

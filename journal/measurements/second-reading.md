@@ -34,7 +34,7 @@ The four present tests remain.
 | Reserved steps in the trial test above | Over 1/7 | Over 1/14 | [One block in 12](../decisions/supervisor/measured-savings.md) | It is the same fraction, 6/7, of the designed share, and the interval must still hold the truth |
 | `sites_with_false_high_returns_do_not_hide_the_best_starting_policy` | 1 good operator of 22 | 2 | [Medians of three operators](../decisions/learner/robust-merge.md) | `the_first_policy_does_not_imitate_one_site` forbids the old behavior. The limit of 15 stays |
 | `an_extreme_minority_does_not_set_the_direction` | One example | Deleted | A new aggregate | Two tests of 2,000 random fleets in `aggregation.rs` are stricter |
-| `plant_without_variation_adopts_only_on_its_peers_evidence`, and the prior's part of two other tests | Adopts on its peers' evidence | May only run a trial | [The prior was removed](../bugs/fixed/learner/bug-scores-below-release-0-2-0.md) | The new result is safer, and the lost saving is recorded |
+| `plant_without_variation_adopts_only_on_its_peers_evidence`, and the prior's part of two other tests | Adopts on its peers' evidence | May only run a trial | [The prior was removed](../bugs/open/bug-scores-below-release-0-2-0.md) | The new result is safer, and the lost saving is recorded |
 | `invalid_evaluators_are_refused` | NaN and another format are refused | A wrong shape is refused | None found | NaN and `f32::MAX` must now leave the fleet's score intact |
 | `score_is_the_negated_cost_…` | 0.003 on a gain of 0.02 | 0.01 on 0.1 | A new scale | The relative tolerance is smaller |
 | `refused_candidate_that_beats_its_parent_lengthens_the_step` | Current rules | Ledger version 2 only | The gate now allows a recovery | The assertions remain, and the new rule has its own tests |

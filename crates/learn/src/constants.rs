@@ -56,8 +56,9 @@ pub const MIXTURE_BANDWIDTH: f32 = 0.15;
 
 // The dynamics model.
 
-/// Each controlled observation has a moving average at each of these rates. A rate of 1 gives its previous value.
-pub const OBSERVATION_AVERAGE_RATES: [f32; 2] = [1.0, 0.15];
+/// Each controlled observation has a moving average at each of these rates. A rate of 1 gives its previous value, and
+/// the lowest stands for slow hidden state, such as the temperature of a wall.
+pub const OBSERVATION_AVERAGE_RATES: [f32; 3] = [1.0, 0.15, 0.025];
 /// Each average of an action smooths the one before it, so that their combinations can represent a transport delay.
 pub const ACTION_AVERAGE_RATES: [f32; 6] = [0.5, 0.38, 0.28, 0.21, 0.16, 0.12];
 /// Changes of the disturbances are weaker inputs than their levels by this factor.

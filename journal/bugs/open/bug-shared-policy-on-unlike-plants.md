@@ -1,10 +1,10 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores about 20 points of 100 less than with one, so
-run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs.
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores 15 to 30 points of 100 less than with one, so
+run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs. On `reactor` it can end 15 points below its best round, unless a check sees that.
 
 With its context, it beats the best operator in every fleet that was run. The file without one now [errs to the safe side of the limits](../../decisions/learner/nearest-sites-and-sensor-noise.md#the-file-without-a-context),
-and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -46, and its expected failure is `test_the_shared_policy_beats_the_best_operator_of_an_office_building`.
+and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -2 and -15 on two seeds, and its expected failure is `test_the_shared_policy_beats_the_best_operator_of_an_office_building`.
 The rest of this file describes release 0.3.0.
 
 [Site contexts](../../decisions/learner/site-contexts.md) have replaced the bias toward the margin that is described below, and its test.
@@ -54,7 +54,7 @@ of the size tests took two supply margins for sizes in one `standard` fleet, so 
 **Open.** The file no longer collapsed, but without design constants it is about as good as the plants' own operators, and worse in three of six held-out fleets.
 In small `field` fleets it can lose to the best operator: -19 on seed 7100 with 6 sites. That is the expected failure
 `shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants`. `building`, Hopper and PID logs were not attempted.
-J7 has [its own file](bug-decline-after-peak.md).
+J7 has [its own file](../fixed/learner/bug-decline-after-peak.md).
 `field` and `hard` were not run again at 120 sites. The tuning of 0.2.0 had seen its evaluation seeds (J43); the figures of 0.3.0 use others.
 
 ## A minority of large plants

@@ -47,6 +47,23 @@ site cannot move the gradient outside the range of the others' and 0.
 
 Noise on every sensor was the earlier lead. It ends the oscillation of `hard`, but ruins the tasks that need strong feedback. The chosen noise is confined to the directions in which the sensors hardly vary, and falls with the step.
 
+## Slow hidden state
+
+`building` declined under every setting above. Its wall has a time constant of 53 steps, and the dynamics model's slowest average of a sensor had 7. The likely cause is that the model missed the later cost of a cool night.
+It now has a third average, at a rate of 0.025. No other rate was tried.
+
+| Dynamics model | `building` 0 | 52000 | `reactor` 0 | 52000 | `battery` | `mill` | `tank` | `greenhouse` | `crane` | `district` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Two averages | -46 (-20) | -24 (-16) | 21 (26) | -4 (6) | 59 | 55 (62) | 52 | 28 | 72 | 62 |
+| **Three** | -2 | -15 (-9) | 4 (19) | 9 (13) | 60 | 53 (60) | 56 | 29 | 71 | 58 |
+
+| Dynamics model | `hard` 1 | `standard` 2 | `standard` 7100 | `absent` | `absent`, seeds 52000 to 52002 |
+|---|---|---|---|---|---|
+| Two averages | 29 (43) | 59 | 69 | 31 | 42, 47, 45 |
+| **Three** | 35 (40) | 66 | 53 | 43 | 40, 50, 49 |
+
+The loss on seed 7100 was not traced. With two averages, `absent` also scored 46, 53 and 21 on seeds 52003 to 52005, and `field` with 12 sites and no declared constraint rose from 14 to 23 on seed 1.
+
 ## The file without a context
 
 A relative policy runs at its limits, so half of an imitation's errors violate one. These are `field` fleets after five rounds: seeds 8811, 0 and 1 with 6 sites, and seed 0 with 12.

@@ -76,5 +76,5 @@ consent (E27). E12 is gone for anyone with a backup, which holds the authority.
 | E10, E11 | The restores of X4 and X12. | Yes |
 | E14, E15 | [A waiver beside an old disk](bug-waiver-with-old-disk.md) and [a memory snapshot](bug-memory-snapshot.md). Both need information from outside the replicas. | Yes |
 | E26 | [A site that missed a rotation](../../open/bug-replaced-authority-at-offline-site.md). | Yes |
-| E6, E7, E8 | The gate's gaps of X5, and [a decline that the check cannot see](../../open/bug-decline-after-peak.md). | Yes |
+| E6, E7, E8 | The gate's gaps of X5, and [a decline that the check cannot see](../learner/bug-decline-after-peak.md). | Yes |
 | E29, E30, E31 | X1, X2, and [residual violations](../../open/bug-residual-violations.md). | As above |

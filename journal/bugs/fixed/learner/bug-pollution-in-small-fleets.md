@@ -20,7 +20,7 @@ of false flags was [a missed plant size](../../open/bug-shared-policy-on-unlike-
 
 A second measurement, on seeds from 8100 and also with poor sites that have the largest logs, is in [results.md](../../../../docs/results.md#faulty-sites).
 The scenarios in which that quarter has ordinary logs were not run. Its one weak fleet is
-[a decline after the peak](../../open/bug-decline-after-peak.md), and no pollution.
+[a decline after the peak](bug-decline-after-peak.md), and no pollution.
 
 A third, on seeds 41000 to 41009 at 12 sites, followed the [shared range](../../open/bug-quarter-errs-near-the-policy.md), but not the last two changes to the dispute: 50 (30 to 60) with
 poor sites, and 49 (32 to 58) with wrong meters. All 30 faulty sites were flagged, and no other. On the final code, four fleets of `--scenario wrong-meter` with ordinary logs scored 47 to 55.

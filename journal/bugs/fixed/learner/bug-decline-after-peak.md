@@ -1,6 +1,4 @@
-# A run's policy declines after its peak (partly open)
-
-**Known issue (a worse policy).** Without a reference check that sees it, a run can end below its best round: by up to 14 points of 100 on `hard`, and 26 on `building`.
+# A run's policy declines after its peak
 
 Covers J7. **Found by** reading the journal of release 0.2.0, where 21 of 107 runs ended over 5 points below their peak.
 
@@ -19,7 +17,7 @@ In its worst episodes, the pressure drifts below the required one at high load.
 A tester's fleet of 24 sites with such poor ones (seed 91000, at 1c7819f and 3a71383) scores 15 in round 5 and -3 at the end, without a flag or a dispute. It was not traced.
 The other 53 fleets of that measurement, on seeds from 91000 with poor sites or wrong meters, scored 28 to 66.
 
-**Attempts.** A clipped mean instead of the median made both seeds worse: -253 and 2. A [veto without the most relevant quarter](bug-quarter-errs-near-the-policy.md)
+**Attempts.** A clipped mean instead of the median made both seeds worse: -253 and 2. A [veto without the most relevant quarter](../../open/bug-quarter-errs-near-the-policy.md)
 took seed 0 to 19, still 26 below its peak, and seed 1 from 22 to 11. It also cost other clean fleets up to 27 points.
 
 Two attempts at a stronger return ran on these two fleets only, so neither was adopted:
@@ -29,7 +27,7 @@ Two attempts at a stronger return ran on these two fleets only, so neither was a
 | `MAX_PERTURBATION` 10 | 38, after a peak of 49 | -17 |
 | `MAX_STATE_DISTANCE` 2.5 and `SUPPORT_TOLERANCE` 0 | 35, after a peak of 48 | 15, after a peak of 16 |
 
-The second is the better lead, but [`battery` needed that tolerance](../../decisions/learner/learner-bias.md).
+The second is the better lead, but [`battery` needed that tolerance](../../../decisions/learner/learner-bias.md).
 
 ## Later attempts
 
@@ -74,7 +72,8 @@ None was adopted. Weaker feedback ends the oscillation, but causes the runaway, 
 
 ## The runaway and the oscillation
 
-The runaway came from a sensor that the fleet took for a disturbance, and the oscillation from feedback on redundant sensors. [Both are fixed](../../decisions/learner/nearest-sites-and-sensor-noise.md).
-Seeds 0, 1 and 3 end at 59, 29 and 36 instead of 23, 9 and 21. A slow decline remains: seed 3 ends 9 points below its best fifth round, and seed 1 scores 43 in a run of ten rounds.
+The runaway came from a sensor that the fleet took for a disturbance, and the oscillation from feedback on redundant sensors. [Both are fixed](../../../decisions/learner/nearest-sites-and-sensor-noise.md).
+Seeds 0, 1 and 3 end at 59, 29 and 36 instead of 23, 9 and 21. Seed 3 still ended 9 points below its best fifth round. With [a slow moving average](../../../decisions/learner/nearest-sites-and-sensor-noise.md#slow-hidden-state)
+in the dynamics model, seeds 0 and 3 end within 5 points of their peaks, and seed 1 at 35 after 40. `reactor` [can still decline](../../open/bug-shared-policy-on-unlike-plants.md).
 
-**Test.** `policy_keeps_its_peak_score_without_a_check` passes on seed 0, and is an expected failure on seed 3.
+**Test.** `policy_keeps_its_peak_score_without_a_check`.

@@ -1,4 +1,7 @@
-# Small fleets score below release 0.2.0 on some seeds
+# Small fleets score below release 0.2.0 (on some seeds; open)
+
+**Known issue (a worse policy).** With 12 equal plants, the shared policy's score varies by about 10 points of 100 with any change of the learner, and one fleet scores 19 less than in 0.2.0.
+Without measured constraints, first-night policy files save 0.8% instead of 6%, since they stay within the plant's own log.
 
 Reported by the developers of 0.3.0. All runs are `compare --no-check --sites 12 --scale 0.1`, on equal plants and seeds for both versions.
 
@@ -35,7 +38,7 @@ to -253, 15, 44, 2, so it was not kept.
 
 ## Files
 
-This loss is real, and is the cost of two safety fixes in [own-log-policies.md](../../../decisions/learner/own-log-policies.md).
+This loss is real, and is the cost of two safety fixes in [own-log-policies.md](../../decisions/learner/own-log-policies.md).
 
 | Contribution to the fleet's cost, % | 85c7974 | 0.3.0 |
 |---|---|---|
@@ -45,10 +48,12 @@ This loss is real, and is the cost of two safety fixes in [own-log-policies.md](
 The first group adopted from the fleet's prior, which published other plants' curves and which the gate never checked. They now need a trial. For the
 others, that file measured 2.0 points for the rule that a plant without measured constraints stays within its log. It was not measured again here.
 
-## Fix
+## Later changes
 
-The cap stays, but it no longer [stalls the policy where only one site is near](../../../decisions/learner/nearest-sites-and-sensor-noise.md). Seed 7100 rose from 58 to 69, within the noise of 0.2.0's 72. The test is
-`small_standard_fleet_scores_as_well_as_with_version_0_2_0`.
+Once the merge [no longer stalled where only one site is near](../../decisions/learner/nearest-sites-and-sensor-noise.md), seed 7100 scored 69 and its test passed. A slow moving average in the dynamics model
+then took it to 53, while five other fleets gained 5 points on average. The average stays, since it also ends a decline and gains on `building`.
 
 The smaller saving of the files remains, by design: a plant without a measured constraint stays within its own log until a trial has extended that.
 Two plants give that same log: one has a margin below its logged setpoints, and the other's customers are undersupplied just below them.
+
+**Test.** `small_standard_fleet_scores_as_well_as_with_version_0_2_0` runs seed 7100, and is an expected failure.
