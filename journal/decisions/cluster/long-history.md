@@ -18,6 +18,29 @@ version's upload list and evidence. The file is a blob like a model, so repair, 
 | Verification | At each start, or rolling | Rolling, all in a day. Membership changes only list the files |
 | Deletion of uncommitted files | As for models | Never. That rule needs a command that expires with its round, and a move has none. A retry writes the same file |
 
+**Measured** with `benchmarks.scaling.year` on 32 cores of an AMD EPYC, on loopback with a warm page cache, during a run of 15,000 sites.
+All sites took part only in the history's last 120 rounds, and 8 before. The ledger is thus that of a full year, but the files
+have 0.1 GB instead of 19 GB. The earlier build was not run on these histories.
+
+| | 400 rounds | 14,600 rounds, two runs |
+|---|---|---|
+| Ledger's file, as a snapshot writes it | 143 MB | 285 MB |
+| Restart after SIGKILL, three times a run | 1.3 to 2.0 s | 1.0 to 2.5 s |
+| A new replica votes | 7.2 s | 20.6, 23.6 s |
+| It has all history files | 2.6 s later | 36, 44 s later; at least 150 s with full files at 1 Gbit/s (extrapolated) |
+| Memory without sites | 95 to 100 MB | 116 to 127 MB |
+| Memory in the fourth round | 0.84 to 1.01 GB | 0.86 to 1.19 GB |
+| `status`: median, maximum; size | 0.7, 1.5 s; 55 kB | 0.7, 2.5 s; 54 kB |
+| Overview: median, maximum; size | 0.3, 0.5 s; 145 kB | 0.5, 3.4 s; 142 kB |
+| `/metrics`: maximum; size | 0.11 s; 9 kB | 0.47 s; 12 kB |
+| `recover`; `audit`; first and second `backup` | 5.7 s; not run | 37 to 39 s; 34 s; 41 and 3.3 s, all with the small files |
+
+A move of 14,250 uploads takes 0.1 s, and its file has 1.33 MB. No site got a wrong answer.
+
+`status` and the pages miss the target of 1 s in about a third of the requests, and two of 24 requests for other pages exceeded the dashboard's
+2 s, after which it shows the last answer. The likely cause, which is not profiled: they read the sites in 15 consecutive requests, and each waits
+for a read barrier behind the round's uploads. One request for all sites should end that.
+
 **Wrong guesses.**
 
 - The ledger cannot see a file, so it first refused every upload for a moved round. With two recent rounds, two of eight fault campaigns
