@@ -23,6 +23,7 @@ from .faults import ACTIONS, Fault
 from .record import record_trace
 from .report import print_report
 from .run import run_roles
+from .traffic import measure_traffic
 
 
 def parse_role(text: str) -> tuple[str, range]:
@@ -67,6 +68,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     run.add_argument("--profile", action="store_true", help="divide the nodes' CPU time with `perf`")
     run.set_defaults(run_command=run_roles)
+
+    traffic = commands.add_parser("traffic", help="count the bytes of one of four real agents during a night")
+    traffic.add_argument("--kilobit-rate", type=float, default=50, help="of that agent's link, in each direction")
+    traffic.add_argument("--first-port", type=int, default=7400, help="of six on loopback")
+    traffic.set_defaults(run_command=measure_traffic)
 
     report = commands.add_parser("report", help="print the tables, and fail if an answer was wrong")
     report.add_argument("results_directory", type=Path)

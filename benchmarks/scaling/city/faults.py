@@ -61,9 +61,11 @@ class Target:
         for fault in faults:
             if fault.target not in (self.name, "leader", "follower"):
                 continue
-            status = self.wait_for_peak(fault.round_number)
+            # The roles are read a round earlier, so that a killed leader's successor is not the next target.
+            status = self.wait_for_peak(fault.round_number - 1)
             voters = [node["name"] for node in status["nodes"] if node["role"] == "voter"]
             roles = {"leader": status["leader"], "follower": min(set(voters) - {status["leader"]})}
+            status = self.wait_for_peak(fault.round_number)
             if status["round"] and roles.get(fault.target, fault.target) == self.name:
                 record = {"name": self.name, "round": status["round"]["round"], "started_at_ms": time.time() * 1000}
                 self.apply_action(fault.action)

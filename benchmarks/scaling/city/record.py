@@ -42,12 +42,14 @@ class Recorder:
         self.previous = current
 
 
-def start_agent(machine: Machine, log_path: Path, core: int) -> None:
+def start_agent(machine: Machine, log_path: Path, core: int, settings: str = "") -> None:
     site, options = log_path.stem, ["--config", "site.toml"]
     directory = machine.root / site
     directory.mkdir()
     config = f'credentials_directory = "credentials"\ndata_directory = "data"\nlogs = ["{log_path}"]\n'
-    (directory / "site.toml").write_text(config + "".join(map(Path.read_text, log_path.parent.glob(f"{site}.toml"))))
+    (directory / "site.toml").write_text(
+        config + settings + "".join(map(Path.read_text, log_path.parent.glob(f"{site}.toml")))
+    )
     (directory / "site.token").write_text(json.loads(machine.run_command("sites", "invite", site, "--json"))["token"])
     machine.run_command("enrol", *options, "--token-file", "site.token", directory=site)
     machine.start_process([machine.binary, "site", *options], site, [core], directory / "agent.log")

@@ -79,7 +79,7 @@ def run_generator(machine: Machine, arguments: argparse.Namespace, index: str, c
 def run_operator(machine: Machine, arguments: argparse.Namespace) -> None:
     machine.fetch_json("/v1/status")
     for name in machine.list_shards():
-        if not any((fault.action, fault.target) == ("join", name) for fault in arguments.faults):
+        if next((fault.action for fault in arguments.faults if fault.target == name), None) != "join":
             machine.add_shard(name)
     machine.start_run(arguments.site_count, arguments.round_count, {})
     deadline = time.monotonic() + arguments.timeout_seconds
