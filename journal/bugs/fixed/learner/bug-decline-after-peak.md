@@ -74,6 +74,6 @@ None was adopted. Weaker feedback ends the oscillation, but causes the runaway, 
 
 The runaway came from a sensor that the fleet took for a disturbance, and the oscillation from feedback on redundant sensors. [Both are fixed](../../../decisions/learner/nearest-sites-and-sensor-noise.md).
 Seeds 0, 1 and 3 end at 59, 29 and 36 instead of 23, 9 and 21. Seed 3 still ended 9 points below its best fifth round. With [a slow moving average](../../../decisions/learner/nearest-sites-and-sensor-noise.md#slow-hidden-state)
-in the dynamics model, seeds 0 and 3 end within 5 points of their peaks, and seed 1 at 35 after 40. `reactor` [can still decline](../../open/bug-shared-policy-on-unlike-plants.md).
+in the dynamics model, seeds 0 and 3 end within 5 points of their peaks, and seed 1 at 35 after 40. `reactor` [can still decline](../../open/bug-policy-still-declines-after-peak.md).
 
 **Test.** `policy_keeps_its_peak_score_without_a_check`.
