@@ -59,3 +59,5 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | A health message was not in the reply | The test searched the raw JSON, which escapes a quoted path | It decodes the reply |
 | A heartbeat had a release, but no adoption | `released/` is written before `latest/` | An installed policy always has one |
 | `resume_memory_snapshots`: no publication within 30 s, at a load of 300 | **Not established.** The leader logged its merge, and the reference command never reached its first write | An unmet expectation now saves each replica's phase and thread states |
+| The same test, with no release in the heartbeat | Its search for `"release":1` also matched outside the health, so the previous row's cause may have been wrong | It searches for the neighbouring keys |
+| A reversed meter was not flagged | The last round waited for a third site only once that had reported its progress, and otherwise for 30 ms | It waits for a live site that has uploaded in the run |

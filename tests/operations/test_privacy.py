@@ -102,7 +102,9 @@ def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
             uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT", b"")))
             cluster.run_command("policy", "resume", machine="north")
             # The command installs the release before it ends the hold, and a heartbeat can fall in between.
-            poll = relay.wait_for_request("POST /v1/poll", b'"release":1', b":599", b'"is_held":false')
+            # The poll has a `release` and an `is_held` outside its health too.
+            health_parts = b'"release":1,"adoption"', b'"transition_count":599', b'"is_held":false,"is_withdrawn"'
+            poll = relay.wait_for_request("POST /v1/poll", *health_parts)
             healths.append(json.loads(poll)["health"])
             cluster.stop_process("north")
     assert healths[0] == healths[1] and healths[0]["estimated_gain"] is None

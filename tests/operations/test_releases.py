@@ -68,7 +68,8 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
 def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
     version = fleet.complete_run()["released_version"]
     policy = fleet.wait_for_policy("north", version)
-    assert fleet.run_command("releases", "withdraw") == {"release": None, "held": True}
+    expected = {"release": None, "held": True, "candidate": None, "staging_policy": None}
+    assert fleet.run_command("releases", "withdraw") == expected
     fleet.wait_for_health("north", "release", lambda release: release == 2)
     assert fleet.complete_run()["release_outcome"] == "held"
     path = fleet.root / "north/data/released/policy.onnx"

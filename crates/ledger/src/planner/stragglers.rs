@@ -112,6 +112,8 @@ pub(super) fn compute_seal_time(
     );
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
+    // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.
+    let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
 
     let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
     let first_base_version = round.base_version.saturating_sub((*published_count).into());
@@ -128,10 +130,13 @@ pub(super) fn compute_seal_time(
         if silent_ms >= timing.liveness_timeout_ms {
             continue;
         }
+        let expiry_ms = to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms));
+        let has_uploaded = site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run));
         let progress = activity.and_then(|activity| activity.progress);
         let Some(progress) = progress.filter(|progress| Some(progress.round) > site.statistics.last_upload_round)
         else {
-            seal_ms = min_grace_end_ms; // Nothing is known about its work, so it may report at any moment.
+            // Nothing is known about its work, so it may report at any moment. After an upload in this run, it is working.
+            seal_ms = seal_ms.max(if needs_voter && has_uploaded { expiry_ms } else { min_grace_end_ms });
             continue;
         };
         let is_merge_due =
@@ -153,8 +158,8 @@ pub(super) fn compute_seal_time(
         }
         stragglers.push(Straggler {
             arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
-            expiry_ms: to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms)),
-            has_uploaded: site.statistics.last_upload_round >= Some(round.round - u64::from(round.index_in_run)),
+            expiry_ms,
+            has_uploaded,
             is_merge_due,
             remaining_round_count: match progress.remaining_ms {
                 Some(_) => progress.count_remaining_rounds(round, *round_count),
@@ -170,8 +175,6 @@ pub(super) fn compute_seal_time(
     // The merge is part of the round, so it uses up to a third of the grace.
     let grace_ms = grace_ms - clock.merge_ms.min(grace_ms / 3);
     let grace_end_ms = quorum_ms.saturating_add(grace_ms).max(min_grace_end_ms);
-    // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.
-    let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
     let waits = stragglers.into_iter().map(|straggler| {
         let wait_end_ms = match straggler.remaining_round_count {
             _ if needs_voter && straggler.arrival_ms <= cap_ms => cap_ms,

@@ -113,3 +113,19 @@ fn only_the_last_round_of_three_sites_waits_for_the_third() {
         assert_eq!(is_sealed, expected, "round_count {round_count}");
     }
 }
+
+#[test]
+fn last_round_waits_for_a_third_site_that_has_not_noticed_it_yet() {
+    let mut ledger = Harness::with_sites(3);
+    ledger.start_run("task", 2);
+    ledger.open_round();
+    ledger.complete_round(0..3, 101.0);
+    ledger.record_uploads(0..2);
+    let (opened_at_ms, mut planner) = (ledger.now_ms, Planner::default());
+    let activity = BTreeMap::from([(get_site_id(2), SiteActivity { seen_at_ms: opened_at_ms, progress: None })]);
+    let sealed_after_ms = (0..20_000).step_by(100).find(|elapsed_ms| {
+        let input = PlannerInput { now_ms: opened_at_ms + elapsed_ms, activity: &activity };
+        matches!(planner.plan_next_action(&ledger.store, &input).unwrap(), Action::Propose(Command::SealRound { .. }))
+    });
+    assert_eq!(sealed_after_ms, Some(RoundTiming::default().liveness_timeout_ms));
+}
