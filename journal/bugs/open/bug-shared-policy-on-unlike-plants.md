@@ -1,6 +1,6 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores 15 to 30 points of 100 less than with one, so
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores 15 to 30 points of 100 less than with one, and in one small fleet 112 less, so
 run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs.
 
 With its context, it beats the best operator in every fleet that was run. The file without one now [errs to the safe side of the limits](../../decisions/learner/nearest-sites-and-sensor-noise.md#the-file-without-a-context),

@@ -80,6 +80,21 @@ A relative policy runs at its limits, so half of an imitation's errors violate o
 
 With the contexts, these fleets score 34, 56, 52 and 31. Less noise on the constants lets the file show more of each plant's limits.
 
+## New seeds, and the cost
+
+[results.md](../../../docs/results.md) has the scores on new seeds. The two `field` fleets of 12 sites score 22 and 8, and 28 and 7 before these changes and the constraint critic's.
+At 120 sites the changes gain nothing on `standard`. `compare --no-check` ran alternately on seeds 52100 to 52102, in development builds on 32 idle cores:
+
+| Build | Scores | CPU seconds |
+|---|---|---|
+| ec42743 | 66, 69, 69 | 1,507, 1,342, 1,332 |
+| f4c58443 | 59, 67, 70 | 1,668, 1,647, 1,568 |
+
+So a night costs about 20% more than in 0.3.0. By its operation count, the dynamics model's fit is the largest part.
+
+With one matrix product for all components, evaluating a building's upload for a roster of 15,000 takes 0.44 ms on a busy machine. The cluster's profile had 1.2 ms before, including the evaluator.
+In the same test, the merge took 0.9 to 1.2 CPU seconds. The policy's fit and the imitation took 0.12 s each of that, and the former now has a quarter of its steps.
+
 ## Wrong guesses
 
 - The decline is a return to a too cautious equilibrium, so less caution would end it. It made `mill` and `district` far worse. More caution did too.
