@@ -142,6 +142,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Open bugs
 
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)

@@ -122,3 +122,18 @@ fn scheduled_run_cancels_an_experiment() {
     assert_eq!([runs[1].status, runs[0].status], [RunStatus::Cancelled, RunStatus::Running]);
     assert!(matches!(runs[0].trigger, RunTrigger::Scheduled { .. }));
 }
+
+/// journal/bugs/open/bug-experiment-copies-pass-no-gate.md
+#[test]
+#[should_panic(expected = "scores 109 after 200")]
+fn no_version_around_an_experiment_scores_over_2_percent_below_the_one_before() {
+    let mut ledger = create_production();
+    run_experiment(&mut ledger, &[200.0]);
+    ledger.start_run("task", 1);
+    ledger.open_round();
+    for pair in ledger.store.list_versions(0, usize::MAX).unwrap().windows(2) {
+        let (previous, next) = (&pair[0].manifest, &pair[1].manifest);
+        let (version, score, previous_score) = (next.version, next.score, previous.score);
+        assert!(is_within_tolerance(score, previous_score), "version {version} scores {score} after {previous_score}");
+    }
+}
