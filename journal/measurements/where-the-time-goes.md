@@ -117,7 +117,7 @@ The last sites still wait for the others, now because the replicas' cores are bu
 
 ## Beyond
 
-The same build, one run for each row. A process could open 20,000 files here; the packaged service allows 65,536, which was not measured.
+The build after the local changes, one run for each row. A process could open 20,000 files here; the packaged service allows 65,536, which was not measured.
 
 | Case | Result | Check |
 |---|---|---|
@@ -126,16 +126,49 @@ The same build, one run for each row. A process could open 20,000 files here; th
 | 15,000 sites, the leader paused for 30 s at half the quorum of round 9 | Usual round 4.0 s; then 5.5, 4.1, **9.5** and 7.5 s; slowest upload 18 s | Receipts passed. The audit found no violation, but the leader was still paused |
 | The same, with 17 rounds | Usual round 3.3 s; then 4.9, 3.0, **24.5** and 5.1 s; slowest upload 31 s | Passed |
 
+## With batches, patches and one connection for each site
+
+[The changes](../decisions/cluster/batched-admission.md) have the alternating runs. This is one run with a new recording, seed 2 and a profiler. Uploads have 44 kB from round 3 on, so two copies of 95% are 1.25 GB.
+At 0.81 GB/s a later round needs 1.85 s, and the night about **59 s**. One test of this disk gave 0.26 GB/s, but the run itself wrote 0.35. All 396,654 receipts have their outcomes, and `audit` passed.
+
+| Night | Limit | Ratio | Later round p50, slowest | Sites merged | Replicas' CPU an upload | Polls an upload | Peak memory, descriptors |
+|---|---|---|---|---|---|---|---|
+| **109 s** | 59 s | **1.9** | 3.1, 5.4 s | 88% | 4.2 ms | 1.7 | 1,694 MB; 5,287 |
+
+The limit counts 95% of the sites. For the 88% that were merged, the ratio is 2.0.
+
+| End of the phase, s after the round opened | First round: 50% | 90% | Last | Median later round: 50% | 90% | Last |
+|---|---|---|---|---|---|---|
+| Notice the round | 0.74 | 1.50 | 2.75 | 0.23 | 0.64 | 1.54 |
+| Download the model | 2.25 | 2.78 | 3.52 | 0.82 | 1.32 | 1.92 |
+| Train | 4.53 | 5.68 | 7.55 | 1.13 | 1.59 | 3.79 |
+| Upload until acknowledged | 4.82 | 5.89 | 9.92 | 1.81 | 2.35 | 4.32 |
+| Quorum; seal; publication | | | 5.1; 6.0; 6.7 | | | 1.8; 2.2; 3.1 |
+| Fetch the release, s after the night's end | | | | 1.55 | 2.02 | 2.23 |
+
+| Request, s | p50 | p99 | Slowest |
+|---|---|---|---|
+| Model download | 0.55 | 1.85 | 3.11 |
+| Upload | 0.59 | 1.72 | 3.31 |
+| Poll, beyond its wait | 0.13 | 0.93 | 2.10 |
+
+| Share of the 8 cores, until 90% | Computing | Sending and receiving | In the file system | Idle while the disk works | Idle |
+|---|---|---|---|---|---|
+| Leader | 76% | 5% | 5% | 2% | 10% |
+| Each follower | 65% | 4% | 5% | 3% | 19% |
+
+| Sites of later rounds, mean s | Notice | Download | Train | Upload | Slow machines among them |
+|---|---|---|---|---|---|
+| First 90% | 0.30 | 0.51 | 0.29 | 0.61 | 0.7% |
+| Next 9% | 0.35 | 0.83 | 0.35 | 0.97 | 1.8% |
+| Last 1% | 0.41 | 0.85 | 0.46 | 0.89 | 10.2% |
+
+Nine of the last ten sites are ordinary machines, which were last in the queue of downloads. The generators used 81% of their cores, so some of the wait is theirs.
+
 ## What stands in the way
 
-1. **CPU spread over every request.** The replicas' cores are 78 to 84% busy during the uploads, at 5.5 ms an upload against a roofline of 0.6. In a profile of an earlier build, scoring was 20% (two thirds of it
-   `Mixture::complete_states`), allocation 14%, reads of the ledger 13%, wakeups and context switches 12%, and Raft's writes 7%. No local change halves that. It takes fewer
-   operations for each upload: batched admission, batched requests for scores, and shards.
-2. **The serial end of a round** takes 0.9 s against 0.2. The merge on the leader is 0.6 s of it.
-3. **Slow first cycles.** The planner waits for about 15 sites that are ten times slower. That added 11 s to this night, and 17 to 46 s to most shorter ones.
-4. **A paused leader.** The other replicas publish again within 6 s, but its 5,000 sites start to leave only after 9 s of silence. Some need up to 31 s, and the second round
-   after the pause waits for them. Both survivors are then at their limit of descriptors.
-5. **Descriptors, which can starve sites.** A site holds two or three HTTP/1 connections. At 25,000 sites, idle ones kept a replica at its limit for the whole of round 6. 67 sites
-   were acknowledged only after 90 s, and the round did not seal. A node should close idle connections before it refuses new ones. One multiplexed connection for each site would remove the cause.
+1. **CPU spread over every request**, at 4.2 ms an upload against a roofline of 0.6. Scoring is 1.2 ms of it, and no other part exceeds an eighth.
+2. **The serial end of a round** takes 0.9 s against 0.2. The merge on the leader is 0.65 s of it.
+3. **The default grace** seals a round at 88% of the sites. With `grace_percent` 50, a round takes 3.8 s and merges 99.8%.
 
-Separate machines, slow links, a killed or slow node and more than 25,000 sites were not measured.
+[The shards' entry](../decisions/cluster/shards.md) has 50,000 sites on separate machines, with faults.

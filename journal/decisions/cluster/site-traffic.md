@@ -24,3 +24,17 @@ A node without the base answers `not_found`, and the site sends the whole file. 
 A poll's reply is compressed.
 
 Not built: quantized differences, which change what is learned, and uploads that refer to the tensors of earlier ones, which would make an upload depend on a deleted file.
+
+## Results
+
+`python3 -m benchmarks.scaling.city traffic`: one of four real agents, 30 rounds, seed 3, one run each on a busy machine. The bytes are those of TLS in both directions during the run.
+They omit the headers of TCP and IP, the release's download, and the polls between runs.
+
+| Build | Link | Night, s | Uploads; merged | kB | kB for each upload |
+|---|---|---|---|---|---|
+| `f2dfc6be` | fast | 45 | 23; 11 | 1,625 | 71 |
+| Patches | fast | 45 | 27; 26 | **1,043** | 39 |
+| `f2dfc6be` | 50 kbit/s | 47 | 1; 1 | 261 | |
+| Patches | 50 kbit/s | 58 | 2; 2 | 336 | |
+
+All 30 uploads would take about 1.15 MB. The rest is the learner's: the model has a second policy of 10 kB, and the visited states are F32.
