@@ -61,3 +61,4 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | `resume_memory_snapshots`: no publication within 30 s, at a load of 300 | **Not established.** The leader logged its merge, and the reference command never reached its first write | An unmet expectation now saves each replica's phase and thread states |
 | The same test, with no release in the heartbeat | Its search for `"release":1` also matched outside the health, so the previous row's cause may have been wrong | It searches for the neighbouring keys |
 | A reversed meter was not flagged | The last round waited for a third site only once that had reported its progress, and otherwise for 30 ms | It waits for a live site that has uploaded in the run |
+| The test of action gradients saw no penalty | A wider dynamics model changed its seeded rollout, which then hardly exceeded the constraint. The gradients matched | The constraint's maximum is 0.5 instead of 0.7; the assertions are the same |

@@ -112,7 +112,7 @@ fn a_rollout_of_the_logged_policy_reproduces_the_log_in_any_model() {
 fn action_gradients_match_finite_differences_with_and_without_penalties() {
     let log = generate_log(5000, 0.5, 9.0);
     let values = log.observations.iter().skip(1).step_by(2).copied().collect();
-    let constraints = vec![LoggedConstraint { name: "level".into(), min: f32::NEG_INFINITY, max: 0.7, values }];
+    let constraints = vec![LoggedConstraint { name: "level".into(), min: f32::NEG_INFINITY, max: 0.5, values }];
     let constrained_log = Log { constraints, ..log.clone() };
     let gradients = [(&log, 9.0), (&log, 0.3), (&constrained_log, 9.0)].map(|(log, max_level)| {
         let compute_return =
