@@ -62,3 +62,4 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | The same test, with no release in the heartbeat | Its search for `"release":1` also matched outside the health, so the previous row's cause may have been wrong | It searches for the neighbouring keys |
 | A reversed meter was not flagged | The last round waited for a third site only once that had reported its progress, and otherwise for 30 ms | It waits for a live site that has uploaded in the run |
 | The test of action gradients saw no penalty | A wider dynamics model changed its seeded rollout, which then hardly exceeded the constraint. The gradients matched | The constraint's maximum is 0.5 instead of 0.7; the assertions are the same |
+| Prometheus reported a lagging replica | Debian's build keeps its series in `/var/lib`, so the alert compared with the cluster of the previous run, minutes earlier | The test has its own storage path |

@@ -43,9 +43,9 @@ def test_prometheus_scrapes_every_metric_of_the_alerts_and_sees_a_stopped_replic
     shutil.copy(ALERTS, fleet.root / "cluster")
     (fleet.root / "cluster/prometheus.yml").write_text(config)
     address = find_free_address()
-    fleet.start_process(
-        "cluster", f"--web.listen-address={address}", "--config.file=prometheus.yml", binary="prometheus"
-    )
+    # Debian's default storage path would keep the series of earlier tests.
+    options = f"--web.listen-address={address}", "--config.file=prometheus.yml", "--storage.tsdb.path=series"
+    fleet.start_process("cluster", *options, binary="prometheus")
 
     expected_names = set(re.findall(r"pessimist_\w+", ALERTS.read_text()))
     wait_until(lambda: expected_names <= query_labels(address, '{job="pessimist"}', "__name__"), expected_names)
