@@ -1,7 +1,7 @@
 """Runs the built Rust test executables, the doc tests and pytest at the same time. Arguments go to pytest.
 
 `cargo test` runs one executable at a time, and most cluster tests only wait. nextest would start a process for each
-test, and so fit the shared models of `advice` and `safety` again for each.
+test, and so fit the shared models of `supervisor` and `site-policy` again for each.
 """
 
 import json
@@ -16,7 +16,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[1]
 CORE_COUNT = len(os.sched_getaffinity(0))
 # The tests of these crates have deadlines in real time. All others get only the CPU time that would be idle.
-REAL_TIME_CRATES = {"check", "consensus", "control", "coordinator", "protocol", "round", "site"}
+REAL_TIME_CRATES = {"agent", "consensus", "control", "coordinator", "protocol", "reference-check", "round"}
 IDLE_PRIORITY_COMMAND = ["chrt", "--idle", "0"]
 
 

@@ -6,7 +6,7 @@ The check was patched three times, and each patch fixed one kind of sensor and b
 
 ## Method
 
-`crates/advice/src/sensors/table_tests.rs` simulates 61 kinds of constraint sensor: resolutions, update intervals, rests, saturation, equipment that is off, and past
+`crates/supervisor/src/sensors/table_tests.rs` simulates 61 kinds of constraint sensor: resolutions, update intervals, rests, saturation, equipment that is off, and past
 faults. Each goes through import, the row reader and the monitor, with restarts, once without a fault and once with each of four faults. `max_errors.txt` holds the
 counts that CI allows. The rule for a change was that no count may rise. Seeds 0 to 19 were for tuning.
 

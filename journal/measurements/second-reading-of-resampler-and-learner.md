@@ -1,6 +1,6 @@
 # Second reading of the resampler's and the learner's tests
 
-A reader who wrote none of the changes read the changed and deleted tests of `crates/task` and `crates/learn` from ec42743 to 88b5b7d.
+A reader who wrote none of the changes read the changed and deleted tests of `crates/import` and `crates/learn` from ec42743 to 88b5b7d.
 Only the first row's old check was run on the new code. The commit is e27f795 unless another is named.
 
 ## Loosened, and not accepted

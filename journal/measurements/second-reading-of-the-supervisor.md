@@ -47,7 +47,7 @@ A coarse meter's advised fraction went from 0.9 to 0.7, and an unaligned meter's
 The other tests of resent, revised and piped rows became the property test in `journal.rs`. The expected failures for hidden losses, the own controller's violations
 and read-only or copied directories now pass with their bounds.
 
-Only the names were read in `test_clearance.py`, `test_site_lease.py` and `policy_store/tests.rs`. The deleted inline tests of `crates/site`, and the benchmarks, were not read.
+Only the names were read in `test_clearance.py`, `test_site_lease.py` and `policy_store/tests.rs`. The deleted inline tests of `crates/agent`, and the benchmarks, were not read.
 
 ## Restored since
 

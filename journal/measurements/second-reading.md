@@ -71,7 +71,7 @@ The last three tests did not exist at 85c7974, and their earlier forms were neve
 
 ## What was read
 
-- **The whole diff** of the existing files in `tools/fault_test`, `tools/harness`, `crates/simulation` and `.ci/run`.
+- **The whole diff** of the existing files in `tools/fault_test`, `tools/harness`, `crates/cluster-sim` and `.ci/run`.
 - **Every hunk that removes a line** in `tests/`, `crates/*/tests/`, `tests.rs` and `crates/consensus/src/tests/`, with up to 31 consecutive added lines.
   `tests/test_faults.py` was compared line by line with itself and `planted_violations.py`, ignoring order.
 - **Inline `#[cfg(test)]` modules:** the first 2,500 characters of each hunk that removes a line, and all removed lines of `policy_store.rs`.

@@ -6,7 +6,7 @@ This is a run of both binaries, ec42743 and 88b5b7d, on the benchmark and the `f
 ## Method
 
 ```sh
-cargo build --locked -p pessimist -p pessimist-plant --bin pessimist --example field_plant
+cargo build --locked -p pessimist -p pessimist-heating-sim --bin pessimist --example field_plant
 python -m benchmarks.year --pessimist BINARY --field-plant target/debug/examples/field_plant \
     --workloads field alliance --seeds 7101 --night-interval 61 --rounds 6 --jobs 12
 ```

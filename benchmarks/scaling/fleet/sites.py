@@ -36,7 +36,7 @@ def start_agent(machine: Machine, site: str, core: int, omitted_day_count: int) 
     machine.invite_site(site, config + "".join(map(Path.read_text, machine.root.glob(f"task/sites/{site}.toml"))))
     machine.enrol_site(site).check_returncode()
     write_log(machine, site, omitted_day_count)
-    machine.environments[site] = {"RUST_LOG": "info,pessimist_site=debug"}
+    machine.environments[site] = {"RUST_LOG": "info,pessimist_agent=debug"}
     command = ["-c", str(core), str(machine.binary), "site", "--config", "site.toml"]
     machine.start_process(site, *command, binary=Path("taskset"))
 

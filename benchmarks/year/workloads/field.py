@@ -1,4 +1,4 @@
-"""Adapts the field form, through crates/plant/examples/field_plant.rs."""
+"""Adapts the field form, through crates/heating-sim/examples/field_plant.rs."""
 
 import json
 import struct

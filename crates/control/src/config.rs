@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use pessimist_import::{PlantConfig, RowReader};
 pub use pessimist_protocol::wire::PlantMode as Mode;
-use pessimist_task::{PlantConfig, RowReader};
 use serde::Deserialize;
 
 use crate::ControlInputs;
@@ -283,7 +283,7 @@ impl<C: Connection> ControlConfig<C> {
 mod tests {
     use std::path::Path;
 
-    use pessimist_task::Task;
+    use pessimist_import::Task;
 
     use super::*;
     use crate::opc_ua::OpcUaConnection;
@@ -333,7 +333,7 @@ mod tests {
     #[test]
     fn a_point_that_only_another_known_task_reads_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
-        let mut site: pessimist_site::SiteConfig =
+        let mut site: pessimist_agent::SiteConfig =
             toml::from_str(&SITE.replace("read = {", "read = { wind = 'i=9',")).unwrap();
         site.data_directory = directory.path().into();
         let task = &Task::parse_toml(TASK).unwrap();
@@ -342,7 +342,7 @@ mod tests {
             || ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(|config| config.read.len()).ok();
         assert_eq!(count_points(), None);
         let next_text = TASK.replace("max = 40 }", "max = 40 }, { name = 'wind', min = 0, max = 40 }");
-        pessimist_site::record_task(directory.path(), &next_text, None);
+        pessimist_agent::record_task(directory.path(), &next_text, None);
         assert_eq!(count_points(), Some(4));
     }
 

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_advice::{Decision, LiveAdvisor};
-use pessimist_site::{SiteConfig, UsageRecorder};
-use pessimist_task::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader, Task};
+use pessimist_agent::{SiteConfig, UsageRecorder};
+use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader, Task};
+use pessimist_supervisor::{Decision, LiveAdvisor};
 
 use crate::config::Mode;
 use crate::connection::Reading;
@@ -472,7 +472,7 @@ mod tests {
         let mount_point = directory.path().join("data");
         let site = create_modbus_site(&mount_point, &listener);
         mount_disk(&mount_point, "disk");
-        pessimist_site::PolicyStore::new(&site).initialize_site().unwrap();
+        pessimist_agent::PolicyStore::new(&site).initialize_site().unwrap();
         drop(send_polls(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)]));
         // The agent has started in the mount point.
         mount_disk(&mount_point, "root");

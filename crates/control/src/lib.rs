@@ -2,7 +2,7 @@
 //!
 //! The plant applies the written setpoints only while its enable tag is 1, `active` is 1 and the heartbeat changes.
 //! Every failure that the service detects clears `active`, and every other one stops the heartbeat. The decisions are
-//! those of `pessimist_advice`, and a step is on disk before its setpoints are written.
+//! those of `pessimist_supervisor`, and a step is on disk before its setpoints are written.
 
 mod config;
 mod connection;
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
-use pessimist_site::{PolicyStore, SiteConfig};
+use pessimist_agent::{PolicyStore, SiteConfig};
 use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;
 

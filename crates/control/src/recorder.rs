@@ -13,7 +13,7 @@ use jiff::Timestamp;
 use pessimist_files::{
     AppendFile, PRIVATE_MODE, read_if_present, read_versioned, reload_path, write_atomically, write_versioned,
 };
-use pessimist_task::{RECORDED_LOG_PREAMBLE, SensorHistory};
+use pessimist_import::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_advice::{Decision, Status};
-use pessimist_task::{READING_COLUMN_PREFIX, RowReader, SensorHistory};
+use pessimist_import::{READING_COLUMN_PREFIX, RowReader, SensorHistory};
+use pessimist_supervisor::{Decision, Status};
 
 use crate::ControlInputs;
 use crate::config::Mode;

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
+use pessimist_heating_sim::{Evaluation, Evaluator, Quality, SiteTruth};
 use pessimist_nn::Policy;
-use pessimist_plant::{Evaluation, Evaluator, Quality, SiteTruth};
 use serde::{Deserialize, Serialize};
 
 /// The optional file in a task directory that describes a [`HeldOutCommand`].

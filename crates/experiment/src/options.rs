@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use pessimist_heating_sim::{Fault, FleetSettings, Form};
 use pessimist_learn::{Method, Settings};
-use pessimist_plant::{Fault, FleetSettings, Form};
 use rayon::prelude::*;
 
 use crate::benchmark::{Benchmark, Source};

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
-use pessimist_plant::PairedDifference;
+use pessimist_heating_sim::PairedDifference;
 use serde::Serialize;
 
 use crate::benchmark::Benchmark;

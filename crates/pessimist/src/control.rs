@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_control::{ControlInputs, run_control};
+use pessimist_import::Task;
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_site::{POLICY_FILE, SiteConfig};
-use pessimist_task::Task;
 use tokio_util::sync::CancellationToken;
 
 use crate::file_watcher::FileWatcher;

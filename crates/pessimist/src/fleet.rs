@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use pessimist_experiment::{Experiment, evaluate_shared_policies, evaluate_site_policies};
+use pessimist_heating_sim::buildings::BuildingFleet;
+use pessimist_heating_sim::field::FieldFleet;
+use pessimist_heating_sim::{Evaluator, Fleet, FleetSettings, Form};
 use pessimist_nn::Policy;
-use pessimist_plant::buildings::BuildingFleet;
-use pessimist_plant::field::FieldFleet;
-use pessimist_plant::{Evaluator, Fleet, FleetSettings, Form};
-use pessimist_safety::SitePolicy;
+use pessimist_site_policy::SitePolicy;
 
 use crate::output::{Output, print_text};
 

@@ -45,7 +45,7 @@ pub struct LogWriter;
 
 impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let label = pessimist_site::get_hosted_site_label();
+        let label = pessimist_agent::get_hosted_site_label();
         if let Some((directory, label)) = SITE_LOG_DIRECTORY.get().zip(label.as_ref()) {
             let path = directory.join(format!("{label}.log"));
             let mut file = File::options().create(true).append(true).mode(pessimist_files::PRIVATE_MODE).open(path)?;

@@ -1,10 +1,10 @@
 //! Which sites need attention, and what to do. The pages and the operator's commands share these rules.
 
-use pessimist_advice::RECENT_DAY_COUNT;
 use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus, VersionKind};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{Adoption, ClusterStatus, SiteReport, ViolationRise};
-use pessimist_safety::Verdict;
+use pessimist_site_policy::Verdict;
+use pessimist_supervisor::RECENT_DAY_COUNT;
 
 use crate::cluster::PolicyState;
 use crate::format::{format_interval, format_rate, format_variant};

@@ -4,7 +4,7 @@ use anyhow::Context;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion, SealedRound};
 use pessimist_nn::Policy;
-use pessimist_safety::{FleetCheck, SiteGains};
+use pessimist_site_policy::{FleetCheck, SiteGains};
 
 #[derive(Clone, Copy)]
 pub enum Check<'a> {

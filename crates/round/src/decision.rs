@@ -13,7 +13,7 @@ use pessimist_ledger::{
     Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission, UsedUpload,
 };
 use pessimist_nn::Policy;
-use pessimist_safety::{FleetCheck, Verdict, find_effect_signs, opposes_effect_signs};
+use pessimist_site_policy::{FleetCheck, Verdict, find_effect_signs, opposes_effect_signs};
 
 use crate::check::Scores;
 use crate::{Check, ScoredUpload, catch_panic};

@@ -6,7 +6,7 @@ use pessimist_learn::{
 };
 use pessimist_ledger::{Rejection, RejectionReason, SiteId};
 use pessimist_nn::TensorMap;
-use pessimist_safety::Evaluator;
+use pessimist_site_policy::Evaluator;
 use pessimist_task::Task;
 
 use crate::catch_panic;

@@ -6,7 +6,7 @@ mod harness;
 
 use harness::Harness;
 use pessimist_ledger::{Command, Hash, Run, RunStatus};
-use pessimist_safety::{FleetScale, SiteGains};
+use pessimist_site_policy::{FleetScale, SiteGains};
 
 const HONEST_COUNT: usize = 90;
 const FALSE_COUNT: usize = 30;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
+use pessimist_import::FETCH_DIRECTORY;
 use pessimist_opc_ua::Node;
-use pessimist_task::FETCH_DIRECTORY;
 use serde::Deserialize;
 
 use crate::command::PERIOD_PLACEHOLDERS;
@@ -174,6 +174,6 @@ impl SourceConfig {
 }
 
 pub(crate) fn read_password_file(path: &Path) -> Result<String> {
-    let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = pessimist_import::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_end_matches(['\r', '\n']).into())
 }

@@ -1,6 +1,6 @@
 //! A [`Task`] defines the learning problem that all sites share, and a [`Log`] holds one site's transitions.
 //!
-//! `pessimist-task` re-exports these types and adds the importer. A crate that reads no log file depends on this one,
+//! `pessimist-import` re-exports these types and adds the importer. A crate that reads no log file depends on this one,
 //! so that it compiles without Arrow and Parquet.
 
 mod action_limits;

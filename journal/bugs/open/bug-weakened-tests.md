@@ -6,7 +6,7 @@ K39, J38, J39, J42 and J44. **Found by** reviewers of release 0.2.0.
 
 The open ones among these have no expected failure, since they are gaps in tests.
 
-- **K39, fixed.** The straggler test's minimum share had been lowered to 0.3. `crates/simulation/tests/stragglers.rs` requires 1/3
+- **K39, fixed.** The straggler test's minimum share had been lowered to 0.3. `crates/cluster-sim/tests/stragglers.rs` requires 1/3
   again.
 - **J38, fixed.** `silence_minority` removed paused replicas from the clients' list. Now a client fails over after a timeout, and keeps
   a read and an upload pending at the hung node, so its first answers after the pause are checked.

@@ -50,7 +50,7 @@ Exclusions and waivers ended that wait by guessing, and five open bugs lost data
 
 ## Evidence
 
-`pessimist-simulation archive` explores three replicas with one rollback. It drops the log after the head at a rebuild, and never loses the archive's objects.
+`pessimist-cluster-sim archive` explores three replicas with one rollback. It drops the log after the head at a rebuild, and never loses the archive's objects.
 
 | Entries / branches | States without a violation |
 |---|---:|

@@ -22,7 +22,7 @@ a cluster on old disks went unnoticed.
 
 ## Evidence
 
-`pessimist-simulation chain` explores three sites exhaustively. It found a flaw in the first design, in 13 steps: sites trained before they had stored the epoch's
+`pessimist-cluster-sim chain` explores three sites exhaustively. It found a flaw in the first design, in 13 steps: sites trained before they had stored the epoch's
 first record, and a second recovery used the version number again. The agent now stores it first.
 
 | Versions / recoveries | Options | States without a violation |

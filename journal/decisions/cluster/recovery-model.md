@@ -47,7 +47,7 @@ The model of membership changes found two faults in the released rule, which pol
 | It promoted a learner and voted for it | 14 | learners that have joined |
 | It voted for a node whose removal is uncommitted | 14 | the previous voters, until a disk shows the commit |
 
-| Arguments of `pessimist-simulation` | States, without a violation |
+| Arguments of `pessimist-cluster-sim` | States, without a violation |
 |---|---|
 | `membership a ab abc --elections 2` | 175,449 |
 | `membership a ab abc acd --elections 1` | 781,754 |

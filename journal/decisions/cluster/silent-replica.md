@@ -33,7 +33,7 @@ the remedy before, and needs no machine there.
 
 ## Model check
 
-`pessimist-simulation recovery --exclusion` lets the majority exclude and readmit at any time. It adds restarts with an
+`pessimist-cluster-sim recovery --exclusion` lets the majority exclude and readmit at any time. It adds restarts with an
 intact disk, since those forget the stage that is only in memory. No size below has a violation.
 
 | Replicas, candidacies, entries | Concurrent recoveries | States |

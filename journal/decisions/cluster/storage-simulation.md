@@ -14,7 +14,7 @@ Raft itself, snapshots between nodes and the archive are not simulated.
 
 ## Results
 
-`pessimist-simulation faults --storage --seeds 200` had 23,502 power losses, 38,299 torn and 31,625 lost writes, and no violation. That was after the fix of the
+`pessimist-cluster-sim faults --storage --seeds 200` had 23,502 power losses, 38,299 torn and 31,625 lost writes, and no violation. That was after the fix of the
 [one bug](../../bugs/fixed/cluster/bug-raft-file-growth-panics.md) that its first four seeds found. The checkers catch a disk that ignores fsync, a compaction before the ledger is durable, and a site that reports without its records.
 
 Seed 1106 of 300 to 3299 failed the recovery's check: a late revocation of a site without a certificate lost against that site's returned suspension, whose position was of the new epoch. A revocation of the same key

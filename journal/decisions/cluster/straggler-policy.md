@@ -9,7 +9,7 @@ about to go stale.
 
 ## Options
 
-All figures are from `pessimist-simulation stragglers --seeds 4`, worst seed, at commit 086a7b3, where the environment
+All figures are from `pessimist-cluster-sim stragglers --seeds 4`, worst seed, at commit 086a7b3, where the environment
 variable `STRAGGLER_VARIANTS` selects a variant and the default grace is 20%. Each row changes one thing. docs/rounds.md
 reports the chosen policy on other seeds.
 

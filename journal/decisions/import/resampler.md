@@ -4,7 +4,7 @@
 meter interpolation and frozen detector, and the supervisor and the learner each averaged slow meters again. They disagreed: a feed
 every 120 s had no reward at a step of 300 s, and one missing row moved 1,900 of 2,000 rows by four minutes.
 
-**Decision.** `crates/task/src/resample` maps a set of samples to steps. Import calls it once. A live series keeps the samples of its
+**Decision.** `crates/import/src/resample` maps a set of samples to steps. Import calls it once. A live series keeps the samples of its
 newest three cells, and calls it again for each answer, so an answer cannot depend on the order or on a resend. Counters are
 interpolated between updates in one place, and a row lists the earlier steps whose rewards it settles.
 
@@ -28,7 +28,7 @@ interpolated between updates in one place, and a row lists the earlier steps who
 The steps before a slow counter's first update and after its last have no reward. In a feed whose interval does not divide the step,
 only sums of rewards are exact. The first row of a long feed is answered before the feed has shown which setpoints it sends.
 
-**Tests.** `crates/task/tests/import/delivery.rs` (files, order, resends, chunks, restarts) and `row_agreement.rs` (import, replay, feed
+**Tests.** `crates/import/tests/import/delivery.rs` (files, order, resends, chunks, restarts) and `row_agreement.rs` (import, replay, feed
 and pushed values).
 
 **Not built.** `control` still averages its polls itself (`setpoint_mean.rs`), and pushes one sample per step. It could push every

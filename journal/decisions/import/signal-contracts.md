@@ -26,7 +26,7 @@ input is refused with the key that settles it.
 - A site policy from before the contracts has none, so until the next night only the supervisor checks single sensors.
 - A sensor that jumps to 0 and stays there to the end of its first log counts as frozen, since no run has ended.
 - A feed that breaks its contract is declined until that is declared: a meter that turns hourly gets 8% of its advice.
-- Five rows of `crates/advice/src/sensors/max_errors.txt` rose at first, and are back at the limits of 0.3.0. A sensor that is fine in the log and has 0.5 K live was wrongly
+- Five rows of `crates/supervisor/src/sensors/max_errors.txt` rose at first, and are back at the limits of 0.3.0. A sensor that is fine in the log and has 0.5 K live was wrongly
   declined in 335 of 4,032 steps, against 152. So a proposed limit is at least 288 steps while the feed is evidently coarse, and its freeze is found after 99 steps instead of 59.
   A fine sensor that is logged every 12 steps gets the limit of 72 steps.
 

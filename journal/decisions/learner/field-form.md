@@ -7,7 +7,7 @@ alliance has any of these, and without them released policies raised plants' cos
 trials need a test bed that has none of the three, and that was fixed before they were tuned.
 
 **The physics, operators and task are frozen at commit 5bb1f1a, and the ceiling at 14fec64.** Later commits fix bugs only.
-No learner had run on the form before 5bb1f1a. `baselines_are_frozen...` in `crates/plant/tests/field.rs` pins the values.
+No learner had run on the form before 5bb1f1a. `baselines_are_frozen...` in `crates/heating-sim/tests/field.rs` pins the values.
 
 ## A second simulator, or more parameters for the first
 

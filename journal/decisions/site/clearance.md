@@ -8,7 +8,7 @@ of 2.7%, and lost 2.7%.
 
 ## The design
 
-The merge votes on each action's sign (`crates/safety/src/clearance.rs`). With three voters, the ledger stores the result in the judgement of each site that the merge used and did not
+The merge votes on each action's sign (`crates/site-policy/src/clearance.rs`). With three voters, the ledger stores the result in the judgement of each site that the merge used and did not
 flag. The lease carries the judgements, and each derivation compares the present log's effects with those signs. `meter_verified` replaces all of it.
 
 | Choice | Alternative, and why not |

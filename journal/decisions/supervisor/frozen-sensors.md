@@ -8,7 +8,7 @@ the trial knew that an outdoor temperature does not stay at exactly 0.
 
 ## Decision
 
-`crates/task/src/sensors/frozen.rs` holds the rules. Import and live rows still scan separately, because import is
+`crates/import/src/sensors/frozen.rs` holds the rules. Import and live rows still scan separately, because import is
 vectorized and can drop a run from its start, whereas live rows know only the past.
 
 - **Coarse sensors.** A reading near a rounding boundary alternates, so its rate of change passes for a fine sensor's. The

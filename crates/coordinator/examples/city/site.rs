@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use pessimist_agent::progress::{ProgressTracker, TrainingTimer};
+use pessimist_agent::state::{AgentState, Record, Step};
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{ChainHead, Hash, LedgerState, Receipt, Round, RunSpec, SiteId, UploadHeader, UploadStatus};
 use pessimist_protocol::runtime::get_now_ms;
@@ -11,8 +13,6 @@ use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, PageQuery, PollRequest, RecoveryReport, SiteHealth, SiteView, StatementBody,
 };
 use pessimist_protocol::{Client, ClientError};
-use pessimist_site::progress::{ProgressTracker, TrainingTimer};
-use pessimist_site::state::{AgentState, Record, Step};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;

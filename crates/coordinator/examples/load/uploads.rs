@@ -4,12 +4,12 @@ use std::path::Path;
 
 use anyhow::Result;
 use bytes::Bytes;
+use pessimist_agent::list_site_logs;
+use pessimist_import::{Task, import_log};
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_protocol::wire::encode_upload_header;
-use pessimist_safety::SiteModel;
-use pessimist_site::list_site_logs;
-use pessimist_task::{Task, import_log};
+use pessimist_site_policy::SiteModel;
 use rayon::prelude::*;
 
 use crate::Site;

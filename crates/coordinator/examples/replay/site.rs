@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use pessimist_agent::progress::ProgressTracker;
 use pessimist_ledger::{Receipt, RoundTiming, SiteId, UploadStatus, Version};
 use pessimist_protocol::wire::{PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
-use pessimist_site::progress::ProgressTracker;
 use tokio::sync::watch;
 
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pessimist_check::ReferenceCheck;
+use pessimist_import::Task;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{
     Baselines, Command, FLEET_BASELINE_SCORE, Manifest, Queries, RunStatus, TaskQueries, Version, is_fleet_check,
@@ -12,11 +12,11 @@ use pessimist_ledger::{
 use pessimist_nn::Policy;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
+use pessimist_reference_check::ReferenceCheck;
 use pessimist_round::{
     Check, find_observation_indices, has_narrower_constraints, has_narrower_limits, has_same_objective,
     is_policy_comparable,
 };
-use pessimist_task::Task;
 
 use super::Driver;
 use super::confirmation::{describe_changed_score, is_reproduced};

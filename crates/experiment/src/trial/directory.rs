@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use pessimist_advice::AdvicePolicy;
-use pessimist_plant::field::FieldFleet;
+use pessimist_heating_sim::field::FieldFleet;
+use pessimist_supervisor::AdvicePolicy;
 use rayon::prelude::*;
 
 use super::plant::{TrialPlant, create_trial_config};

@@ -6,9 +6,9 @@ mod report;
 
 use anyhow::Result;
 pub use directory::DirectoryTrial;
-use pessimist_advice::{AdviceHistory, AdvicePolicy};
-use pessimist_plant::Evaluator;
-use pessimist_plant::field::FieldFleet;
+use pessimist_heating_sim::Evaluator;
+use pessimist_heating_sim::field::FieldFleet;
+use pessimist_supervisor::{AdviceHistory, AdvicePolicy};
 use plant::{TrialPlant, create_trial_config};
 use rayon::prelude::*;
 pub use report::TrialReport;

@@ -1,12 +1,12 @@
 //! One simulated plant under advice, beside a twin that stays under its own operator.
 
 use anyhow::Result;
-use pessimist_advice::{Advisor, TrialConfig};
-use pessimist_plant::Quality;
-use pessimist_plant::field::{
+use pessimist_heating_sim::Quality;
+use pessimist_heating_sim::field::{
     ACTION_NAMES, Action, Event, FieldFleet, LivePlant, Row, Sensor, SensorFailure, StepOutcome,
 };
-use pessimist_task::{Log, RowReader};
+use pessimist_import::{Log, RowReader};
+use pessimist_supervisor::{Advisor, TrialConfig};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use anyhow::Result;
-use pessimist_advice::{Interval, MeasuredSavings};
-use pessimist_plant::field::LivePlant;
-use pessimist_task::{Log, Segment};
+use pessimist_heating_sim::field::LivePlant;
+use pessimist_import::{Log, Segment};
+use pessimist_supervisor::{Interval, MeasuredSavings};
 use rayon::prelude::*;
 use serde::Serialize;
 

@@ -8,7 +8,7 @@
 //!    later one.
 //! 5. A site that no report has named begins the recovery again, unless a further decision has been recorded.
 //!
-//! The crate `pessimist-simulation` has a model of these steps.
+//! The crate `pessimist-cluster-sim` has a model of these steps.
 
 use std::collections::BTreeMap;
 

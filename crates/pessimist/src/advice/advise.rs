@@ -3,9 +3,9 @@
 use std::io;
 
 use anyhow::{bail, ensure};
-use pessimist_advice::{AdvicePolicy, Advisor, FALLBACK_STEP_COUNT};
-use pessimist_site::LeaseCheck;
-use pessimist_task::RowReader;
+use pessimist_agent::LeaseCheck;
+use pessimist_import::RowReader;
+use pessimist_supervisor::{AdvicePolicy, Advisor, FALLBACK_STEP_COUNT};
 use rayon::prelude::*;
 
 use super::encoding::{AdviceWriter, EncodedBatch, Encoder};

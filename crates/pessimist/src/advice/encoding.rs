@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
 
-use pessimist_advice::{Decision, Status};
-use pessimist_task::{PlantAction, Task};
+use pessimist_import::{PlantAction, Task};
+use pessimist_supervisor::{Decision, Status};
 use serde_json::{Map, Value, json};
 
 pub struct Encoder {

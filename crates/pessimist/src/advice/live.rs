@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{bail, ensure};
 use jiff::Timestamp;
-use pessimist_advice::{Decision, LiveAdvisor};
+use pessimist_agent::{LimitsWatcher, ModeLock, SiteConfig, UsageRecorder};
+use pessimist_import::{Row, RowReader};
 use pessimist_protocol::runtime::listen_for_termination;
 use pessimist_protocol::wire::PlantMode;
-use pessimist_site::{LimitsWatcher, ModeLock, SiteConfig, UsageRecorder};
-use pessimist_task::{Row, RowReader};
+use pessimist_supervisor::{Decision, LiveAdvisor};
 
 use super::encoding::{AdviceWriter, Encoder};
 use super::recorded_input::{FeedHistory, RecordedInput};

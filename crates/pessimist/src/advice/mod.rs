@@ -9,8 +9,8 @@ mod savings;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pessimist_site::SiteConfig;
-use pessimist_task::{RowReader, Task};
+use pessimist_agent::SiteConfig;
+use pessimist_import::{RowReader, Task};
 
 use crate::logs::load_site_config;
 

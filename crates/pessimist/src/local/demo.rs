@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use pessimist_advice::PercentEstimate;
 use pessimist_experiment::{DirectoryTrial, TrialOptions};
-use pessimist_plant::field::{FieldFleet, FieldSite};
-use pessimist_plant::{Evaluator, FleetSettings, Form};
+use pessimist_heating_sim::field::{FieldFleet, FieldSite};
+use pessimist_heating_sim::{Evaluator, FleetSettings, Form};
+use pessimist_supervisor::PercentEstimate;
 
 use super::night::run_night;
 use super::site_results::SiteResult;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
 use pessimist_protocol::Client;
@@ -13,7 +14,6 @@ use pessimist_protocol::wire::Adoption;
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };
-use pessimist_site::{POLICY_FILE, SiteConfig};
 use rayon::prelude::*;
 
 use super::evaluation::NightEvaluation;
@@ -112,7 +112,8 @@ impl Outputs {
         self.create_summary(wall_time).write_file(output_directory)?;
         if let Some(policy) = &self.released_policy {
             write_atomically(&output_directory.join(POLICY_FILE), policy, PUBLIC_MODE)?;
-            if self.check_outcome().is_ok() && pessimist_plant::Evaluator::has_ground_truth(&task_directory.path) {
+            if self.check_outcome().is_ok() && pessimist_heating_sim::Evaluator::has_ground_truth(&task_directory.path)
+            {
                 // The simulator does not fit a task that was edited.
                 self.evaluation = NightEvaluation::simulate_policies(task_directory, output_directory, policy)
                     .inspect_err(|error| eprintln!("warning: cannot evaluate the released policy: {error:#}"))

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use pessimist_agent::PolicyStatus;
+use pessimist_agent::records::PolicyRecord;
 use pessimist_ledger::{HoldReason, Release, SiteId, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
-use pessimist_site::PolicyStatus;
-use pessimist_site::records::PolicyRecord;
 use serde::Serialize;
 
 use super::layout::{Layout, get_agent_log_path};

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use pessimist_check::{ReferenceCheck, Sandbox, TaskBundle};
+use pessimist_agent::{SiteLog, list_site_logs};
+use pessimist_import::Task;
 use pessimist_ledger::SiteId;
-use pessimist_site::{SiteLog, list_site_logs};
-use pessimist_task::Task;
+use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
 
 pub struct TaskDirectory {
     /// Absolute, as are the log paths.

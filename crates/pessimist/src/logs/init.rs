@@ -4,10 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_source::{SourceConfig, SourceOptions, draft_source, fetch_history, is_source_url};
-use pessimist_task::{
+use pessimist_import::{
     DraftFile, DraftOptions, Task, copy_site_config, draft_files, read_text_file, strip_log_extensions,
 };
+use pessimist_source::{SourceConfig, SourceOptions, draft_source, fetch_history, is_source_url};
 
 use super::write_estimated_constants;
 use crate::output::print_text;
@@ -24,7 +24,7 @@ impl Template {
     fn get_text(self) -> &'static str {
         match self {
             Self::DistrictHeating => include_str!("../../../../examples/district-heating/task.toml"),
-            Self::Buildings => pessimist_plant::buildings::TASK_TEXT,
+            Self::Buildings => pessimist_heating_sim::buildings::TASK_TEXT,
         }
     }
 }

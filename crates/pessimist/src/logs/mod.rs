@@ -7,9 +7,9 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use pessimist_agent::SiteConfig;
 use pessimist_files::write_atomically;
-use pessimist_site::SiteConfig;
-use pessimist_task::{Task, import_log, insert_constants, read_text_file};
+use pessimist_import::{Task, import_log, insert_constants, read_text_file};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_archive::Location;
-use pessimist_check::TaskBundle;
 use pessimist_coordinator::NodeConfig;
 use pessimist_files::{copy_directory, inherit_owner, sync_directory};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
+use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
 use super::keys::IssuedRole;

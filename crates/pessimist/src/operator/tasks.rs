@@ -5,11 +5,11 @@ mod readiness;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use pessimist_check::TaskBundle;
 use pessimist_ledger::{Run, TaskRevision};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::Authority;
 use pessimist_protocol::wire::{TaskList, TaskSummary};
+use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
 use self::readiness::{TaskReport, wait_for_checks};

@@ -1,8 +1,8 @@
 //! The alliance's measured and estimated savings.
 
 use maud::{Markup, html};
-use pessimist_advice::{Interval, PercentEstimate};
 use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
+use pessimist_supervisor::{Interval, PercentEstimate};
 
 use super::night::Night;
 use super::policy_state::PolicyState;

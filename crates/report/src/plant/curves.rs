@@ -2,11 +2,11 @@
 
 use anyhow::{Result, ensure};
 use maud::{Markup, html};
-use pessimist_advice::{RECENT_DAY_COUNT, TrialConfig};
+use pessimist_import::Variable;
 use pessimist_nn::Matrix;
-use pessimist_safety::{Assessment, SitePolicy};
+use pessimist_site_policy::{Assessment, SitePolicy};
 use pessimist_stats::{compute_correlation, compute_mean};
-use pessimist_task::Variable;
+use pessimist_supervisor::{RECENT_DAY_COUNT, TrialConfig};
 
 use super::Plant;
 use crate::chart::{Chart, Scale, Shape, render_chart};

@@ -1,7 +1,7 @@
 //! The quality of the plant's log.
 
 use maud::{Markup, html};
-use pessimist_task::{ImportReport, Task};
+use pessimist_import::{ImportReport, Task};
 use serde_json::{Value, json};
 
 use super::find_unit;

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use maud::{Markup, html};
-use pessimist_safety::{SitePolicy, VerdictKind};
-use pessimist_site::records::PolicyRecord;
-use pessimist_site::{POLICY_FILE, PolicyStatus, SiteConfig};
+use pessimist_agent::records::PolicyRecord;
+use pessimist_agent::{POLICY_FILE, PolicyStatus, SiteConfig};
+use pessimist_site_policy::{SitePolicy, VerdictKind};
 
 use crate::diagnosis::find_verdict_problem;
 use crate::format::describe_estimate;

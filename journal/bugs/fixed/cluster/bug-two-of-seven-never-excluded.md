@@ -19,7 +19,7 @@ have forgotten that it was blocking. It takes a barrier only after enough releas
 incarnation. A partner that is inactive after a voter's reboot has then ended every exclusion that counts that voter's reports. Of three
 inactive voters, one is a partner.
 
-`pessimist-simulation stages --partners 5` finds no violation in 29,486 states, and one for each of four weakened rules. Eight and more
+`pessimist-cluster-sim stages --partners 5` finds no violation in 29,486 states, and one for each of four weakened rules. Eight and more
 replicas use the same formula, unchecked.
 
 **Tests.** `two_silent_replicas_of_seven_are_excluded` and `exclusion_of_two_of_seven_needs_each_of_its_rules`.

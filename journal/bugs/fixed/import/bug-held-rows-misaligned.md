@@ -1,6 +1,6 @@
 # Held values moved, dropped or outlived rows
 
-**Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
+**Found by** a tester of release 0.2.0. The tests are in `crates/import/tests/import/misreadings.rs`, unless another file is named.
 
 Holding put every log on multiples of the step, and knew only the updates that it could read.
 

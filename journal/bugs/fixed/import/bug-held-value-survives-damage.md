@@ -13,7 +13,7 @@ of the adjacent lines. A gap in the required columns gives one for every field, 
 
 **Rejected.** Ending all holds at any skipped line or gap would drop weeks of rows for a footer or a logger's restart.
 
-**Tests.** `crates/task/tests/import/lost_updates.rs`.
+**Tests.** `crates/import/tests/import/lost_updates.rs`.
 
 **Cost.** After a long outage, or a line that is cut before its tag, rows are dropped until the setpoint is stored again, even if it did not change.
 The step of a damaged row is no longer filled from the row before. Live feeds hold as before.

@@ -46,7 +46,7 @@ repeats that site's preprocessing.
 look like those of a burner that rarely rests. A meter that the reward reads only through `lag` or a derived input is not recognized either, nor one that
 is stepwise in less than a quarter of the log or is ever more than rarely an hour old.
 
-**Tests.** `test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged` and `crates/task/tests/import/meter_updates.rs`.
+**Tests.** `test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged` and `crates/import/tests/import/meter_updates.rs`.
 **Former expected failure.** `averaging_reduces_the_rounding_error_of_a_coarse_meter_that_advances_in_most_steps` and `averaging_restores_the_rewards_of_an_hourly_meter_with_jitter`.
 
 **Closed** by [the resampler](../../../decisions/import/resampler.md). Import interpolates a slow or coarse counter between its updates. `interpolation_restores_the_rewards_of_an_hourly_meter_with_jitter` and `interpolation_reduces_the_rounding_error_of_a_coarse_meter_and_keeps_the_sum` show it.

@@ -1,7 +1,7 @@
 # The first fixes of import broke ordinary files
 
 **Found by** a tester of those fixes, who compared them with the two earlier builds. None was released. Each has a test in
-`crates/task/tests/import/misreadings.rs` or `tests/test_init.py`.
+`crates/import/tests/import/misreadings.rs` or `tests/test_init.py`.
 
 | Case | The rule that was too broad | Now |
 |---|---|---|

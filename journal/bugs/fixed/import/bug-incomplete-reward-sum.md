@@ -1,6 +1,6 @@
 # A step's reward covered only a part of the step
 
-**Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
+**Found by** a tester of release 0.2.0. The tests are in `crates/import/tests/import/misreadings.rs`, unless another file is named.
 
 | Case | How it showed | Fix | Test |
 |---|---|---|---|

@@ -14,4 +14,4 @@ limit and constant.
 **Cost.** Tasks have no order, so a limit for a new constraint also makes the installed task ask for an entry for an older constraint on the
 same expression. `limits.NAME = {}` suffices.
 
-**Tests.** `an_entry_whose_subject_changes_its_form_is_refused` and `an_ignored_limit_is_reported` in `crates/task/src/other_tasks.rs`.
+**Tests.** `an_entry_whose_subject_changes_its_form_is_refused` and `an_ignored_limit_is_reported` in `crates/import/src/other_tasks.rs`.

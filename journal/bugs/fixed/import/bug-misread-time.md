@@ -1,6 +1,6 @@
 # Dates and offsets were misread
 
-**Found by** a tester of release 0.2.0. The tests are in `crates/task/tests/import/misreadings.rs`, unless another file is named.
+**Found by** a tester of release 0.2.0. The tests are in `crates/import/tests/import/misreadings.rs`, unless another file is named.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|

@@ -17,5 +17,5 @@ entry. The error asks for an entry under both names.
 **Cost.** `check-log` now writes one file to an existing `data_directory`. The setpoints of `[control]` must still match the task.
 
 **Tests.** `test_tag_for_the_next_task_keeps_the_installed_policy_and_a_rollback_working` in
-`tests/operations/test_agent_recovery.py`, the tests in `crates/task/src/other_tasks.rs`, and
+`tests/operations/test_agent_recovery.py`, the tests in `crates/import/src/other_tasks.rs`, and
 `a_point_that_only_another_known_task_reads_is_ignored` in `crates/control/src/config.rs`.

@@ -23,7 +23,7 @@ keeps one value for 20 periods, now counts as frozen at any period.
 **What remained.** A constraint that changes in under a tenth of the steps is not checked if it is coarse, or if its updates are irregular and over 12 steps apart. It looks like a steady
 process or an operator's setting. One that is coarse, or irregularly updated, is not checked for being stuck. The rows `1 K` and `random updates` of the table record both.
 
-**Tests.** In `crates/advice/src/sensors.rs`: `a_slowly_updated_sensor_that_freezes_is_detected`, `a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing`,
+**Tests.** In `crates/supervisor/src/sensors.rs`: `a_slowly_updated_sensor_that_freezes_is_detected`, `a_constraint_that_is_slowly_updated_in_the_log_is_checked_for_freezing`,
 `a_slowly_updated_constraint_with_few_decimals_is_checked_for_freezing`, `an_irregularly_updated_constraint_is_checked_for_freezing`,
 `a_past_freeze_of_a_slowly_updated_constraint_does_not_raise_its_limit`, `a_slowly_updated_constraint_is_checked_for_being_stuck_with_noise` and
 `a_constraint_with_over_12_steps_between_its_updates_is_checked_for_freezing`. Expected failure: `a_coarse_constraint_that_freezes_is_detected`.

@@ -6,7 +6,7 @@ Found by a tester of the supervisor's fixes.
 with "first_meter is frozen". 0.2.0 advises all of them, and so does this version if only one boiler is used. With the district-heating template and a second fuel meter, a third of the steps get advice.
 The saving is lost, but the plant is not harmed, since its own controller acts.
 
-**Cause.** `FrozenDetector::push_row` in `crates/task/src/rows/frozen.rs` judges each meter by itself. `MeterTimeout` allows four times its longest recent interval, and a rest raises that
+**Cause.** `FrozenDetector::push_row` in `crates/import/src/rows/frozen.rs` judges each meter by itself. `MeterTimeout` allows four times its longest recent interval, and a rest raises that
 at most fourfold. Regular rests are exempt only once there are ten, and one per 1,000 rows, which weekly ones never reach. That the reward's other meter has taken over is not considered.
 
 **Failed attempt (634e326 and 9b17c01, undone).** A constant meter was on standby if the reward's other meters had gained half to four times the cost that it lost, and both amounts were
@@ -33,7 +33,7 @@ The same tester's other two cases concern other rules: [`repeated-zero-failure-a
 **Why it was undone.** The rule hid stuck meters and large losses, and put wrong rewards into training. This bug only withholds advice, so it is the lesser one. Another attempt must check the
 summed cost throughout a standby, not only at its start, and make the supervisor measure its bias again at each changeover.
 
-**Test.** The expected failure was `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` in `crates/task/tests/import/frozen.rs`.
-`crates/task/tests/import/several_meters.rs` checks that a stuck meter is found beside working ones, also if it sticks on standby.
+**Test.** The expected failure was `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` in `crates/import/tests/import/frozen.rs`.
+`crates/import/tests/import/several_meters.rs` checks that a stuck meter is found beside working ones, also if it sticks on standby.
 
 **Closed** by [the contracts](../../../decisions/import/signal-contracts.md). The log proposes `rests_when`: that the other counter consumes instead. It is evaluated in every step of a standby. `a_meter_is_not_frozen_while_a_second_meter_records_its_consumption` and `boilers_that_alternate_lose_no_step_at_any_update_interval` pass.

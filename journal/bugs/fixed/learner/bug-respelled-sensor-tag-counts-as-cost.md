@@ -8,4 +8,4 @@ Case: `respelled-sensor-tag-counts-as-cost`. **Found by** a tester who reviewed 
 
 **Fix.** Consent ignores case and separators, as the import does, and still includes the unit.
 
-**Test.** `consent_covers_another_case_of_a_tag_but_not_another_unit` in `crates/site/src/sharing.rs`.
+**Test.** `consent_covers_another_case_of_a_tag_but_not_another_unit` in `crates/agent/src/sharing.rs`.

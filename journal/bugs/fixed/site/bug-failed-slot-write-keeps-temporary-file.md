@@ -8,6 +8,6 @@
 
 **Fix.** It removes the file.
 
-**Test.** `failed_write_leaves_no_temporary_file` in crates/site.
+**Test.** `failed_write_leaves_no_temporary_file` in crates/agent.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ such as an I/O error or an edit of `shared-columns.json`, so a failed check or d
 **Cost.** A log that stays unusable is imported once a minute, for at most 1% of the time.
 
 **Tests.** `test_release_is_installed_when_the_logs_permissions_are_corrected` in `tests/operations/test_agent_recovery.py`,
-`fingerprint_follows_the_permissions_of_a_log` and `failed_derivation_is_repeated_on_an_unchanged_log` in `crates/site`.
+`fingerprint_follows_the_permissions_of_a_log` and `failed_derivation_is_repeated_on_an_unchanged_log` in `crates/agent`.

@@ -10,4 +10,4 @@ only "Adopted" and a saving of 14.7%; `--json` has the new verdict.
 **Fix.** `PolicyStatus::get_uninstalled_record` also returns the newer record of a held release if its verdict, reason or estimate
 differs. The plant's page had the same filter, and uses that function too.
 
-**Test.** `later_verdict_on_a_held_release_is_reported` in `crates/site/src/policy_store.rs`.
+**Test.** `later_verdict_on_a_held_release_is_reported` in `crates/agent/src/policy_store.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** After the hold, `data-directory-alias.txt` records both IDs, and that pair counts as equal.
 
-**Test.** `unwritable_copy_reports_each_lost_directory_once` in crates/site.
+**Test.** `unwritable_copy_reports_each_lost_directory_once` in crates/agent.
 
 **Cost.** One more file in `data_directory` in that state.

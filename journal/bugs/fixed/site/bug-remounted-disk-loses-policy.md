@@ -15,7 +15,7 @@ Accepting the earlier ID on its return was rejected, because the engineer may ha
 for longer can still delete the new hold.
 
 **Test.** `test_running_agent_keeps_its_policy_if_its_directory_returns` in `tests/operations/test_agent_recovery.py`, and
-`withdrawal_is_not_complete_while_the_disk_is_unmounted` in `crates/site/src/policy_store.rs`.
+`withdrawal_is_not_complete_while_the_disk_is_unmounted` in `crates/agent/src/policy_store.rs`.
 
 **Remainder.** The first test failed once under load: an import during the outage created the directory again, so that it could not be renamed back.
-Only the agent's start creates it now. `import_does_not_create_a_missing_data_directory` in `crates/site/src/sharing.rs` shows it.
+Only the agent's start creates it now. `import_does_not_create_a_missing_data_directory` in `crates/agent/src/sharing.rs` shows it.

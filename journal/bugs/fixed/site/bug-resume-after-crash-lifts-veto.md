@@ -8,6 +8,6 @@
 
 **Fix.** `hold`, `withdraw`, `approve` and `resume` first copy such a policy to `latest/`. `hold` and `withdraw` proceed if the copy fails.
 
-**Test.** `commands_keep_a_fault_that_a_crash_left_only_in_released` in crates/site.
+**Test.** `commands_keep_a_fault_that_a_crash_left_only_in_released` in crates/agent.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A release takes its task's finding from `task-findings.json` (bug-repaired-plant-keeps-veto-under-changed-task.md), also without the cluster.
 
-**Test.** `rollback_restores_the_fault_of_its_task` in crates/site.
+**Test.** `rollback_restores_the_fault_of_its_task` in crates/agent.
 
 **Cost.** After a rollback, a plant that was repaired under another task stays flagged until a run of the restored task. A flag that an earlier agent had already cleared is not restored.
 

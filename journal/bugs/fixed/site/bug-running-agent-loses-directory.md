@@ -19,7 +19,7 @@ in `latest/` for `policy approve` or `resume`, as after a restart, except in the
 
 **Tests.** `test_running_agent_holds_releases_and_rejoins_after_losing_its_directory` and
 `test_running_agent_continues_the_history_in_a_copy_of_its_directory` in `tests/operations/test_agent_recovery.py`, and
-`agent_installs_nothing_in_a_directory_that_replaced_its_own` in `crates/site/src/policy_store.rs`.
+`agent_installs_nothing_in_a_directory_that_replaced_its_own` in `crates/agent/src/policy_store.rs`.
 
 **Remainder.** `running-agent-never-recovers-lost-directory` still failed: a plant that had never held a release stayed without a policy.
 A running agent knows what the directory held, and still has the deleted history open. If it has seen no hold, diagnosis, supervisor state,

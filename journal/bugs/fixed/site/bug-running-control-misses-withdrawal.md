@@ -8,6 +8,6 @@
 
 **Fix.** It also looks if the last check is 100 ms old.
 
-**Test.** `a_running_advisor_follows_a_withdrawal_that_leaves_the_policy_file` in crates/advice.
+**Test.** `a_running_advisor_follows_a_withdrawal_that_leaves_the_policy_file` in crates/supervisor.
 
 **Cost.** Reads of a few small files, at most ten times a second.

@@ -8,7 +8,7 @@
 
 **Fix.** Under a task with another hash, a run can make the finding stricter, but cannot end another task's finding.
 
-**Test.** `merge_of_other_inputs_adds_a_fault_but_ends_none` in crates/site.
+**Test.** `merge_of_other_inputs_adds_a_fault_but_ends_none` in crates/agent.
 
 **Cost.** A fault in a column that only the new task reads also vetoes the earlier release. That veto lasts until
 a run of either task reports no fault.

@@ -8,6 +8,6 @@
 
 **Fix.** `PolicyStore::store_fault` first rewrites the verdict of the stored policy. A stricter finding also interrupts a running derivation.
 
-**Test.** `fault_applies_to_the_stored_policy_without_a_derivation` in crates/site.
+**Test.** `fault_applies_to_the_stored_policy_without_a_derivation` in crates/agent.
 
 **Cost.** One more write of the policy for each new fault, and one read of `latest/release.json` a second.

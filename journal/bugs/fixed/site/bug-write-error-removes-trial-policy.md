@@ -8,4 +8,4 @@
 
 **Fix.** After a write error, the installed policy is removed only for a veto, or if it loses its adoption.
 
-**Test.** `write_error_removes_the_policy_of_a_trial_only_after_a_veto` in `crates/site/src/policy_store.rs`.
+**Test.** `write_error_removes_the_policy_of_a_trial_only_after_a_veto` in `crates/agent/src/policy_store.rs`.

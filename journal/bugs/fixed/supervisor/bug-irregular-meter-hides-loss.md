@@ -11,7 +11,7 @@ Found by the testers of the [hourly meter's fix](../import/bug-hourly-meter-misl
 limit on a residual, the robust fit and the median bias keep those errors from cancelling.
 
 **Repair.** Commits 45582e7 and 9c3e2fd measure the cost between two updates of the main meter, in the log and live. Each row has seeds 201 to 208,
-which were not used for tuning, of the plant in `crates/advice/tests/plant/meters.rs`. Figures are percent. A pair is before and after.
+which were not used for tuning, of the plant in `crates/supervisor/tests/plant/meters.rs`. Figures are percent. A pair is before and after.
 
 | Meter | Mean (worst) loss before | After | Steps with saving advice | Loss in a trial | Saving in a trial |
 |---|---|---|---|---|---|
@@ -77,7 +77,7 @@ Both remaining runs were paused for over half of their steps, and the worse one 
 Eight other exact or finely rounded meters changed by at most 0.1 points in the mean of 16 seeds, with and without a trial. A reward without a main meter keeps the median of steps. Hourly means made `Resting(1)` worse
 (9.9% to 10.4%, and 1.9% to 2.5% in a trial), and daily means left it losing up to 16.5% with half of the advice. The test is `a_rounded_meter_that_advances_in_every_step_hides_no_loss`.
 
-**Tests.** `crates/advice/tests/plant/meters.rs`.
+**Tests.** `crates/supervisor/tests/plant/meters.rs`.
 
 **With the resampler,** counters are interpolated in the reader, and the calibration has no meter profile. Losses in percent on the seeds 1 to 3, measured before late
 updates were merged: `Periodic(288)` 4.1, 7.2 and 14.1; `Periodic(1)`, then `Coarse(2.0)` 5.3, 4.3 and 3.1; `Resting(1)` 4.5, 4.6 and 2.3; `Resting(12)` 4.3, 6.3 and 1.0.

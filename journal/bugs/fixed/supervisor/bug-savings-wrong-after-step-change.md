@@ -8,4 +8,4 @@ Case: `savings-wrong-after-step-change`. **Found by** a tester of the site. Rele
 
 **Fix.** They are computed with the task's step, at no cost.
 
-**Test.** `a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name` in `crates/advice/tests/plant/trials.rs`.
+**Test.** `a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name` in `crates/supervisor/tests/plant/trials.rs`.

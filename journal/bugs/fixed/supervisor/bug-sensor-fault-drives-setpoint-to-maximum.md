@@ -10,4 +10,4 @@ The fitted limit may still ask for more than the own controller.
 
 **Cost.** After a pump loss that the own controller's setpoint does not cover, advice no longer raises it further. The plant then violates as it would without advice, and its operator sees that.
 
-**Tests.** `test_short_fault_of_a_constraints_sensor_keeps_advice_near_the_logged_range`. Both tests of pump losses in `crates/advice/tests/plant/barriers.rs` pass unchanged.
+**Tests.** `test_short_fault_of_a_constraints_sensor_keeps_advice_near_the_logged_range`. Both tests of pump losses in `crates/supervisor/tests/plant/barriers.rs` pass unchanged.

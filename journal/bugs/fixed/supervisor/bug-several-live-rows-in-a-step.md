@@ -10,7 +10,7 @@ ignored an 80% loss, and the supervisor declined every row.
 **Fix.** `CurrentStep` groups rows into steps, and is stored. The supervisor observes a step's first row. Later rows are checked
 and answered, but a ramped setpoint is held. A step's reward follows `reward_aggregation`.
 
-**Test.** `crates/advice/tests/plant/feeds.rs`, `a_live_step_gets_the_rewards_of_all_its_rows`.
+**Test.** `crates/supervisor/tests/plant/feeds.rs`, `a_live_step_gets_the_rewards_of_all_its_rows`.
 
 **Rejected on paper.** Scaling the ramp by the elapsed time allows 3.8 K in the first 15 minutes instead of 3. Steps on a fixed
 grid split a jittered feed at the wrong rows.

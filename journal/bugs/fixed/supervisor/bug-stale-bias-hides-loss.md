@@ -64,7 +64,7 @@ pauses advice for 15 to 34 hours.
 **Symptom.** Only the agent has a 40% higher price, and its new policy file burns 2% more fuel from its start. With the district-heating template, advice loses 25.6% of the cost
 in 14 days and is never paused, as before that fix. It loses 4.7% if the extra fuel starts a day later, and 3.7% without a price change. Extra fuel of 1% and 1.5% is detected (5.7%, 5.0%).
 
-**Cause.** `check_price` in `crates/advice/src/supervisor/loss.rs` also sums advised steps, decides once after six hours, and discards the check. A loss that is a large part of the
+**Cause.** `check_price` in `crates/supervisor/src/supervisor/loss.rs` also sums advised steps, decides once after six hours, and discards the check. A loss that is a large part of the
 price difference looks like the live reward's new price. Without a trial, no steps of the own controller follow that would correct the bias.
 
 **Attempt, not merged.** Advised steps cannot tell the two apart, so they could only restore the earlier cost. If they looked like the new price, control returned until

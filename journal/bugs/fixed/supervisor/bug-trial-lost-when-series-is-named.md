@@ -12,4 +12,4 @@ Case: `trial-lost-when-series-is-named`. **Found by** a tester of the site.
 fallbacks (`a_spent_budget_stays_spent_when_the_series_gains_a_name`). Its trust region starts anew, since the name could be one of several loops'.
 A change from one name to another cannot be told from a new episode, and still starts a new supervisor.
 
-**Test.** `a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name` in `crates/advice/tests/plant/trials.rs`.
+**Test.** `a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name` in `crates/supervisor/tests/plant/trials.rs`.

@@ -3,14 +3,14 @@
 use anyhow::{Context, ensure};
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
-use pessimist_advice::{
-    MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
-};
+use pessimist_import::{PlantConfig, RowReader, Task, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_report::{
     PeriodReport, describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints,
 };
-use pessimist_task::{PlantConfig, RowReader, Task, import_log};
+use pessimist_supervisor::{
+    MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
+};
 use serde_json::json;
 
 use super::period::PeriodArguments;

@@ -1,0 +1,171 @@
+//! A pilot's evidence on a candidate. The live process records it step by step, so neither a stopped agent nor a lost
+//! link can hide a budget that has refilled since.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use pessimist_files::PUBLIC_MODE;
+use pessimist_ledger::Release;
+use pessimist_protocol::wire::{CandidateUsage, PlantMode, ViolationRise};
+use pessimist_supervisor::LiveAdvisor;
+use serde::{Deserialize, Serialize};
+
+use crate::heartbeat::WarningLimiter;
+use crate::policy_directory::PolicyDirectory;
+use crate::records::{PolicyRecord, read_record, write_record};
+
+/// In shadow mode no setpoint reaches the plant.
+const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct UsageRecord {
+    release: Release,
+    control_seconds: f64,
+    /// The first budget that was spent after the candidate had acted.
+    spent_budget: Option<String>,
+    /// Another loop's budget has been spent since before the candidate acted.
+    has_earlier_pause: bool,
+    /// What the log showed before the candidate acted.
+    earlier_rises: Vec<ViolationRise>,
+}
+
+fn get_record_path(policy_path: &Path, mode: PlantMode) -> PathBuf {
+    policy_path.with_extension(format!("candidate-{}.json", mode.as_str()))
+}
+
+/// Returns `None` unless `release` has acted in `mode`.
+fn load_usage(policy_path: &Path, mode: PlantMode, release: Release) -> Result<Option<UsageRecord>> {
+    Ok(read_record::<UsageRecord>(&get_record_path(policy_path, mode))?.filter(|record| record.release == release))
+}
+
+pub struct UsageRecorder {
+    policy_path: PathBuf,
+    mode: PlantMode,
+    /// The candidate that gave the current step its setpoints.
+    acting_release: Option<Release>,
+    /// It is ahead of the file after a failed write.
+    record: Option<UsageRecord>,
+    warnings: WarningLimiter,
+}
+
+impl UsageRecorder {
+    pub fn new(policy_path: &Path, mode: PlantMode) -> Self {
+        Self { policy_path: policy_path.into(), mode, acting_release: None, record: None, warnings: Default::default() }
+    }
+
+    /// Follows each decision of `advisor`. The previous step had its setpoints in force for `control_seconds`.
+    pub fn record_step(&mut self, advisor: &LiveAdvisor, has_setpoints: bool, control_seconds: f64) {
+        let pause_reason = || advisor.get_advisor().get_supervisor_state().get_pause_reason();
+        if let Err(error) = self.update_record(pause_reason, has_setpoints, control_seconds) {
+            self.warnings.log_warning(error.context("cannot record the use of the candidate"));
+        }
+    }
+
+    fn update_record(
+        &mut self,
+        get_pause_reason: impl Fn() -> Option<&'static str>,
+        has_setpoints: bool,
+        control_seconds: f64,
+    ) -> Result<()> {
+        let previous_release = self.acting_release.take();
+        let directory = self.policy_path.parent().filter(|_| ACTING_MODES.contains(&self.mode));
+        let installed = directory.and_then(|path| PolicyDirectory(path.into()).read_valid_record());
+        let Some(PolicyRecord { release, violation_rises, .. }) = installed.filter(|record| record.release.is_staged)
+        else {
+            return Ok(());
+        };
+        self.acting_release = has_setpoints.then_some(release);
+        let (stored, pause_reason) = (load_usage(&self.policy_path, self.mode, release)?, get_pause_reason());
+        let create_record = || UsageRecord {
+            release,
+            has_earlier_pause: true,
+            earlier_rises: violation_rises,
+            ..UsageRecord::default()
+        };
+        self.record = (self.record.take().filter(|record| record.release == release))
+            .or_else(|| stored.clone())
+            .or_else(|| has_setpoints.then(create_record));
+        let Some(record) = &mut self.record else { return Ok(()) };
+        record.has_earlier_pause &= pause_reason.is_some();
+        if !record.has_earlier_pause && record.spent_budget.is_none() {
+            record.spent_budget = pause_reason.map(String::from);
+        }
+        // A step that a sudden loss or a violation has followed is no evidence for the candidate.
+        if has_setpoints && previous_release == Some(release) {
+            record.control_seconds += control_seconds;
+        }
+        if stored.as_ref() == Some(record) {
+            return Ok(());
+        }
+        write_record(&get_record_path(&self.policy_path, self.mode), record, PUBLIC_MODE)
+    }
+}
+
+/// Returns the evidence on `latest`, if that is a candidate.
+pub(crate) fn read_candidate_usage(policy_path: &Path, latest: &PolicyRecord) -> Result<Option<CandidateUsage>> {
+    let Some(release) = Some(latest.release).filter(|release| release.is_staged) else { return Ok(None) };
+    let mut usage =
+        CandidateUsage { release: release.release, version_hash: release.hash, ..CandidateUsage::default() };
+    for mode in ACTING_MODES {
+        let Some(record) = load_usage(policy_path, mode, release)? else { continue };
+        let is_new = |rise: &&ViolationRise| {
+            let is_covered = |earlier: &ViolationRise| {
+                earlier.constraint == rise.constraint && earlier.recent_percent >= rise.recent_percent
+            };
+            !record.earlier_rises.iter().any(is_covered)
+        };
+        let rise = latest.violation_rises.iter().find(is_new).map(
+            |ViolationRise { constraint, baseline_percent, recent_percent }| {
+                format!("the violations of {constraint} rose from {baseline_percent:.1}% to {recent_percent:.1}%")
+            },
+        );
+        usage.control_seconds += record.control_seconds as u64;
+        usage.alarm = usage.alarm.or(record.spent_budget).or(rise);
+    }
+    Ok(Some(usage))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPENT: Option<&str> = Some("the loss budget is spent");
+
+    fn install_candidate(directory: &Path, number: u64, rise_percent: Option<f64>) -> PolicyRecord {
+        let create_rise =
+            |recent_percent| ViolationRise { constraint: "flow".into(), baseline_percent: 0.0, recent_percent };
+        let record = PolicyRecord {
+            release: Release { release: number, is_staged: true, ..Release::default() },
+            violation_rises: Vec::from_iter(rise_percent.map(create_rise)),
+            ..PolicyRecord::default()
+        };
+        PolicyDirectory(directory.into()).write_policy(&record, None).unwrap();
+        record
+    }
+
+    #[test]
+    fn only_what_follows_the_first_step_of_a_candidate_counts() {
+        let directory = tempfile::tempdir().unwrap();
+        let policy_path = directory.path().join("policy.onnx");
+        let mut recorder = UsageRecorder::new(&policy_path, PlantMode::Control);
+        // The installed candidate, its rise, the pause, whether the step has setpoints, and the expected seconds and alarm.
+        for (number, rise_percent, pause_reason, has_setpoints, expected) in [
+            (1, Some(3.0), SPENT, false, (0, false)),
+            (1, Some(3.0), None, true, (0, false)),
+            (1, Some(2.0), None, true, (300, false)),
+            (1, Some(4.0), None, false, (300, true)),
+            (1, None, None, true, (300, false)),
+            (2, None, SPENT, true, (0, false)),
+            (2, None, None, true, (300, false)),
+            (2, None, SPENT, false, (300, true)),
+            (2, None, None, false, (300, true)),
+        ] {
+            let latest = install_candidate(directory.path(), number, rise_percent);
+            recorder.update_record(|| pause_reason, has_setpoints, 300.0).unwrap();
+            // Only the file survives a restart.
+            recorder.record = None;
+            let usage = read_candidate_usage(&policy_path, &latest).unwrap().unwrap();
+            assert_eq!((usage.control_seconds, usage.alarm.is_some()), expected, "{usage:?}");
+        }
+    }
+}

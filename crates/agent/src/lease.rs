@@ -1,0 +1,267 @@
+//! The lease: the cluster's permission for a policy to act. It is kept in memory, so no disk or copy can bring one back.
+
+use std::cell::RefCell;
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pessimist_files::PUBLIC_MODE;
+use pessimist_ledger::Hash;
+use pessimist_site_policy::{SitePolicy, VerdictKind};
+use rustix::process::geteuid;
+use rustix::time::ClockId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::background::read_clock;
+use crate::clearance::{Clearance, METER_VERIFIED_KEY};
+use crate::records::{read_record, write_record};
+use crate::site_state::{LocalHold, SiteState, StateStore};
+use crate::{POLICY_FILE, SiteConfig};
+
+/// Covers an outage over a weekend. It also bounds the time for which an offline site misses a withdrawal.
+const LEASE_DURATION: Duration = Duration::from_hours(72);
+/// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
+/// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const LEASE_FILE: &str = "lease.json";
+/// The plant's last command. It has its own file, so that the agent and the command need no common lock.
+const HOLD_FILE: &str = "hold.json";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+/// A time on `CLOCK_BOOTTIME`, which nobody can set, and which also advances during a suspension.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BootTime {
+    /// Without it, a `/dev/shm` that is on a disk would keep a lease.
+    boot_id: String,
+    uptime_ms: i64,
+}
+
+impl BootTime {
+    pub(crate) fn read_now() -> Self {
+        let boot_id = fs::read_to_string(BOOT_ID_PATH).unwrap_or_default();
+        Self { boot_id, uptime_ms: read_clock(ClockId::Boottime).as_millis() as i64 }
+    }
+
+    /// Returns `None` for a time of another boot.
+    fn measure_age(&self) -> Option<Duration> {
+        let now = Self::read_now();
+        let age_ms = u64::try_from(now.uptime_ms.saturating_sub(self.uptime_ms)).ok();
+        age_ms.filter(|_| now.boot_id == self.boot_id).map(Duration::from_millis)
+    }
+}
+
+#[cfg(test)]
+impl BootTime {
+    pub(crate) fn subtract_hours(self, hours: i64) -> Self {
+        Self { uptime_ms: self.uptime_ms - hours * 3_600_000, ..self }
+    }
+
+    pub(crate) fn with_other_boot(self) -> Self {
+        Self { boot_id: "other".into(), ..self }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredLease {
+    /// Absent if the cluster's answer only restricts.
+    pub(crate) obtained_at: Option<BootTime>,
+    /// The number of the current release if it is a rollback, and when the site first heard of it.
+    pub(crate) rollback: Option<(u64, BootTime)>,
+    pub(crate) state: SiteState,
+}
+
+impl StoredLease {
+    /// Whether the policy of a rollback may still replace the installed file.
+    pub(crate) fn awaits_replacement(&self) -> bool {
+        let age = self.rollback.as_ref().and_then(|(_, received_at)| received_at.measure_age());
+        age.is_some_and(|age| age < REPLACEMENT_TIMEOUT)
+    }
+}
+
+/// A site's directory in tmpfs.
+#[derive(Clone)]
+pub(crate) struct LeaseDirectory {
+    path: PathBuf,
+    data_directory: PathBuf,
+}
+
+impl LeaseDirectory {
+    /// The path depends only on that of `data_directory`, and not on the disk or the link's target that is found there.
+    /// It also has the owner, since an account that takes over the site cannot write to its predecessor's directory.
+    pub(crate) fn new(data_directory: &Path) -> Self {
+        let absolute = std::path::absolute(data_directory).unwrap_or_default();
+        let resolve_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
+        let data_directory = resolve_parent().or_else(|| absolute.canonicalize().ok()).unwrap_or(absolute);
+        let name = Hash::digest_bytes(data_directory.as_os_str().as_encoded_bytes());
+        let owner =
+            data_directory.ancestors().find_map(|path| path.metadata().ok()).map_or(0, |metadata| metadata.uid());
+        Self { path: format!("/dev/shm/pessimist-lease-{name:.32}-{owner}").into(), data_directory }
+    }
+
+    /// Every user can create a directory in `/dev/shm`, but only the site's account and root may grant a lease.
+    fn check_owner(&self) -> Result<()> {
+        let owner = fs::symlink_metadata(&self.path)?.uid();
+        let is_trusted = [0, geteuid().as_raw()].contains(&owner)
+            || self.data_directory.metadata().is_ok_and(|metadata| metadata.uid() == owner);
+        ensure!(is_trusted, "{} belongs to user {owner}, who does not own data_directory", self.path.display());
+        Ok(())
+    }
+
+    fn read_file<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        self.check_owner().ok()?;
+        read_record(&self.path.join(name)).ok()?
+    }
+
+    fn create_directory(&self) -> Result<()> {
+        match DirBuilder::new().mode(0o755).create(&self.path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => return self.check_owner(),
+            result => result.with_context(|| format!("cannot create {}", self.path.display()))?,
+        }
+        // `control` may run as another user, whatever the agent's umask is.
+        fs::set_permissions(&self.path, Permissions::from_mode(0o755))?;
+        if let (true, Ok(owner)) = (geteuid().is_root(), self.data_directory.metadata()) {
+            chown(&self.path, Some(owner.uid()), Some(owner.gid()))?;
+        }
+        Ok(())
+    }
+
+    /// After a failure the earlier lease ends, since it may permit what `contents` forbids.
+    fn write_file(&self, name: &str, contents: &impl Serialize) -> Result<()> {
+        let result = self.create_directory().and_then(|()| write_record(&self.path.join(name), contents, PUBLIC_MODE));
+        result.inspect_err(|_| self.remove_lease())
+    }
+
+    /// It fails only without a lease, or for a user who is not the site's.
+    pub(crate) fn remove_lease(&self) {
+        fs::remove_file(self.path.join(LEASE_FILE)).ok();
+    }
+
+    pub(crate) fn read_lease(&self) -> Option<StoredLease> {
+        self.read_file(LEASE_FILE)
+    }
+
+    pub(crate) fn write_lease(&self, lease: &StoredLease) -> Result<()> {
+        self.write_file(LEASE_FILE, lease).context("cannot store the lease, so no policy acts")
+    }
+
+    pub(crate) fn read_hold(&self) -> Option<LocalHold> {
+        self.read_file(HOLD_FILE)
+    }
+
+    pub(crate) fn write_hold(&self, hold: LocalHold) -> Result<()> {
+        self.write_file(HOLD_FILE, &hold)
+    }
+
+    pub(crate) fn remove_files(&self) -> Result<()> {
+        match fs::remove_dir_all(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {}", self.path.display())),
+        }
+    }
+}
+
+/// What the lease must know about a policy file.
+#[derive(Clone)]
+pub(crate) struct PolicyOrigin {
+    pub(crate) version_hash: Hash,
+    pub(crate) task_hash: Option<Hash>,
+    pub(crate) verdict: VerdictKind,
+    pub(crate) is_meter_verified: bool,
+}
+
+impl PolicyOrigin {
+    /// Returns `None` unless `path` is a site policy. Nothing else gives live advice.
+    pub(crate) fn read_file(path: &Path) -> Option<Self> {
+        let SitePolicy { metadata, verdict, .. } = SitePolicy::from_onnx(&fs::read(path).ok()?).ok()?;
+        let [version_hash, task_hash] = ["version_hash", "task_hash"].map(|key| metadata.get(key)?.parse().ok());
+        Some(Self {
+            version_hash: version_hash.unwrap_or_default(),
+            task_hash,
+            verdict: verdict.kind,
+            is_meter_verified: metadata.contains_key(METER_VERIFIED_KEY),
+        })
+    }
+}
+
+/// Returns why `policy` must not act at the site of `store`.
+pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigin>) -> Option<String> {
+    let lease = store.read_lease();
+    let age = lease.as_ref().and_then(|lease| lease.obtained_at.as_ref()?.measure_age());
+    let state = store.read_state_with(lease);
+    let problem = if state.is_revoked {
+        "the cluster refuses this site, which was revoked or enrolled elsewhere"
+    } else if state.hold.hold.withdrawn_at_ms.is_some() {
+        "the policy was withdrawn at this plant"
+    } else if state.is_missing {
+        "data_directory has no valid state.json: its disk is unmounted, or it was lost"
+    } else if policy.is_some_and(|policy| state.is_version_refused(policy.version_hash)) {
+        "the policy was withdrawn or rolled back, or the site's lease does not name it"
+    } else if store.needs_lease() && age.is_none() {
+        "the site has no lease: its agent cannot run, or has not reached the cluster since this machine started"
+    } else if store.needs_lease() && age > Some(LEASE_DURATION) {
+        "the site's lease has expired: its agent has not reached the cluster for 72 hours"
+    } else {
+        let policy = policy?;
+        let verdict =
+            Clearance::new(&state.judgements, policy.task_hash, policy.is_meter_verified).find_restriction()?;
+        return (policy.verdict < verdict.kind).then_some(verdict.reason);
+    };
+    Some(problem.into())
+}
+
+/// Tells `advise` and `control` whether a policy file may act.
+pub struct LeaseCheck {
+    config: SiteConfig,
+    policy_path: PathBuf,
+    /// With the inode, size and change time at which it was read.
+    origin: RefCell<Option<([i64; 4], Option<PolicyOrigin>)>>,
+}
+
+impl LeaseCheck {
+    pub fn new(config: &SiteConfig, policy_path: &Path) -> Self {
+        Self { config: config.clone(), policy_path: policy_path.into(), origin: RefCell::default() }
+    }
+
+    /// Returns the given config, and one for each data directory that has the file, also behind a symbolic link.
+    fn list_configs(&self) -> impl Iterator<Item = SiteConfig> + use<> {
+        let paths = [std::path::absolute(&self.policy_path), self.policy_path.canonicalize()].into_iter().flatten();
+        let directories = paths.filter_map(|path| {
+            let parent = path.parent().filter(|parent| parent.ends_with("released") || parent.ends_with("latest"))?;
+            Some(parent.parent()?.to_owned())
+        });
+        let configs = directories.map(|data_directory| SiteConfig { data_directory, ..SiteConfig::default() });
+        [self.config.clone()].into_iter().chain(configs)
+    }
+
+    fn is_released_by(&self, config: &SiteConfig) -> bool {
+        let released_path = config.get_released_directory().join(POLICY_FILE);
+        let [actual, released] = [&self.policy_path, &released_path].map(|path| path.canonicalize().ok());
+        actual.is_some() && actual == released
+    }
+
+    fn read_origin(&self) -> Option<PolicyOrigin> {
+        let metadata = self.policy_path.metadata().ok()?;
+        let key = [metadata.ino() as i64, metadata.len() as i64, metadata.ctime(), metadata.ctime_nsec()];
+        let mut cache = self.origin.borrow_mut();
+        cache.take_if(|(cached_key, _)| *cached_key != key);
+        cache.get_or_insert_with(|| (key, PolicyOrigin::read_file(&self.policy_path))).1.clone()
+    }
+
+    /// Returns why the file must not act now. At an enrolled site that applies to any file, and in the output of
+    /// `local` to the released one.
+    pub fn find_problem(&self) -> Option<String> {
+        let config = self.list_configs().find(SiteConfig::is_enrolled)?;
+        let store = StateStore::new(&config);
+        (store.needs_lease() || self.is_released_by(&config)).then_some(())?;
+        find_lease_problem(&store, self.read_origin().as_ref())
+    }
+
+    /// Like [`Self::find_problem`], but a replay may preview any file other than the released one.
+    pub fn find_replay_problem(&self) -> Option<String> {
+        self.list_configs().any(|config| self.is_released_by(&config)).then(|| self.find_problem())?
+    }
+}

@@ -1,0 +1,252 @@
+//! Which columns a task may read: those that site.toml lists, and a cost only in the reward.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use pessimist_files::{PUBLIC_MODE, write_atomically};
+use pessimist_import::{PlantConfig, RowReader, Task, normalize_column_name, normalize_name, read_text_file};
+use serde::{Deserialize, Serialize};
+
+use crate::SiteConfig;
+use crate::background::Problem;
+use crate::records::{COST_COLUMNS_FILE, CostColumns, read_record, write_record};
+use crate::upgrade::{import_cost_columns, import_shared_columns, remove_earlier_columns};
+
+const OUTBOX_CONSENT_FILE: &str = "outbox-consent.json";
+
+/// Returns the columns that a task may read. Without `shared_columns` that is none, unless the upgrade of an earlier
+/// directory has yet to write that key.
+pub fn list_shared_columns(config: &SiteConfig) -> Vec<String> {
+    config.shared_columns.clone().or_else(|| import_shared_columns(config)).unwrap_or_default()
+}
+
+/// The site.toml may already be written for a later task, so the task's own names are the fallback.
+fn create_reader(config: &SiteConfig, task: &Task) -> anyhow::Result<RowReader> {
+    let required = task.inputs.iter().chain(&task.observations).filter(|variable| variable.per_site);
+    let constants = required.map(|variable| (variable.name.clone(), variable.max.into())).collect();
+    let default_plant = PlantConfig { constants, ..PlantConfig::default() };
+    let with_limits = PlantConfig { limits: config.limits.clone(), ..default_plant.clone() };
+    let create_fallback = || [default_plant, with_limits].iter().find_map(|plant| RowReader::new(task, plant).ok());
+    Ok(RowReader::new(task, &config.get_plant()).or_else(|error| create_fallback().ok_or(error))?)
+}
+
+/// Returns the value of `shared_columns` that allows exactly the columns of `task`.
+pub fn list_task_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<Vec<String>> {
+    let tags = create_reader(config, task)?.list_tags_including(|name| config.constants.contains_key(name));
+    let keys = [&task.columns.timestamp].into_iter().chain(&task.columns.series).cloned();
+    Ok(keys.chain(tags.into_iter().map(|tag| tag.column)).collect())
+}
+
+/// Adds `shared_columns` to the config at `path`, which must lack it. The rest of the text stays as it is.
+pub fn write_shared_columns(path: &Path, columns: &[String]) -> anyhow::Result<()> {
+    let line = format!("shared_columns = {}", toml::Value::from(columns.to_vec()));
+    let write_config = || {
+        let (path, text) = (path.canonicalize()?, read_text_file(path)?);
+        let metadata = path.metadata()?;
+        let newline = if text.contains("\r\n") { "\r\n" } else { "\n" };
+        // A key after the first table would belong to that table.
+        let text = ["# No task can train on other columns than these.", &line, &text].join(newline);
+        toml::from_str::<SiteConfig>(&text)?;
+        write_atomically(&path, text.as_bytes(), metadata.mode() & 0o777)?;
+        if rustix::process::geteuid().is_root() {
+            chown(&path, Some(metadata.uid()), Some(metadata.gid()))?;
+        }
+        anyhow::Ok(())
+    };
+    write_config().with_context(|| format!("cannot add this line to the start of {}: {line}", path.display()))
+}
+
+/// Writes the default that an earlier release inferred for `shared_columns` to the config at `path`.
+pub fn upgrade_shared_columns(path: &Path, config: &mut SiteConfig) -> anyhow::Result<()> {
+    let imported = config.shared_columns.is_none().then(|| import_shared_columns(config)).flatten();
+    import_cost_columns(config)?;
+    if let Some(columns) = imported {
+        write_shared_columns(path, &columns)?;
+        tracing::info!(?columns, "added shared_columns to {}", path.display());
+        config.shared_columns = Some(columns);
+    }
+    if config.shared_columns.is_some() {
+        remove_earlier_columns(config);
+    }
+    Ok(())
+}
+
+/// The settings under which the outbox was filled.
+#[derive(Serialize, Deserialize)]
+struct OutboxConsent {
+    shared_columns: Vec<String>,
+    share_costs: bool,
+}
+
+/// Call it after the outbox is written, so that an earlier upload never counts as made under a narrower consent.
+pub(crate) fn record_outbox_consent(config: &SiteConfig) -> anyhow::Result<()> {
+    let consent = OutboxConsent { shared_columns: list_shared_columns(config), share_costs: config.share_costs };
+    write_record(&config.data_directory.join(OUTBOX_CONSENT_FILE), &consent, PUBLIC_MODE)
+}
+
+/// Whether `config` may share less than the outbox holds. Earlier builds left no record, so that is unknown.
+pub(crate) fn is_consent_narrowed(config: &SiteConfig) -> bool {
+    let Ok(Some(earlier)) = read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)) else {
+        return true;
+    };
+    let names = list_shared_columns(config);
+    !earlier.shared_columns.iter().all(|name| names.contains(name)) || earlier.share_costs && !config.share_costs
+}
+
+pub(crate) fn read_cost_columns(config: &SiteConfig) -> anyhow::Result<Option<CostColumns>> {
+    read_record(&config.data_directory.join(COST_COLUMNS_FILE))
+}
+
+pub(crate) fn write_cost_columns(config: &SiteConfig, record: &CostColumns) -> anyhow::Result<()> {
+    write_record(&config.data_directory.join(COST_COLUMNS_FILE), record, PUBLIC_MODE)
+}
+
+/// Records the cost columns of `task`, in place of any earlier record.
+pub fn record_cost_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+    let reader = create_reader(config, task)?;
+    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
+    let cost_columns = tags.into_iter().filter(|tag| tag.is_reward_only).map(|tag| tag.column).collect();
+    let mut record = CostColumns { cost_columns, ..CostColumns::default() };
+    add_exposed_tags(&mut record, config, &reader);
+    add_cost_defaults(&mut record, task, &reader);
+    record.cost_columns = list_cost_names(config, &record);
+    write_cost_columns(config, &record)
+}
+
+/// Records the first task's cost columns, or adds the tags that they have gained since. A later site.toml no longer
+/// maps a column that its task has dropped.
+pub(crate) fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+    let Some(mut record) = read_cost_columns(config)? else { return record_cost_columns(config, task) };
+    // The records of version 0.2 lack them.
+    let reader = RowReader::new(task, &config.get_plant())?;
+    add_cost_defaults(&mut record, task, &reader);
+    // Without `share_costs`, the import has checked that these tags hold no cost.
+    if !config.share_costs {
+        add_exposed_tags(&mut record, config, &reader);
+    }
+    record.cost_columns = list_cost_names(config, &record);
+    write_cost_columns(config, &record)
+}
+
+fn add_exposed_tags(record: &mut CostColumns, config: &SiteConfig, reader: &RowReader) {
+    for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_reward_only) {
+        record.exposed_tags.extend(config.format.list_tag_names(&tag.column));
+    }
+}
+
+/// Adds the inputs with a default that only the reward uses, since the plant may enter its own values at any time.
+fn add_cost_defaults(record: &mut CostColumns, task: &Task, reader: &RowReader) {
+    let has_default = |name: &str| task.inputs.iter().any(|input| input.name == name && input.expression.is_some());
+    for tag in reader.list_tags_including(has_default) {
+        if tag.is_reward_only && has_default(&tag.column) && !record.exposed_tags.contains(&tag.column) {
+            record.cost_columns.push(tag.column);
+        }
+    }
+}
+
+/// Returns the recorded cost columns, and each tag that the site.toml gives them.
+fn list_cost_names(config: &SiteConfig, record: &CostColumns) -> Vec<String> {
+    let tags = record.cost_columns.iter().flat_map(|name| config.format.list_tag_names(name));
+    let names: BTreeSet<_> = tags.chain(record.cost_columns.iter().cloned()).collect();
+    names.into_iter().collect()
+}
+
+/// Returns the settings with which the agent of `config` would import `task`, or its reason to refuse that task.
+pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Result<PlantConfig> {
+    restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
+}
+
+pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<PlantConfig, Problem> {
+    let plant = PlantConfig { shared_columns: Some(list_shared_columns(config)), ..config.get_plant() };
+    let record = read_cost_columns(config).map_err(Problem::from_storage_error)?;
+    let Some(record) = record else { return Ok(plant) };
+    let cost_names = list_cost_names(config, &record);
+    if config.share_costs {
+        return Ok(plant);
+    }
+    let exposed_tags: BTreeSet<_> = record.exposed_tags.iter().map(|tag| normalize_name(tag)).collect();
+    // An upload holds the mean and range of each observation and action.
+    let reader = RowReader::new(task, &plant).map_err(|error| Problem::new(error.get_safe_summary(), error))?;
+    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
+    for column in tags.into_iter().filter(|tag| !tag.is_reward_only).map(|tag| tag.column) {
+        let mut names = config.format.list_tag_names(&column);
+        // A constant's value comes from no tag.
+        let exposed_count = if config.constants.contains_key(&column) {
+            0
+        } else {
+            names.extract_if(.., |name| exposed_tags.contains(&normalize_name(name))).count()
+        };
+        if exposed_count == 0 {
+            names.push(column.clone());
+        }
+        // Consent is for a tag with its unit, whereas a cost's tag is a cost with any unit.
+        let names: Vec<_> = names.iter().map(|name| normalize_column_name(name)).collect();
+        let matches: Vec<_> = cost_names.iter().filter(|name| names.contains(&normalize_column_name(name))).collect();
+        if !matches.is_empty() {
+            return Err(Problem::new(
+                format!(
+                    "the task uses a cost column ({column}) outside its reward, and the site does not set share_costs"
+                ),
+                anyhow!(
+                    "to allow that, set share_costs = true or remove {matches:?} from cost_columns in \
+                     {COST_COLUMNS_FILE}"
+                ),
+            ));
+        }
+    }
+    Ok(plant)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn upgrade_writes_the_first_tasks_columns_that_every_earlier_list_has() {
+        let root = tempfile::tempdir().unwrap();
+        let text = "credentials_directory = 'credentials'\r\ndata_directory = 'data'\r\n[format.columns]\r\noutflow = 'FT 1'\r\n";
+        ["data", "credentials"].iter().for_each(|name| std::fs::create_dir(root.path().join(name)).unwrap());
+        let files = [
+            ("data/shared-columns.json", r#"{"columns": ["inflow", "outflow", "level"], "cost_columns": ["price"]}"#),
+            ("data/listed-columns.json", r#"{"columns": ["Inflow", "FT 1", "level", "depth"]}"#),
+            ("credentials/listed-columns.json", r#"{"columns": ["Inflow", "FT 1", "depth"]}"#),
+        ];
+        for (name, contents) in files.iter().chain([&("site.toml", text)]) {
+            std::fs::write(root.path().join(name), contents).unwrap();
+        }
+        let path = root.path().join("site.toml");
+        let load_config = || SiteConfig::load_partial(&path).unwrap();
+        assert_eq!(list_shared_columns(&load_config()), ["Inflow", "FT 1"]);
+        upgrade_shared_columns(&path, &mut load_config()).unwrap();
+        assert_eq!(load_config().shared_columns.unwrap(), ["Inflow", "FT 1"]);
+        assert!(std::fs::read_to_string(&path).unwrap().ends_with(&format!("]\r\n{text}")));
+        assert_eq!(read_cost_columns(&load_config()).unwrap().unwrap().cost_columns, ["price"]);
+        // A truncated config shares nothing.
+        std::fs::write(&path, text).unwrap();
+        upgrade_shared_columns(&path, &mut load_config()).unwrap();
+        assert_eq!(list_shared_columns(&load_config()), [""; 0]);
+    }
+
+    #[test]
+    fn consent_covers_another_case_of_a_tag_but_not_another_unit() {
+        let text = "name = 'tank'
+            step_seconds = 300
+            discount = 0.9
+            inputs = [{ name = 'price', min = 0, max = 9 }]
+            observations = [{ name = 'outflow', min = 0, max = 100 }]
+            actions = [{ name = 'inflow', min = 0, max = 100 }]
+            reward.expression = '-price * inflow'";
+        let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
+        let create_config = |sensor_tag: &str, price_tag: &str| {
+            let text = format!("format.columns = {{ outflow = '{sensor_tag}', price = '{price_tag}' }}");
+            let text = format!("shared_columns = ['outflow', 'inflow', 'price']\n{text}");
+            SiteConfig { data_directory: directory.path().into(), ..toml::from_str(&text).unwrap() }
+        };
+        record_cost_columns(&create_config("Gas (flow)", "Gas (price)"), &task).unwrap();
+        restrict_plant_config(&create_config("Gas (Flow)", "Gas (price)"), &task).unwrap();
+        let problem = restrict_plant_config(&create_config("Gas (Price)", "Tariff"), &task).unwrap_err();
+        assert!(problem.summary.contains("cost column (outflow)"), "{problem:?}");
+    }
+}

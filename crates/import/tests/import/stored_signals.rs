@@ -1,0 +1,62 @@
+//! Contracts are proposed once, and a person confirms those that excuse a constant reading.
+
+use pessimist_import::{ImportReport, PlantConfig, RowReader, Task, import_log, insert_signals};
+
+use crate::support::write_files;
+
+const TASK: &str = "name = 'stored'
+step_seconds = 3600
+discount = 0.9
+observations = [{ name = 'flow', min = 0, max = 900 }, { name = 'outdoor', min = -40, max = 45 }]
+actions = [{ name = 'setpoint', min = 50, max = 120 }]";
+
+/// The flow stays at its maximum for 100 of every 300 steps from `first_rest_step` on.
+fn import_steps(plant: &PlantConfig, step_count: usize, first_rest_step: usize) -> ImportReport {
+    let format_line = |step: usize| {
+        let flow = if step >= first_rest_step && step % 300 < 100 { 500 } else { 100 + step * 37 % 101 };
+        format!("{},{flow},{},{},-{}\n", 3600 * step, (step * 7 % 31) as i64 - 15, 60 + step % 11, 1 + step % 5)
+    };
+    let lines: String = (0..step_count).map(format_line).collect();
+    let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,reward\n{lines}")]);
+    let task = Task::parse_toml(TASK).unwrap();
+    let report = import_log(&task, &paths, plant).unwrap().1;
+    plant.store_signals(&task, &report).unwrap();
+    report
+}
+
+#[test]
+fn later_rows_do_not_relax_a_stored_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut plant = PlantConfig { signals_path: Some(directory.path().join("signals.json")), ..Default::default() };
+    import_steps(&plant, 100, 900);
+    assert!(!directory.path().join("signals.json").exists(), "a log of under a week was stored");
+    let first_report = import_steps(&plant, 900, 900);
+    let report = import_steps(&plant, 3000, 900);
+    assert_eq!(report.proposed_signals, first_report.proposed_signals);
+    assert_eq!(report.columns[0].suspect_count, 700);
+    plant.equipment_changed = toml::Value::from("1970-01-01").try_into().unwrap();
+    assert_eq!(import_steps(&plant, 3000, 900).columns[0].suspect_count, 0);
+}
+
+#[test]
+fn a_proposed_rest_is_unconfirmed_until_the_config_declares_or_omits_it() {
+    let proposal = import_steps(&PlantConfig::default(), 3000, 0).proposed_signals;
+    let find_key = |config: &str| {
+        let reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &toml::from_str(config).unwrap()).unwrap();
+        reader.set_proposed_signals(&proposal);
+        reader.find_unconfirmed_key()
+    };
+    assert_eq!(find_key("").as_deref(), Some("signals.columns.flow.rests_at"));
+    let config = insert_signals("# Kept.\nlogs = []\n[signals]\nmax_gap_seconds = 1", &proposal).unwrap();
+    assert!(config.starts_with("# Kept.\nlogs = []\n\n[signals]\ncolumns.flow = {"), "{config}");
+    assert_eq!(find_key(&config), None);
+    let corrected_config = config.replace(", rests_at = [500.0]", "");
+    assert_eq!(find_key(&corrected_config), None);
+    assert_eq!(import_steps(&toml::from_str(&corrected_config).unwrap(), 3000, 0).columns[0].suspect_count, 1000);
+}
+
+#[test]
+fn a_signed_sensor_that_often_passes_zero_does_not_rest_there() {
+    let report = import_steps(&PlantConfig::default(), 900, 900);
+    assert_eq!(report.proposed_signals.get_contract("outdoor").rests_at, None);
+}
