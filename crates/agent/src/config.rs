@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_files::resolve_config_path;
-use pessimist_import::{Limits, LocalTime, Log, LogFormat, PlantConfig, Signals, Task, read_text_file};
+use pessimist_import::{Limits, LocalTime, LogFormat, PlantConfig};
 use pessimist_protocol::pki::Credentials;
 use pessimist_site_policy::SiteModel;
 use pessimist_source::SourceConfig;
 use pessimist_supervisor::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, fit_site_model};
+use pessimist_task::{Log, Signals, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_FILE;

@@ -6,7 +6,8 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_import::{LimitEntry, Limits, read_text_file};
+use pessimist_import::{LimitEntry, Limits};
+use pessimist_task::read_text_file;
 
 use crate::SiteConfig;
 

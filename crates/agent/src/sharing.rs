@@ -6,7 +6,8 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use pessimist_files::{PUBLIC_MODE, write_atomically};
-use pessimist_import::{PlantConfig, RowReader, Task, normalize_column_name, normalize_name, read_text_file};
+use pessimist_import::{PlantConfig, RowReader, normalize_column_name, normalize_name};
+use pessimist_task::{Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;

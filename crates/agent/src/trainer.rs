@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use bytes::Bytes;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_import::Task;
 use pessimist_learn::{GlobalModel, LEARNER_VERSION, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_protocol::wire::{LEARNER_VERSION_KEY, encode_upload_header};
+use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
 use crate::allocator::release_freed_memory;

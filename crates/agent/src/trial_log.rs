@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-use pessimist_import::{Log, PlantConfig, RowReader, Task, import_log};
+use pessimist_import::{PlantConfig, RowReader, import_log};
 use pessimist_protocol::wire::SavingsReport;
 use pessimist_supervisor::{Objection, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
+use pessimist_task::{Log, Task};
 
 use crate::{POLICY_FILE, SiteConfig};
 

@@ -283,7 +283,7 @@ impl<C: Connection> ControlConfig<C> {
 mod tests {
     use std::path::Path;
 
-    use pessimist_import::Task;
+    use pessimist_task::Task;
 
     use super::*;
     use crate::opc_ua::OpcUaConnection;

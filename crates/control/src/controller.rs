@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
 use pessimist_agent::{SiteConfig, UsageRecorder};
-use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader, Task};
+use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader};
 use pessimist_supervisor::{Decision, LiveAdvisor};
+use pessimist_task::Task;
 
 use crate::config::Mode;
 use crate::connection::Reading;

@@ -127,7 +127,7 @@ impl Default for StorageConfig {
 impl CoordinatorConfig {
     /// Reads and validates the TOML file at `path`.
     pub fn load_file(path: &Path) -> anyhow::Result<Self> {
-        let text = pessimist_import::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
         let resolved_path = pessimist_files::resolve_config_path(path, &text)?;
         let base_directory = std::path::absolute(resolved_path)?.parent().map(Path::to_path_buf).unwrap_or_default();
         Self::parse_toml(&text, &base_directory).with_context(|| format!("invalid configuration in {}", path.display()))

@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pessimist_import::Task;
 use pessimist_ledger::{
     Command, Hash, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision,
 };
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_reference_check::TaskBundle;
+use pessimist_task::Task;
 
 use crate::BlobKey;
 use crate::error::{Error, Result};

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, bail};
 use pessimist_agent::{SiteLog, list_site_logs};
 use pessimist_heating_sim::field::FieldFleet;
 use pessimist_heating_sim::{Evaluator, Fleet, FleetSettings, Form, Quality, ReferenceSimulator, Scenario};
-use pessimist_import::{Log, Task, import_log, import_reference_log};
+use pessimist_import::{import_log, import_reference_log};
 use pessimist_nn::Policy;
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
+use pessimist_task::{Log, Task};
 use rayon::prelude::*;
 
 use crate::cluster::{Cluster, NightOutcome, Reference};

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use pessimist_import::{Log, Task};
 use pessimist_learn::{EvaluationStates, GlobalModel, MergeState, RoundPosition, Settings};
 use pessimist_ledger::{
     Action, Baselines, Blob, Command, Hash, MAX_STALENESS, Manifest, MemoryStore, Node, NodeId, NodeRole, Planner,
@@ -13,6 +12,7 @@ use pessimist_ledger::{
 };
 use pessimist_nn::Policy;
 use pessimist_round::{Check, RoundInput, create_run_spec, decide_round, score_upload};
+use pessimist_task::{Log, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;

@@ -3,11 +3,11 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use pessimist_heating_sim::Fault;
-use pessimist_import::{Log, Task};
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, SiteId, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
 use pessimist_site_policy::{SiteModel, SitePolicy};
+use pessimist_task::{Log, Task};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

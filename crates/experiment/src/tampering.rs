@@ -1,8 +1,8 @@
 //! A Byzantine site's falsifications of its uploads.
 
 use anyhow::Result;
-use pessimist_import::Task;
 use pessimist_nn::TensorMap;
+use pessimist_task::Task;
 
 /// Inflates the critics and claims support everywhere. A sign flip comes from the site's falsified rewards.
 pub(crate) fn falsify_upload(upload: &mut TensorMap, task: &Task) -> Result<()> {

@@ -1,8 +1,8 @@
 //! A simulated alliance: its plants, their operators and the sizes of their logs.
 
 use anyhow::{Result, ensure};
-use pessimist_import::{Log, Task};
 use pessimist_nn::Policy;
+use pessimist_task::{Log, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::logging::LogSimulator;

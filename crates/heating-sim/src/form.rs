@@ -1,8 +1,8 @@
 //! The ways in which a fleet is presented as a task.
 
 use anyhow::{Result, bail, ensure};
-use pessimist_import::{Columns, Reference, Role, Task, Variable};
 use pessimist_nn::Policy;
+use pessimist_task::{Columns, Reference, Role, Task, Variable};
 use serde::{Deserialize, Serialize};
 
 use crate::dynamics::{ACTION_COUNT, SETPOINT_LIMITS, Snapshot};

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use pessimist_import::{Log, LogBuilder};
 use pessimist_nn::{Matrix, Policy, Tape};
+use pessimist_task::{Log, LogBuilder};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 

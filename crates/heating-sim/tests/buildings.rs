@@ -2,8 +2,9 @@
 
 use pessimist_heating_sim::buildings::BuildingFleet;
 use pessimist_heating_sim::{Evaluator, FleetSettings, Form, Quality, Scenario};
-use pessimist_import::{Task, import_log};
+use pessimist_import::import_log;
 use pessimist_nn::Matrix;
+use pessimist_task::Task;
 
 fn create_settings(site_count: usize) -> FleetSettings {
     FleetSettings { form: Form::Buildings, site_count, ..FleetSettings::default() }

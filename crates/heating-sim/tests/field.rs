@@ -5,8 +5,9 @@ use pessimist_heating_sim::field::{
     Action, Event, Feature, FeatureSelection, FieldFleet, LivePlant, Sensor, SensorFailure, StepOutcome,
 };
 use pessimist_heating_sim::{Evaluator, FleetSettings, Form, Quality};
-use pessimist_import::{PlantConfig, Task, import_log};
+use pessimist_import::{PlantConfig, import_log};
 use pessimist_nn::Matrix;
+use pessimist_task::Task;
 
 const STEPS_PER_DAY: usize = 288;
 

@@ -5,7 +5,8 @@ use pessimist_heating_sim::field::FieldFleet;
 use pessimist_heating_sim::{
     Fault, Fleet, FleetSettings, Form, Meter, Quality, Quantity, Scenario, Site, load_ceiling,
 };
-use pessimist_import::{Log, PlantConfig, Task, import_log};
+use pessimist_import::{PlantConfig, import_log};
+use pessimist_task::{Log, Task};
 
 fn create_fleet(settings: FleetSettings) -> Fleet {
     Fleet::new(FleetSettings { scale: 0.02, ..settings }).unwrap()
@@ -155,7 +156,7 @@ fn task_directory_round_trips_and_is_never_overwritten() {
     let task = Task::load_file(path.join("task.toml")).unwrap();
     assert_eq!(task, fleet.create_task());
     let (log, _) = import_log(&task, &[path.join("sites/site-001.parquet")], &PlantConfig::default()).unwrap();
-    assert_eq!(pessimist_import::Log { signals: Default::default(), ..log }, fleet.generate_site_log(1));
+    assert_eq!(pessimist_task::Log { signals: Default::default(), ..log }, fleet.generate_site_log(1));
     assert!(fleet.write_directory(path).unwrap_err().to_string().contains("is not empty"));
 }
 

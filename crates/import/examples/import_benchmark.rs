@@ -5,9 +5,8 @@
 
 use std::path::Path;
 
-use pessimist_import::{
-    DraftOptions, LogBuilder, PlantConfig, Task, draft_files, import_log, write_csv, write_parquet,
-};
+use pessimist_import::{DraftOptions, PlantConfig, draft_files, import_log, write_csv, write_parquet};
+use pessimist_task::{LogBuilder, Task};
 
 const SERIES_COUNT: usize = 15;
 const ROWS_PER_SERIES: usize = 200_000;

@@ -1,4 +1,4 @@
-//! Task files, log import and transitions.
+//! Reads and resamples log files into transitions.
 //!
 //! A [`Task`] defines the learning problem that all sites share, and a [`PlantConfig`] says how one site differs
 //! from it. [`import_log`] turns its files into a [`Log`] of transitions in stages that work on one table in place:
@@ -33,13 +33,14 @@ mod transitions;
 mod units;
 mod write;
 
+use pessimist_task::*;
+
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use files::{FETCH_DIRECTORY, list_log_files, strip_log_extensions};
 pub use format::LogFormat;
 pub use import::{READING_COLUMN_PREFIX, RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};
 pub use limits::{LimitEntry, Limits, PlantAction};
-pub use pessimist_task_types::*;
 pub use plant::{LocalTime, PlantConfig, deserialize_constants};
 pub use read::layout::normalize_name;
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_control::{ControlInputs, run_control};
-use pessimist_import::Task;
 use pessimist_protocol::runtime::listen_for_termination;
+use pessimist_task::Task;
 use tokio_util::sync::CancellationToken;
 
 use crate::file_watcher::FileWatcher;

@@ -53,7 +53,7 @@ pub fn describe_versions(latest_version: Option<u64>) -> String {
 /// An invalid site.toml must get the errors of a site's configuration, so only a node's keys decide.
 /// Returns `None` if `path` is not a TOML file, as on a site's new PC.
 fn is_site_config(path: &Path) -> Option<bool> {
-    let table: toml::Table = toml::from_str(&pessimist_import::read_text_file(path).ok()?).ok()?;
+    let table: toml::Table = toml::from_str(&pessimist_task::read_text_file(path).ok()?).ok()?;
     Some(!table.contains_key("nodes") && !table.contains_key("raft_listen_address"))
 }
 

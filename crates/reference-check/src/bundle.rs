@@ -8,7 +8,8 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use pessimist_import::{Log, Task, import_reference_log, read_text_file};
+use pessimist_import::import_reference_log;
+use pessimist_task::{Log, Task, read_text_file};
 use tar::{EntryType, Header};
 
 const TASK_FILE: &str = "task.toml";

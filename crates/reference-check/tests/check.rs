@@ -7,8 +7,8 @@ use std::process::Command;
 
 use anyhow::Result;
 use pessimist_heating_sim::{Form, load_ceiling};
-use pessimist_import::{Reference, Task};
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
+use pessimist_task::{Reference, Task};
 
 fn create_script_check(directory: &Path, script: &str, timeout_seconds: Option<f64>) -> ReferenceCheck {
     create_confined_check(directory, script, timeout_seconds, Sandbox::allow_everything())

@@ -1,7 +1,7 @@
 //! What a reader of a measured saving must be told. A plant's page and `pessimist savings` share these sentences.
 
-use pessimist_import::{Log, Task};
 use pessimist_supervisor::MeasuredSavings;
+use pessimist_task::{Log, Task};
 
 /// Says which cost the percentages refer to.
 pub fn describe_cost(task: &Task) -> String {

@@ -174,6 +174,6 @@ impl SourceConfig {
 }
 
 pub(crate) fn read_password_file(path: &Path) -> Result<String> {
-    let text = pessimist_import::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_end_matches(['\r', '\n']).into())
 }

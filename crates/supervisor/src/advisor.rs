@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use jiff::Timestamp;
-use pessimist_import::{Row, RowReader, Task};
+use pessimist_import::{Row, RowReader};
+use pessimist_task::Task;
 
 use crate::accounts::{Advice, Allowance, Event, FALLBACK_STEP_COUNT, StepOrder};
 use crate::decision::Fallback;

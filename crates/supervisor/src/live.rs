@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use jiff::Timestamp;
-use pessimist_import::{PlantConfig, Row, RowReader, Task};
+use pessimist_import::{PlantConfig, Row, RowReader};
+use pessimist_task::Task;
 
 use crate::accounts::Event;
 use crate::advisor::NO_POLICY_REASON;

@@ -1,7 +1,7 @@
 //! Fits a site's model to a log in which a policy may have acted.
 
-use pessimist_import::{Log, Task};
 use pessimist_site_policy::{ActionSource, SiteModel};
+use pessimist_task::{Log, Task};
 
 use crate::calibration::{Calibration, METADATA_KEY};
 use crate::standalone::{LOG_END_KEY, StandalonePeriods};

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use pessimist_import::{Coverage, Task, Variable};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_site_policy::SitePolicy;
+use pessimist_task::{Coverage, Task, Variable};
 use serde::{Deserialize, Serialize};
 
 use crate::calibration::{Calibration, METADATA_KEY, load_supplement};

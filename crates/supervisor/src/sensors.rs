@@ -6,8 +6,8 @@
 #[cfg(test)]
 mod table_tests;
 
-use pessimist_import::SignalContract;
 use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_task::SignalContract;
 use serde::{Deserialize, Serialize};
 
 /// A working sensor's hourly mean leaves a band of this many standard errors from time to time.

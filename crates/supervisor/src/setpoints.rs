@@ -1,6 +1,7 @@
 //! Turns an action into a [`Decision`]: within the plant's limits, in its units, and explained.
 
-use pessimist_import::{PlantAction, Row, RowReader, Task};
+use pessimist_import::{PlantAction, Row, RowReader};
+use pessimist_task::Task;
 
 use crate::accounts::Advice;
 use crate::decision::Fallback;

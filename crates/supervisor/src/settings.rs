@@ -1,6 +1,7 @@
 //! What is the same for every series and step of a plant.
 
-use pessimist_import::{RowReader, SignalContract, Task};
+use pessimist_import::RowReader;
+use pessimist_task::{SignalContract, Task};
 
 use crate::{SupervisorConfig, TrialConfig};
 
@@ -48,7 +49,7 @@ impl Settings {
     ) -> anyhow::Result<Self> {
         trial.validate_durations(task.step_seconds)?;
         let amplitudes = trial.resolve_amplitudes(task, reader.get_actions())?;
-        let select_unit = |(action, &amplitude): (&pessimist_import::Variable, &f64)| {
+        let select_unit = |(action, &amplitude): (&pessimist_task::Variable, &f64)| {
             let default = DEFAULT_UNIT_FRACTION * f64::from(action.max - action.min);
             if amplitude > 0.0 { amplitude } else { default.max(f32::MIN_POSITIVE.into()) }
         };

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use pessimist_files::{inherit_owner, read_if_present, read_versioned, write_versioned};
-use pessimist_import::{Log, Task};
 use pessimist_nn::Matrix;
 use pessimist_site_policy::SitePolicy;
+use pessimist_task::{Log, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::ranges::RangeSet;

@@ -89,7 +89,7 @@ brief. That factor is reasoned, not measured. A sensor that freezes at its extre
 
 ## Build
 
-`pessimist-task-types` holds `Task` and `Log`. A Cargo feature would not have taken Parquet off the learner's critical path,
+`pessimist-task` holds `Task` and `Log`. A Cargo feature would not have taken Parquet off the learner's critical path,
 since a workspace build unifies features. `arrow-cast` and `arrow-ord` took 48 of 310 s of this crate's compilation units,
 and 118 lines replace them. With the new archive and workbook readers, a cold release build of the crate took 596 CPU
 seconds against 686 before, one run each.

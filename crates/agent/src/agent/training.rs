@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use pessimist_import::Task;
 use pessimist_ledger::Round;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_task::Task;
 
 use super::release::fetch_task_text;
 use super::{Agent, get_first_round};

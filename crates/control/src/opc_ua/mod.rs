@@ -43,8 +43,7 @@ pub struct OpcUaConnection {
 
 fn load_login(Login { user, password_file }: &Login, config_directory: &Path) -> anyhow::Result<(String, String)> {
     let path = config_directory.join(password_file);
-    let password =
-        pessimist_import::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let password = pessimist_task::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok((user.clone(), password.trim_end_matches(['\r', '\n']).into()))
 }
 

@@ -5,11 +5,12 @@ use std::path::Path;
 use anyhow::Result;
 use bytes::Bytes;
 use pessimist_agent::list_site_logs;
-use pessimist_import::{Task, import_log};
+use pessimist_import::import_log;
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_protocol::wire::encode_upload_header;
 use pessimist_site_policy::SiteModel;
+use pessimist_task::Task;
 use rayon::prelude::*;
 
 use crate::Site;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pessimist_import::Task;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{
     Baselines, Command, FLEET_BASELINE_SCORE, Manifest, Queries, RunStatus, TaskQueries, Version, is_fleet_check,
@@ -17,6 +16,7 @@ use pessimist_round::{
     Check, find_observation_indices, has_narrower_constraints, has_narrower_limits, has_same_objective,
     is_policy_comparable,
 };
+use pessimist_task::Task;
 
 use super::Driver;
 use super::confirmation::{describe_changed_score, is_reproduced};

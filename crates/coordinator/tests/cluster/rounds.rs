@@ -3,12 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
-use pessimist_import::Task;
 use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
 use pessimist_site_policy::Evaluator;
+use pessimist_task::Task;
 
 use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
 

@@ -5,8 +5,9 @@ use pessimist_heating_sim::Quality;
 use pessimist_heating_sim::field::{
     ACTION_NAMES, Action, Event, FieldFleet, LivePlant, Row, Sensor, SensorFailure, StepOutcome,
 };
-use pessimist_import::{Log, RowReader};
+use pessimist_import::RowReader;
 use pessimist_supervisor::{Advisor, TrialConfig};
+use pessimist_task::Log;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

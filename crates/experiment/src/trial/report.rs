@@ -4,8 +4,8 @@ use std::fmt;
 
 use anyhow::Result;
 use pessimist_heating_sim::field::LivePlant;
-use pessimist_import::{Log, Segment};
 use pessimist_supervisor::{Interval, MeasuredSavings};
+use pessimist_task::{Log, Segment};
 use rayon::prelude::*;
 use serde::Serialize;
 

@@ -18,6 +18,6 @@ pub(crate) use simulation::OBSERVATION_COUNT;
 /// The task of a generated fleet, and the template of `pessimist init`.
 pub const TASK_TEXT: &str = include_str!("../../../../examples/buildings/task.toml");
 
-pub(crate) fn create_task() -> pessimist_import::Task {
-    pessimist_import::Task::parse_toml(TASK_TEXT).expect("the buildings task is valid")
+pub(crate) fn create_task() -> pessimist_task::Task {
+    pessimist_task::Task::parse_toml(TASK_TEXT).expect("the buildings task is valid")
 }

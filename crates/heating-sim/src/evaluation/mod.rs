@@ -7,8 +7,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 pub(crate) use outcome::Outcome;
-use pessimist_import::Task;
 use pessimist_nn::{Matrix, Policy};
+use pessimist_task::Task;
 use rayon::prelude::*;
 pub use report::{Evaluation, PairedDifference, PlantResult, Rates};
 

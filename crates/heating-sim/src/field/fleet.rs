@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use pessimist_import::{Log, PlantConfig, Task, import_columns};
+use pessimist_import::{PlantConfig, import_columns};
+use pessimist_task::{Log, Task};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

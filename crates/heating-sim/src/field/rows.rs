@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_import::Task;
+use pessimist_task::Task;
 
 use super::design::{CONTRACT_PRESSURE, Design};
 use super::fleet::FieldSite;

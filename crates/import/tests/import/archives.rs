@@ -31,12 +31,8 @@ fn select_row(row: usize) -> Vec<u8> {
 fn archives_are_read() {
     assert_clean((0..4).flat_map(|row| compress_gzip(select_row(row))).collect::<Vec<_>>(), "");
     let (_directory, paths) = write_files(&[""]);
-    write_parquet(
-        &pessimist_import::Task { columns: Default::default(), ..parse_task() },
-        &build_clean_log(),
-        &paths[0],
-    )
-    .unwrap();
+    write_parquet(&pessimist_task::Task { columns: Default::default(), ..parse_task() }, &build_clean_log(), &paths[0])
+        .unwrap();
     let parquet = compress_gzip(std::fs::read(&paths[0]).unwrap());
     let report = assert_clean(compress_zip(&[("2024/log.parquet.gz", &parquet), ("manual.pdf", b"%PDF")]), "");
     assert!(matches!(&report.skipped_files[..], [message] if message.contains("log0.csv/manual.pdf")));

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
 
-use pessimist_import::{Log, PlantConfig, Row, RowReader, Task, import_log};
+use pessimist_import::{PlantConfig, Row, RowReader, import_log};
+use pessimist_task::{Log, Task};
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;

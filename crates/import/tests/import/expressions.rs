@@ -1,6 +1,6 @@
 //! Observations and rewards that the task derives.
 
-use pessimist_import::Task;
+use pessimist_task::Task;
 use proptest::prelude::*;
 
 use crate::support::*;

@@ -1,6 +1,7 @@
 //! Live feeds with local or numeric times, held values and columns that the policy's log lacked.
 
-use pessimist_import::{Row, RowReader, Task, import_log};
+use pessimist_import::{Row, RowReader, import_log};
+use pessimist_task::Task;
 
 use crate::expressions::add_observation;
 use crate::plants::{PLANT_TASK, parse_plant};

@@ -182,11 +182,7 @@ fn list_loads_beside_sensors(day_count: i64, files: impl Iterator<Item = Vec<u8>
 }
 
 /// `contract` has the keys of the setpoint's.
-fn import_beside_sensors(
-    day_count: i64,
-    files: impl Iterator<Item = Vec<u8>>,
-    contract: &str,
-) -> pessimist_import::Log {
+fn import_beside_sensors(day_count: i64, files: impl Iterator<Item = Vec<u8>>, contract: &str) -> pessimist_task::Log {
     let format_step = |step| format!("{},3,{},-1\n", get_seconds(step), step / 288);
     let lines: String = (0..day_count * 288).map(format_step).collect();
     let files: Vec<_> = files.chain([format!("timestamp,outdoor_temperature,load,reward\n{lines}").into()]).collect();

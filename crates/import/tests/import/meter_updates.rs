@@ -1,7 +1,8 @@
 //! Rewards from a meter that is not updated in every step.
 
 use jiff::Timestamp;
-use pessimist_import::{Log, PlantConfig, RowReader, Task, import_columns};
+use pessimist_import::{PlantConfig, RowReader, import_columns};
+use pessimist_task::{Log, Task};
 
 const TASK: &str = r#"
 name = "test"
@@ -189,6 +190,6 @@ fn a_periodic_meter_is_a_counter_in_a_log_of_any_length() {
         let seconds: Vec<_> = (0..row_count as i64).map(|row| 300 * row).collect();
         let task = Task::parse_toml(TASK).unwrap();
         let log = import_columns(&task, &PlantConfig::default(), &seconds, &[], &columns).unwrap().0;
-        assert_eq!(log.signals.get_contract("fuel").kind, Some(pessimist_import::SignalKind::Counter), "{period}");
+        assert_eq!(log.signals.get_contract("fuel").kind, Some(pessimist_task::SignalKind::Counter), "{period}");
     }
 }

@@ -1,7 +1,8 @@
 //! Exports that look valid line by line. Each must give the right values, drop and count them, or be refused.
 
 use jiff::Timestamp;
-use pessimist_import::{ImportReport, Log, WarningKind};
+use pessimist_import::{ImportReport, WarningKind};
+use pessimist_task::Log;
 
 use crate::support::*;
 

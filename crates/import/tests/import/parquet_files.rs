@@ -9,7 +9,8 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
-use pessimist_import::{LogBuilder, PlantConfig, import_log, write_csv, write_parquet};
+use pessimist_import::{PlantConfig, import_log, write_csv, write_parquet};
+use pessimist_task::LogBuilder;
 
 use crate::support::*;
 
@@ -75,7 +76,7 @@ fn written_files_import_unchanged() {
     write_csv(&task, &log, &csv_path).unwrap();
     for path in [parquet_path, csv_path] {
         let (imported, report) = import_log(&task, &[path], &PlantConfig::default()).unwrap();
-        assert!(pessimist_import::Log { signals: Default::default(), ..imported } == log);
+        assert!(pessimist_task::Log { signals: Default::default(), ..imported } == log);
         assert_eq!((report.transition_count, report.terminal_count, report.dropped_transitions.gap), (5040, 6, 1));
     }
 }

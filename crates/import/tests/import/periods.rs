@@ -1,6 +1,7 @@
 //! Rows from before a change of equipment, and rows in which a policy acted.
 
-use pessimist_import::{PlantConfig, RECORDED_LOG_PREAMBLE, RowReader, Segment, import_log};
+use pessimist_import::{PlantConfig, RECORDED_LOG_PREAMBLE, RowReader, import_log};
+use pessimist_task::Segment;
 
 use crate::support::*;
 

@@ -1,6 +1,7 @@
 //! Tasks for unlike plants: optional columns, constants, shutdowns, constraints, limits and shared columns.
 
-use pessimist_import::{ImportError, ImportErrorKind, ImportReport, Log, Task, import_columns, import_log};
+use pessimist_import::{ImportError, ImportErrorKind, ImportReport, import_columns, import_log};
+use pessimist_task::{Log, Task};
 
 use crate::support::write_files;
 
@@ -118,7 +119,7 @@ fn absolute_limits_bound_an_offset() {
             .unwrap();
     assert_eq!([0, 1, 2].map(|row| log.get_action_range(row, 0)), [(-8.0, 8.0), (-10.0, 2.0), (2.0, 8.0)]);
 
-    let sample = log.copy_segments(&[pessimist_import::Segment { start_row: 1, ..log.segments[0] }]);
+    let sample = log.copy_segments(&[pessimist_task::Segment { start_row: 1, ..log.segments[0] }]);
     assert_eq!(sample.get_action_range(0, 0), (-10.0, 2.0));
     assert_ne!(log.compute_hash(), import_plant(SMALL_PLANT, "").unwrap().0.compute_hash());
     assert!(

@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use pessimist_import::{
-    ImportReport, Log, PlantConfig, RECORDED_LOG_PREAMBLE, RowReader, Task, WarningKind, import_log,
-};
+use pessimist_import::{ImportReport, PlantConfig, RECORDED_LOG_PREAMBLE, RowReader, WarningKind, import_log};
+use pessimist_task::{Log, Task};
 
 use crate::support::*;
 

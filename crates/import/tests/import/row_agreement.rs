@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_import::{Log, Row, RowReader, Task, import_log};
+use pessimist_import::{Row, RowReader, import_log};
+use pessimist_task::{Log, Task};
 use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::RngSeed;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
 
-use pessimist_import::{Coverage, LogBuilder, Row, RowReader, Task, import_log};
+use pessimist_import::{Row, RowReader, import_log};
+use pessimist_task::{Coverage, LogBuilder, Task};
 
 use crate::expressions::add_observation;
 use crate::headers::select_cells;

@@ -1,6 +1,7 @@
 //! Constraints that a site estimates because it lacks their sensor.
 
-use pessimist_import::{ImportReport, Log, PlantConfig, RowReader, Task, import_log};
+use pessimist_import::{ImportReport, PlantConfig, RowReader, import_log};
+use pessimist_task::{Log, Task};
 
 use crate::support::write_files;
 

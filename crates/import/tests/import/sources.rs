@@ -1,6 +1,7 @@
 //! Tags and units that a file states outside its header, and rows of several sources in one log.
 
-use pessimist_import::{ImportError, Log, PlantConfig, import_log};
+use pessimist_import::{ImportError, PlantConfig, import_log};
+use pessimist_task::Log;
 
 use crate::support::*;
 

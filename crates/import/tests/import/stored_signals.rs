@@ -1,6 +1,7 @@
 //! Contracts are proposed once, and a person confirms those that excuse a constant reading.
 
-use pessimist_import::{ImportReport, PlantConfig, RowReader, Task, import_log, insert_signals};
+use pessimist_import::{ImportReport, PlantConfig, RowReader, import_log, insert_signals};
+use pessimist_task::Task;
 
 use crate::support::write_files;
 

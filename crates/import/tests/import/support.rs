@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use pessimist_import::{ImportError, ImportReport, Log, LogBuilder, PlantConfig, Task, WarningKind, import_log};
+use pessimist_import::{ImportError, ImportReport, PlantConfig, WarningKind, import_log};
+use pessimist_task::{Log, LogBuilder, Task};
 use tempfile::TempDir;
 
 pub const TASK: &str = r#"

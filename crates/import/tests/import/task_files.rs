@@ -1,6 +1,6 @@
 //! Validation and hashes of tasks and logs.
 
-use pessimist_import::{Log, Task};
+use pessimist_task::{Log, Task};
 
 use crate::expressions::add_observation;
 use crate::support::*;

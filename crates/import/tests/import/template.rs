@@ -1,6 +1,7 @@
 //! The district heating template's reward, on plants whose avoidable cost can be computed by hand.
 
-use pessimist_import::{ImportError, ImportReport, Log, Task, WarningKind, import_columns, insert_constants};
+use pessimist_import::{ImportError, ImportReport, WarningKind, import_columns, insert_constants};
+use pessimist_task::{Log, Task};
 
 use crate::support::find_warning;
 

@@ -519,7 +519,7 @@ fn a_fine_log_with_latency_keeps_the_rows_before_the_first_punctual_one() {
     assert_eq!(loads, [0.0, 5.0, 10.0, 15.0, 20.0, 25.0, 30.0, 35.0, 40.0]);
 }
 
-fn import_fine_log_with_jitter() -> pessimist_import::Log {
+fn import_fine_log_with_jitter() -> pessimist_task::Log {
     let get_latency = |minute| if minute % 23 == 5 { 12 } else { 4 };
     let csv = create_indexed_csv((0..1000).map(|minute| START_SECONDS + 60 * minute + get_latency(minute)));
     import_file(csv, "reward_aggregation = 'mean'").unwrap().0

@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::fmt::{Display, Write as _};
 use std::io::{self, Write};
 
-use pessimist_import::{PlantAction, Task};
+use pessimist_import::PlantAction;
 use pessimist_supervisor::{Decision, Status};
+use pessimist_task::Task;
 use serde_json::{Map, Value, json};
 
 pub struct Encoder {

@@ -10,7 +10,8 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use pessimist_agent::SiteConfig;
-use pessimist_import::{RowReader, Task};
+use pessimist_import::RowReader;
+use pessimist_task::Task;
 
 use crate::logs::load_site_config;
 

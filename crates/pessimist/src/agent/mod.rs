@@ -13,9 +13,9 @@ use pessimist_agent::{
     PolicyStore, RestartRequired, SiteConfig, SiteRevoked, create_client, host_sites, list_task_columns,
     lock_credentials, run_agent_from_file, upgrade_shared_columns, write_shared_columns,
 };
-use pessimist_import::Task;
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_task::Task;
 pub use policy::format_percent_interval;
 use serde_json::json;
 
@@ -118,7 +118,7 @@ async fn wait_for_valid_config(config_path: &Path) {
 fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
     let text = match path {
         Some(path) => {
-            pessimist_import::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?
+            pessimist_task::read_text_file(&path).with_context(|| format!("cannot read {}", path.display()))?
         }
         None => {
             if std::io::stdin().is_terminal() {

@@ -4,9 +4,10 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use pessimist_agent::SiteConfig;
-use pessimist_import::{ImportReport, SignalKind, Signals, Task, import_log, insert_signals};
+use pessimist_import::{ImportReport, import_log, insert_signals};
 use pessimist_site_policy::{Variation, measure_variation};
 use pessimist_source::{FetchSummary, fetch_history};
+use pessimist_task::{SignalKind, Signals, Task};
 use serde::Serialize;
 
 use super::{load_site_config, select_log_paths, update_config, write_estimated_constants};
@@ -90,7 +91,7 @@ fn check_files(
     let site = load_site_config(arguments.config.as_deref())?;
     // The config's entries for this task must not make it invalid for the installed one.
     if site.get_released_directory().is_dir() && !site.data_directory.as_os_str().is_empty() {
-        pessimist_agent::record_task(&site.data_directory, &pessimist_import::read_text_file(&arguments.task)?, None);
+        pessimist_agent::record_task(&site.data_directory, &pessimist_task::read_text_file(&arguments.task)?, None);
     }
     // An enrolled site's agent would refuse a column that the site does not share.
     let plant =

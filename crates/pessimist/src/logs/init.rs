@@ -4,10 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_import::{
-    DraftFile, DraftOptions, Task, copy_site_config, draft_files, read_text_file, strip_log_extensions,
-};
+use pessimist_import::{DraftFile, DraftOptions, copy_site_config, draft_files, strip_log_extensions};
 use pessimist_source::{SourceConfig, SourceOptions, draft_source, fetch_history, is_source_url};
+use pessimist_task::{Task, read_text_file};
 
 use super::write_estimated_constants;
 use crate::output::print_text;

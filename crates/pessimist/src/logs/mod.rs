@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use pessimist_agent::SiteConfig;
 use pessimist_files::write_atomically;
-use pessimist_import::{Task, import_log, insert_constants, read_text_file};
+use pessimist_import::{import_log, insert_constants};
+use pessimist_task::{Task, read_text_file};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

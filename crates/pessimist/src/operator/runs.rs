@@ -6,12 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use pessimist_import::Task;
 use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteId};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score};
+use pessimist_task::Task;
 use serde_json::json;
 
 use self::comparison::{Comparison, fetch_settings};
@@ -107,7 +107,7 @@ impl ParameterArguments {
     /// Also returns the client for the run's task. A file in `--task` selects the task of its name, or else the first.
     async fn load_parameters(self, client: &Client) -> anyhow::Result<(Client, RunParameters)> {
         let read_file = |path: &Path| {
-            pessimist_import::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
+            pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
         };
         let mut timing = RoundTiming::default();
         for (field, value) in [

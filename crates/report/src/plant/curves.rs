@@ -2,11 +2,11 @@
 
 use anyhow::{Result, ensure};
 use maud::{Markup, html};
-use pessimist_import::Variable;
 use pessimist_nn::Matrix;
 use pessimist_site_policy::{Assessment, SitePolicy};
 use pessimist_stats::{compute_correlation, compute_mean};
 use pessimist_supervisor::{RECENT_DAY_COUNT, TrialConfig};
+use pessimist_task::Variable;
 
 use super::Plant;
 use crate::chart::{Chart, Scale, Shape, render_chart};

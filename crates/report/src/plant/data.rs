@@ -1,7 +1,8 @@
 //! The quality of the plant's log.
 
 use maud::{Markup, html};
-use pessimist_import::{ImportReport, Task};
+use pessimist_import::ImportReport;
+use pessimist_task::Task;
 use serde_json::{Value, json};
 
 use super::find_unit;

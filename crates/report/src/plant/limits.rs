@@ -1,8 +1,8 @@
 //! The plant's constraints, how often its log violates them, and the limits of its setpoints.
 
 use maud::{Markup, html};
-use pessimist_import::{Constraint, Task};
 use pessimist_supervisor::{RECENT_DAY_COUNT, ViolationRates};
+use pessimist_task::{Constraint, Task};
 
 use super::{Plant, find_unit};
 use crate::diagnosis::{VIOLATION_REMEDY, describe_violation_rise};

@@ -12,10 +12,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use maud::{Markup, html};
 use pessimist_agent::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
-use pessimist_import::{ImportReport, Log, Task, import_log};
+use pessimist_import::{ImportReport, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_supervisor::{RecentPeriod, ViolationRates, read_live_problem, read_pause_reason};
+use pessimist_task::{Log, Task};
 
 use crate::format::{format_quantity, get_reward_unit};
 use crate::page::{Severity, render_answer, render_date, render_page, render_section, render_sentence};

@@ -1,7 +1,7 @@
 //! How each constraint's value moves in the plant's log.
 
-use pessimist_import::{Log, LoggedConstraint, Task};
 use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_task::{Log, LoggedConstraint, Task};
 use serde::{Deserialize, Serialize};
 
 use super::{USUAL_TAIL, find_central_range, get_recent_rows, subsample_rows};
@@ -75,7 +75,7 @@ pub(super) fn describe_constraints(
             let differences = own_rows.iter().map(|&row| f64::from(compute_difference(row).abs()));
             compute_quantile(differences.filter(|difference| difference.is_finite()), level)
         };
-        let repeats_action = |(index, action): (usize, &pessimist_import::Variable)| {
+        let repeats_action = |(index, action): (usize, &pessimist_task::Variable)| {
             find_quantile(0.5, &|row| logged.values[row + 1] - log.get_action(row)[index])
                 < MAX_SETPOINT_DIFFERENCE * f64::from(action.max - action.min)
         };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_import::{Log, Segment};
+use pessimist_task::{Log, Segment};
 use serde::{Deserialize, Serialize};
 
 use crate::FALLBACK_STEP_COUNT;

@@ -1,7 +1,7 @@
 //! Predicts the reward under the plant's own controller from the disturbances, corrected for stored energy.
 
-use pessimist_import::{Log, SignalKind, has_stepwise_rewards};
 use pessimist_stats::{compute_mean, compute_quantile};
+use pessimist_task::{Log, SignalKind, has_stepwise_rewards};
 use serde::{Deserialize, Serialize};
 
 use super::{RECENT_ROW_COUNT, subsample_rows};
@@ -106,7 +106,7 @@ impl CostReference {
         };
 
         // The policy's rows count too, since its setpoints move stored energy most.
-        let list_hours = |segment: &pessimist_import::Segment| {
+        let list_hours = |segment: &pessimist_task::Segment| {
             (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
         };
         let hours = log.segments.iter().flat_map(list_hours).rev();

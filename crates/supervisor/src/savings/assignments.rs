@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use jiff::Timestamp;
-use pessimist_import::{Log, Role, Task};
 use pessimist_site_policy::SitePolicy;
+use pessimist_task::{Log, Role, Task};
 
 use crate::trial::{DitherCorrelation, GROUP_BLOCK_COUNT, list_record_names};
 use crate::{Schedule, SupervisorState, TrialConfig, TrialState};

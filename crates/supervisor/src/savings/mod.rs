@@ -21,7 +21,7 @@ pub use assignments::{TrialAssignments, TrialSource};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 pub use objections::Objection;
-use pessimist_import::Log;
+use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
 pub use quantities::SavingsSum;
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@ use std::fmt;
 use std::ops::Range;
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_import::Log;
 use pessimist_stats::{LeastSquares, compute_mean};
+use pessimist_task::Log;
 
 use super::prediction::PredictedWindow;
 use super::{SavingsEstimator, TrialAssignments};

@@ -7,8 +7,8 @@
 use std::ops::Range;
 
 use nalgebra::{DMatrix, DVector};
-use pessimist_import::Log;
 use pessimist_stats::{LeastSquares, compute_quantile};
+use pessimist_task::Log;
 
 use super::assignments::{Assignment, TrialAssignments};
 use crate::covariates::Covariates;

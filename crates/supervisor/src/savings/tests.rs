@@ -4,8 +4,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use nalgebra::DVector;
-use pessimist_import::{Task, import_columns};
+use pessimist_import::import_columns;
 use pessimist_nn::{Architecture, Mlp, Policy};
+use pessimist_task::Task;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -5,7 +5,8 @@ use std::f64::consts::TAU;
 use std::ops::Range;
 
 use jiff::Timestamp;
-use pessimist_import::{PlantConfig, RowReader, Signals, Task, import_log};
+use pessimist_import::{PlantConfig, RowReader, import_log};
+use pessimist_task::{Signals, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use pessimist_import::{PlantAction, Task};
+use pessimist_import::PlantAction;
+use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 
 /// Ten hours of five-minute steps. It does not divide a day, so blocks start at every time of day.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use pessimist_import::{Log, Task};
 use pessimist_stats::compute_mean;
+use pessimist_task::{Log, Task};
 
 use super::{GROUP_BLOCK_COUNT, Schedule, TrialConfig};
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use pessimist_files::{decode_versioned, read_versioned, write_versioned};
-use pessimist_import::Log;
+use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
 use super::{GROUP_BLOCK_COUNT, Schedule};

@@ -1,9 +1,10 @@
 //! A plant whose pump setpoint moves its constraint at once, and slowly fills a tank that no log has shown filled.
 
 use pessimist_constraint::{FleetEffects, SiteEffects};
-use pessimist_import::{Log, PlantConfig, RowReader, Task};
+use pessimist_import::{PlantConfig, RowReader};
 use pessimist_nn::Policy;
 use pessimist_supervisor::{AdviceHistory, AdvicePolicy, Advisor, Status};
+use pessimist_task::{Log, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -1,6 +1,7 @@
-use pessimist_import::{Coverage, Row};
+use pessimist_import::Row;
 use pessimist_site_policy::VerdictKind::{Adopted, InsufficientEvidence, Vetoed};
 use pessimist_supervisor::{AdvicePolicy, Advisor, FALLBACK_STEP_COUNT, Status};
+use pessimist_task::Coverage;
 
 use crate::support::*;
 

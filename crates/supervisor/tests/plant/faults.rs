@@ -1,7 +1,8 @@
 //! Equipment faults during a trial, at a plant that measures no constraint.
 
-use pessimist_import::{PlantConfig, RowReader, Task};
+use pessimist_import::{PlantConfig, RowReader};
 use pessimist_supervisor::{Advisor, Decision, Status};
+use pessimist_task::Task;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

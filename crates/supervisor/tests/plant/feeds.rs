@@ -1,9 +1,10 @@
 //! Live feeds with several rows in each step, or with a sensor that the log lacked.
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_import::{PlantConfig, Row, RowReader, Task};
+use pessimist_import::{PlantConfig, Row, RowReader};
 use pessimist_site_policy::VerdictKind::Adopted;
 use pessimist_supervisor::{AdvicePolicy, Advisor, LiveAdvisor, Status};
+use pessimist_task::Task;
 
 use crate::support::*;
 

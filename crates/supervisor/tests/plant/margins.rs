@@ -1,8 +1,9 @@
 //! A plant whose reward pays for any undersupply, under a policy that asks for the minimum. One constraint repeats the
 //! setpoint, and the other follows it with a delay.
 
-use pessimist_import::{PlantConfig, RowReader, Task};
+use pessimist_import::{PlantConfig, RowReader};
 use pessimist_supervisor::Advisor;
+use pessimist_task::Task;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

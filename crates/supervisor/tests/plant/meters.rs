@@ -3,9 +3,10 @@
 
 use std::f64::consts::TAU;
 
-use pessimist_import::{PlantConfig, RowReader, Task};
+use pessimist_import::{PlantConfig, RowReader};
 use pessimist_site_policy::{SitePolicy, VerdictKind};
 use pessimist_supervisor::{AdvicePolicy, Advisor};
+use pessimist_task::Task;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 

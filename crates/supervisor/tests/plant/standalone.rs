@@ -1,9 +1,10 @@
 //! A plant whose policy file runs without a supervisor. The operators add their manual steps to either controller.
 
-use pessimist_import::{PlantConfig, Task};
+use pessimist_import::PlantConfig;
 use pessimist_nn::Matrix;
 use pessimist_site_policy::SitePolicy;
 use pessimist_supervisor::fit_site_model;
+use pessimist_task::Task;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -3,12 +3,13 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use pessimist_import::{Log, PlantConfig, Row, RowReader, Task, import_columns};
+use pessimist_import::{PlantConfig, Row, RowReader, import_columns};
 use pessimist_nn::{Architecture, Mlp, Policy};
 use pessimist_site_policy::{SiteModel, VerdictKind};
 use pessimist_supervisor::{
     AdviceHistory, AdvicePolicy, Advisor, Decision, LiveAdvisor, LiveOptions, Status, SupervisorState, TrialConfig,
 };
+use pessimist_task::{Log, Task};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

@@ -1,11 +1,12 @@
 use std::sync::LazyLock;
 
-use pessimist_import::{Log, Row};
+use pessimist_import::Row;
 use pessimist_site_policy::VerdictKind;
 use pessimist_supervisor::{
     AdviceHistory, Advisor, Decision, Interval, MeasuredSavings, OwnRows, SavingsEstimator, Schedule, Status,
     TrialAssignments, TrialSource,
 };
+use pessimist_task::Log;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -133,7 +134,7 @@ fn ignored_advice_does_not_drift_and_shows_no_saving() {
 }
 
 /// Returns the mean advised offset in the first and in the last ten of 40 days, at a plant that ignores advice.
-fn measure_ignored_offsets(task: &pessimist_import::Task) -> [f64; 2] {
+fn measure_ignored_offsets(task: &pessimist_task::Task) -> [f64; 2] {
     let (mut plant, mut rng) = (Plant::new(""), StdRng::seed_from_u64(3));
     let mut run_hours = |plant: &mut Plant, hour_count, decide_row: &mut dyn FnMut(&Row) -> Decision| {
         for _ in 0..hour_count {
@@ -160,7 +161,7 @@ fn measure_ignored_offsets(task: &pessimist_import::Task) -> [f64; 2] {
 #[test]
 fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region() {
     // The initial region reaches two amplitudes below the baseline, which follows the operators' latest setpoints.
-    let [_, offset] = measure_ignored_offsets(&pessimist_import::Task { constraints: Vec::new(), ..TASK.clone() });
+    let [_, offset] = measure_ignored_offsets(&pessimist_task::Task { constraints: Vec::new(), ..TASK.clone() });
     assert!(offset > -1.3, "{offset}");
     // A constraint's limit gives a wide region from the start, but ignored advice must not move beyond the margin of 12.
     let [first_offset, offset] = measure_ignored_offsets(&TASK);

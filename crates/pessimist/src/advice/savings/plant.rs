@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
-use pessimist_import::{PlantConfig, RowReader, Task, import_log};
+use pessimist_import::{PlantConfig, RowReader, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_report::{
     PeriodReport, describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints,
@@ -11,6 +11,7 @@ use pessimist_report::{
 use pessimist_supervisor::{
     MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
 };
+use pessimist_task::Task;
 use serde_json::json;
 
 use super::period::PeriodArguments;

@@ -30,7 +30,7 @@ impl SiteList {
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Vec<SiteId>> {
-    let text = pessimist_import::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = pessimist_task::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
     let parse_line = |(line, number): (&str, usize)| {
         // A spreadsheet may quote its cells.

@@ -1,7 +1,7 @@
 //! A [`Task`] defines the learning problem that all sites share, and a [`Log`] holds one site's transitions.
 //!
-//! `pessimist-import` re-exports these types and adds the importer. A crate that reads no log file depends on this one,
-//! so that it compiles without Arrow and Parquet.
+//! `pessimist-import` reads log files into these types. It is a separate crate, so that the learner compiles
+//! without Arrow and Parquet.
 
 mod action_limits;
 mod coverage;
