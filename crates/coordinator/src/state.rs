@@ -56,8 +56,8 @@ pub struct Coordinator {
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
     /// How often a version blob has got too few copies since the last successful step of this term's driver.
     pub failed_store_count: AtomicU32,
-    /// Each operator's last change in this node's log.
-    pub logged_changes: Mutex<HashMap<String, u64>>,
+    /// The numbers of the operators' changes that this process has logged.
+    pub logged_changes: Mutex<HashSet<u64>>,
 }
 
 /// What all tasks share.

@@ -54,13 +54,13 @@ impl Coordinator {
     async fn propose_and_log_changes(&self, operator: &str, command: Command) -> Result<Response> {
         let last_change = self.read_ledger(|ledger| ledger.list_changes(None, 1))?.pop();
         let response = self.propose_command(command).await?;
-        // A concurrent request of this operator may have logged some of the new changes.
-        let mut logged_changes = self.logged_changes.lock();
-        let after = last_change.map(|last| last.change).max(logged_changes.get(operator).copied());
+        let after = last_change.map(|last| last.change);
         let new_changes = self.read_ledger(|ledger| ledger.list_changes_after(after, MAX_PAGE_SIZE));
         for change in new_changes.iter().flatten().filter(|change| change.operator == operator) {
-            tracing::info!(operator, change = change.change, "an operator {}", change.description);
-            logged_changes.insert(operator.to_owned(), change.change);
+            // Concurrent requests of one operator see overlapping ranges of changes, in any order.
+            if self.logged_changes.lock().insert(change.change) {
+                tracing::info!(operator, change = change.change, "an operator {}", change.description);
+            }
         }
         Ok(response)
     }
