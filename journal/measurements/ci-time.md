@@ -63,3 +63,5 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | A reversed meter was not flagged | The last round waited for a third site only once that had reported its progress, and otherwise for 30 ms | It waits for a live site that has uploaded in the run |
 | The test of action gradients saw no penalty | A wider dynamics model changed its seeded rollout, which then hardly exceeded the constraint. The gradients matched | The constraint's maximum is 0.5 instead of 0.7; the assertions are the same |
 | Prometheus reported a lagging replica | Debian's build keeps its series in `/var/lib`, so the alert compared with the cluster of the previous run, minutes earlier | The test has its own storage path |
+| A held site kept a withdrawn policy after two forced recoveries | The only other site had applied the withdrawal, but was still searching for the point where its chain diverged when all replicas were destroyed, so it had stored no record. A delay of 2 s in that search reproduced it every time | The test waits for the stored record, which is what the promise covers. Acting only after the search would delay a withdrawal, and a full disk must not |
+| One of 96 concurrent changes was not logged | A later request raised the operator's high-water mark past a change that was applied but not yet logged | The node keeps the set of logged changes |

@@ -1,6 +1,7 @@
 """Plants and `status` agree on the releases that were withdrawn or rolled back, also during a restore."""
 
 import shutil
+from contextlib import contextmanager
 
 import pytest
 from deployment import SITES
@@ -72,13 +73,20 @@ def test_status_names_a_plant_exactly_while_it_runs_an_undone_release(cluster):
     assert is_reported()
 
 
+@contextmanager
+def wait_for_stored_decision(cluster, name):
+    """Waits after the block until the site has appended to its decision log."""
+    path = cluster.root / name / "data/decisions.bin"
+    size = path.stat().st_size
+    yield
+    wait_until(lambda: path.stat().st_size != size, f"the decision at {name}")
+
+
 def run_and_wait_until_stored(cluster, name, *arguments):
     """Runs an operator's command, and waits until the site has appended it to its decision log."""
-    path = cluster.root / name / "data/decisions.bin"
     wait_until(lambda: cluster.get_site(name)["health"], f"a poll of {name}")
-    size = path.stat().st_size
-    cluster.run_command(*arguments)
-    wait_until(lambda: path.stat().st_size != size, f"the decision at {name}")
+    with wait_for_stored_decision(cluster, name):
+        cluster.run_command(*arguments)
 
 
 @pytest.mark.parametrize("has_new_key", [False, True])
@@ -259,7 +267,9 @@ def test_held_release_ends_after_a_withdrawal_between_two_forced_restores(fleet)
     restore_cluster(fleet)
     fleet.run_command("recover", "--force")
     fleet.run_command("releases", "withdraw")
-    fleet.start_agent("north")
+    # north applies the withdrawal at once, but stores it only when later polls have found where its chain diverged.
+    with wait_for_stored_decision(fleet, "north"):
+        fleet.start_agent("north")
     wait_until(lambda: not has_policy(fleet, "north"), "the withdrawal at north")
 
     destroy_replicas(fleet, REPLICAS)
