@@ -5,12 +5,10 @@ use std::path::Path;
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
-use pessimist_ledger::{
-    Baselines, Hash, MergedUpload, NodeRole, Receipt, SiteId, Upload, UploadStatus, Version, VersionKind, check_gate,
-    decompress_upload_list,
-};
+use pessimist_ledger::{Baselines, MergedUpload, NodeRole, Version, VersionKind, check_gate, decompress_upload_list};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::{Hash, Receipt, SiteId, Upload, UploadStatus};
 use serde::Serialize;
 
 use crate::decisions::show_last_decision;

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_ledger::Release;
-use pessimist_protocol::wire::{CandidateUsage, PlantMode, ViolationRise};
 use pessimist_supervisor::LiveAdvisor;
+use pessimist_types::{CandidateUsage, PlantMode, Release, ViolationRise};
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::WarningLimiter;

@@ -2,9 +2,9 @@
 
 use std::cell::LazyCell;
 
-use pessimist_ledger::{Hash, Judgement};
 use pessimist_site_policy::{Verdict, VerdictKind};
 use pessimist_task::{Task, Variable};
+use pessimist_types::{Hash, Judgement};
 
 /// The policy file's metadata has this key if the plant's own statement replaced a clearance.
 pub(crate) const METER_VERIFIED_KEY: &str = "meter_verified";

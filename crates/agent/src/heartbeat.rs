@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use pessimist_files::PUBLIC_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
-use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, SiteView};
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::SiteHealth;
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;

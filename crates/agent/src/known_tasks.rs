@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use pessimist_files::{PUBLIC_MODE, inherit_owner};
-use pessimist_ledger::Hash;
 use pessimist_task::Task;
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{read_record, write_record};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pessimist_files::PUBLIC_MODE;
-use pessimist_ledger::Hash;
 use pessimist_site_policy::{SitePolicy, VerdictKind};
+use pessimist_types::Hash;
 use rustix::process::geteuid;
 use rustix::time::ClockId;
 use serde::de::DeserializeOwned;

@@ -8,12 +8,11 @@ use anyhow::anyhow;
 use pessimist_files::PRIVATE_MODE;
 use pessimist_import::{WarningKind, import_log, list_log_files};
 use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
-use pessimist_ledger::SiteId;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{SavingsReport, ViolationRise};
 use pessimist_site_policy::{Evaluator, SiteModel};
 use pessimist_supervisor::{SupervisorState, TrialState};
 use pessimist_task::{Columns, Log, Task};
+use pessimist_types::{SavingsReport, SiteId, ViolationRise};
 
 use crate::background::Problem;
 use crate::records::{IMPORT_FILE, ImportRecord, write_record};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use pessimist_ledger::SiteHold;
 use pessimist_protocol::wire::PollRequest;
+use pessimist_types::SiteHold;
 
 use crate::{PolicyCommand, PolicyStore, SiteConfig, create_client};
 

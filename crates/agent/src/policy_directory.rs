@@ -7,8 +7,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present};
-use pessimist_ledger::Hash;
 use pessimist_task::Task;
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{PolicyRecord, read_record, write_record};

@@ -5,9 +5,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use pessimist_files::{Versioned, read_versioned};
-use pessimist_ledger::Release;
-use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, ViolationRise};
 use pessimist_site_policy::VerdictKind;
+use pessimist_types::{GainInterval, Release, SavingsReport, SiteHealth, ViolationRise};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{Hash, RoundTiming};
-use pessimist_protocol::wire::{
-    Adoption, CandidateUsage, PlantMode, QuantityTotals, SavingsReport, SiteHealth, TaskCheck, VersionMark,
-};
+use pessimist_ledger::RoundTiming;
+use pessimist_protocol::wire::VersionMark;
 use pessimist_site_policy::VerdictKind;
+use pessimist_types::{
+    Adoption, CandidateUsage, Hash, PlantMode, QuantityTotals, SavingsReport, SiteHealth, TaskCheck,
+};
 use tokio::sync::Notify;
 
 use crate::background::Problem;
@@ -138,7 +139,7 @@ impl PolicyStatus {
 
 #[cfg(test)]
 mod tests {
-    use pessimist_protocol::wire::GainInterval;
+    use pessimist_types::GainInterval;
 
     use super::*;
     use crate::records::PolicyRecord;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_import::strip_log_extensions;
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 
 use crate::SiteConfig;
 

@@ -4,10 +4,9 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_import::{ImportError, ImportErrorKind};
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::Release;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::GainInterval;
 use pessimist_task::{Columns, Task};
+use pessimist_types::{GainInterval, Release};
 
 use crate::background::Problem;
 use crate::clearance::{Clearance, METER_VERIFIED_KEY};

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use pessimist_files::{PUBLIC_MODE, inherit_owner};
-use pessimist_ledger::{Hash, Judgement, Lease, Release, SiteHold};
 use pessimist_protocol::wire::SiteView;
+use pessimist_types::{Hash, Judgement, Lease, Release, SiteHold};
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;

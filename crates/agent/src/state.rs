@@ -6,11 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use pessimist_ledger::{
-    ManifestError, Receipt, Release, Round, SiteHistory, SiteStatus, Upload, UploadStatus, Version, is_stale,
-    should_train,
-};
+use pessimist_ledger::{ManifestError, Round, SiteHistory, SiteStatus, Version, is_stale, should_train};
 use pessimist_protocol::wire::{SiteView, VersionMark};
+use pessimist_types::{Receipt, Release, Upload, UploadStatus};
 use serde::{Deserialize, Serialize};
 
 /// An entry of the site's history.

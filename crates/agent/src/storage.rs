@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pessimist_files::{
     PRIVATE_MODE, PUBLIC_MODE, read_if_present, reload_path, sync_directory, sync_file, write_atomically,
 };
-use pessimist_ledger::{Hash, Release};
+use pessimist_types::{Hash, Release};
 
 use crate::policy_directory::TASK_FILE;
 use crate::site_policy::ReleaseContents;

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use pessimist_import::{PlantConfig, RowReader, import_log};
-use pessimist_protocol::wire::SavingsReport;
 use pessimist_supervisor::{Objection, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
 use pessimist_task::{Log, Task};
+use pessimist_types::SavingsReport;
 
 use crate::{POLICY_FILE, SiteConfig};
 

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
 use pessimist_import::normalize_name;
-use pessimist_ledger::{Hash, Judgement, Release};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::wire::decode_upload_header;
 use pessimist_task::Task;
+use pessimist_types::{Hash, Judgement, Release};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_ledger::{Hash, SiteId};
+use pessimist_types::{Hash, SiteId};
 use serde::Deserialize;
 
 use crate::history::History;

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use pessimist_ledger::{
-    Blob, BlobKind, Command, CommandError, Hash, MemoryStore, Node, NodeId, NodeRole, Queries, Response, SiteActivity,
-    SiteId, SiteStatus, StoreResult, Upload, UploadHeader, apply_command, decode_value, encode_value,
+    Blob, BlobKind, Command, CommandError, MemoryStore, Node, NodeId, NodeRole, Queries, Response, SiteActivity,
+    SiteStatus, StoreResult, UploadHeader, apply_command, decode_value, encode_value,
 };
 use pessimist_protocol::wire::{PollRequest, SiteView};
+use pessimist_types::{Hash, SiteId, Upload};
 
 use crate::history::History;
 use crate::storage::ReplicaStorage;

@@ -3,10 +3,11 @@
 //! The backup and each site's last poll are at random indexes of the seed's log. Some sites report late, and some never.
 
 use pessimist_ledger::{
-    Blob, ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Hash, MemoryStore, Queries, RecoveryCommand,
-    RecoveryQueries, SiteHistory, SiteId, SiteStatus, SourceKind, StoreResult, apply_command, decode_value,
-    encode_value, list_ledger_violations,
+    Blob, ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, MemoryStore, Queries, RecoveryCommand,
+    RecoveryQueries, SiteHistory, SiteStatus, SourceKind, StoreResult, apply_command, decode_value, encode_value,
+    list_ledger_violations,
 };
+use pessimist_types::{Hash, SiteId};
 
 use crate::checker::{Violation, verify};
 use crate::world::{PlantedBug, World};

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use pessimist_ledger::{
-    Action, Baselines, Blob, Command, Evidence, Hash, Planner, PlannerInput, Queries, Receipt, RefusalReason,
-    RejectionReason, Response, RoundStatus, ScoredVersion, SealedRound, Submission, UsedUpload, Version, apply_command,
-    is_fleet_check,
+    Action, Baselines, Blob, Command, Evidence, Planner, PlannerInput, Queries, RefusalReason, Response, RoundStatus,
+    ScoredVersion, SealedRound, Submission, UsedUpload, Version, apply_command, is_fleet_check,
 };
+use pessimist_types::{Hash, Receipt, RejectionReason};
 
 use crate::history::ModelOrigin;
 use crate::scheduler::Task;

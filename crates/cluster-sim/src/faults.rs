@@ -10,9 +10,10 @@ use std::rc::Rc;
 use futures::executor::LocalPool;
 use pessimist_agent::state::Record;
 use pessimist_ledger::{
-    Command, Hash, MemoryStore, Queries, RoundStatus, RoundTiming, RunSpec, RunStatus, RunTrigger, Schedule,
-    SiteStatus, StoreResult, UploadStatus, export_ledger,
+    Command, MemoryStore, Queries, RoundStatus, RoundTiming, RunSpec, RunStatus, RunTrigger, Schedule, SiteStatus,
+    StoreResult, export_ledger,
 };
+use pessimist_types::{Hash, UploadStatus};
 
 use crate::checker::{self, Export, Promise, Violation, verify};
 use crate::cluster::{Cluster, Replica};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pessimist_ledger::{Hash, SiteId, Upload};
+use pessimist_types::{Hash, SiteId, Upload};
 
 #[derive(Debug, Default)]
 pub struct History {

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use pessimist_agent::progress::{ProgressTracker, TrainingTimer};
 use pessimist_agent::state::{AgentState, Record, Step, is_work_obsolete};
-use pessimist_ledger::{Hash, Queries, Round, RoundTiming, SiteId, Upload, UploadHeader};
+use pessimist_ledger::{Queries, Round, RoundTiming, UploadHeader};
 use pessimist_protocol::wire::{PollRequest, SiteView};
+use pessimist_types::{Hash, SiteId, Upload};
 
 use crate::scheduler::{Signal, Task};
 use crate::world::World;

@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use futures::executor::LocalPool;
-use pessimist_ledger::{Command, Hash, Response, RoundTiming, RunSpec, RunTrigger};
+use pessimist_ledger::{Command, Response, RoundTiming, RunSpec, RunTrigger};
+use pessimist_types::Hash;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -16,6 +16,7 @@ use std::time::Instant;
 use futures::future::join_all;
 use pessimist_consensus::{Consensus, download_ledger};
 use pessimist_ledger::*;
+use pessimist_types::{Hash, SiteId};
 use support::{create_configs, format_milliseconds, start_node};
 
 const EARLY_SITE_COUNT: usize = 8;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use pessimist_import::{PlantConfig, RowReader};
-pub use pessimist_protocol::wire::PlantMode as Mode;
+pub use pessimist_types::PlantMode as Mode;
 use serde::Deserialize;
 
 use crate::ControlInputs;

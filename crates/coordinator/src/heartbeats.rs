@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pessimist_ledger::{Site, SiteActivity, SiteId, SiteProgress, TaskId};
+use pessimist_ledger::{Site, SiteActivity, SiteProgress, TaskId};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{SiteHealth, SiteReport};
+use pessimist_protocol::wire::SiteReport;
+use pessimist_types::{SiteHealth, SiteId};
 use serde::{Deserialize, Serialize};
 
 /// After a restart, a delayed heartbeat of the previous agent causes up to two returns to an earlier instance.
@@ -157,7 +158,7 @@ impl Heartbeats {
 
 #[cfg(test)]
 mod tests {
-    use pessimist_protocol::wire::ViolationRise;
+    use pessimist_types::ViolationRise;
 
     use super::*;
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pessimist_ledger::{Hash, Queries, SiteId, StoreError, StoreResult, TaskQueries, Upload};
+use pessimist_ledger::{Queries, StoreError, StoreResult, TaskQueries};
+use pessimist_types::{Hash, SiteId, Upload};
 
 use crate::api::ReadQueue;
 use crate::blob::BlobKey;

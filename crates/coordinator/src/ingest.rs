@@ -9,14 +9,14 @@ use axum::body::Body;
 use bytes::Bytes;
 use pessimist_learn::{LEARNER_VERSION, validate_upload};
 use pessimist_ledger::{
-    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RejectionReason,
-    RunStatus, SiteId, Upload, UploadHeader,
+    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RunStatus, UploadHeader,
 };
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, LEARNER_VERSION_KEY, UploadQuery, decode_upload_header};
 use pessimist_round::create_rejection;
+use pessimist_types::{RejectionReason, SiteId, Upload};
 
 use crate::api::find_authorized_site;
 use crate::batcher::{Batcher, LONG_PAUSE};

@@ -2,10 +2,11 @@
 
 use axum::body::Body;
 use bytes::Bytes;
-use pessimist_ledger::{Hash, MAX_STALENESS, Queries, SiteId};
+use pessimist_ledger::{MAX_STALENESS, Queries};
 use pessimist_protocol::patch::{MAX_FILE_BYTES, apply_patch, create_patch};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::{Hash, SiteId};
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use pessimist_learn::{Settings, UploadLayout};
-use pessimist_ledger::{Hash, Queries, RunSpec, TaskQueries, TaskRevision};
+use pessimist_ledger::{Queries, RunSpec, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, RunParameters};
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_round::get_upload_layout;
 use pessimist_task::{Log, Task};
+use pessimist_types::Hash;
 
 use crate::error::{Error, Result};
 use crate::state::Coordinator;

@@ -8,9 +8,10 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::{Consensus, LedgerView};
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response, StoreResult, TaskId, TaskView, Version};
+use pessimist_ledger::{Command, NodeId, Queries, Response, StoreResult, TaskId, TaskView, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
+use pessimist_types::Hash;
 use tokio::sync::watch;
 
 use crate::CoordinatorConfig;

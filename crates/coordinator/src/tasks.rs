@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pessimist_ledger::{
-    Command, Hash, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision,
+    Command, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision,
 };
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_reference_check::TaskBundle;
 use pessimist_task::Task;
+use pessimist_types::Hash;
 
 use crate::BlobKey;
 use crate::error::{Error, Result};

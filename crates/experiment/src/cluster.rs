@@ -7,12 +7,13 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use pessimist_learn::{EvaluationStates, GlobalModel, MergeState, RoundPosition, Settings};
 use pessimist_ledger::{
-    Action, Baselines, Blob, Command, Hash, MAX_STALENESS, Manifest, MemoryStore, Node, NodeId, NodeRole, Planner,
+    Action, Baselines, Blob, Command, MAX_STALENESS, Manifest, MemoryStore, Node, NodeId, NodeRole, Planner,
     PlannerInput, Queries, RoundTiming, RunTrigger, apply_command,
 };
 use pessimist_nn::Policy;
 use pessimist_round::{Check, RoundInput, create_run_spec, decide_round, score_upload};
 use pessimist_task::{Log, Task};
+use pessimist_types::Hash;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;

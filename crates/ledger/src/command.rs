@@ -1,14 +1,15 @@
 //! The ledger's inputs and outputs. A repeated command either changes nothing or is refused.
 
+use pessimist_types::field_format::{since_format_2, since_format_3, since_format_5};
+use pessimist_types::{Hash, Release, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_3, since_format_5};
 use crate::{
-    Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, Hash, HistoryFile, Node, NodeId, NodeRequest,
-    ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Release, Revision, Round, RoundStatus, Run, RunSpec,
-    RunStatus, RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteId, SiteLeaseCommand,
-    SiteSavings, SiteStatus, StagingCommand, TaskCommand, TaskId, Upload, UploadHeader, Version, WebhookCommand,
+    Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, HistoryFile, Node, NodeId, NodeRequest,
+    ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
+    RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteLeaseCommand, SiteSavings, SiteStatus,
+    StagingCommand, TaskCommand, TaskId, UploadHeader, Version, WebhookCommand,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).

@@ -2,12 +2,12 @@
 
 use std::io::{self, Write};
 
+use pessimist_types::{Hash, Receipt, RejectionReason, Release, Upload, UploadStatus};
 use serde::Serialize;
 
 use crate::tables::RELEASES;
 use crate::{
-    Change, Hash, HistoryQueries, MergedUpload, Queries, ReadStore, Receipt, RejectionReason, Release, Round,
-    RoundStatus, StoreResult, Upload, UploadStatus, Version, VersionKind,
+    Change, HistoryQueries, MergedUpload, Queries, ReadStore, Round, RoundStatus, StoreResult, Version, VersionKind,
 };
 
 const PAGE_SIZE: usize = 1024;

@@ -1,6 +1,8 @@
 //! Parsing of manifests and upload lists, and the rules of the version chain.
 
-use crate::{Hash, Manifest, MergedUpload, Version, VersionKind, compute_quorum_size, is_stale};
+use pessimist_types::Hash;
+
+use crate::{Manifest, MergedUpload, Version, VersionKind, compute_quorum_size, is_stale};
 
 /// Why a manifest, an upload list or a link of the chain is invalid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use pessimist_types::{Hash, Receipt, Release, SiteId, Upload};
+
 use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, get_moved_record, get_version_record, list_moved_range};
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
-    Blob, BlobKind, Change, EvidenceQueries, Hash, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore,
-    Receipt, Release, Revision, Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, SiteId, StagingQueries,
-    StoreError, StoreResult, Subject, TaskId, TaskQueries, Upload, Version, VersionKind, decompress_upload_list,
-    is_fleet_check, is_stale,
+    Blob, BlobKind, Change, EvidenceQueries, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore, Revision,
+    Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, StagingQueries, StoreError, StoreResult, Subject,
+    TaskId, TaskQueries, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Change, Release, Run};
+use pessimist_types::Release;
+
+use crate::{Change, Run};
 
 /// Returns the inclusive ranges of the release numbers that a withdrawal or rollback undid, and whose version was not
 /// released again, newest first. The ranges include the numbers whose records a restore lost.

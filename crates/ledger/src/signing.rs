@@ -2,10 +2,11 @@
 //!
 //! A replica that applies the end of such a log again must compute the same bytes, and a recovery verifies them.
 
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{ROTATED_KEYS, SIGNING_KEY};
-use crate::{Hash, ReadStore, StoreResult};
+use crate::{ReadStore, StoreResult};
 
 /// A secret. No query or export returns it.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::{FileRange, Hash, TaskId};
+use pessimist_types::Hash;
+
+use crate::{FileRange, TaskId};
 
 /// A local failure. The replica must stop, because other replicas may have applied the same command.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

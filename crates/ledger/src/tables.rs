@@ -13,6 +13,7 @@
 
 use std::marker::PhantomData;
 
+use pessimist_types::{Hash, Receipt, Release, SiteId, Upload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,10 +21,9 @@ use crate::records::{NOTIFICATIONS, SITE_TASKS, WEBHOOK};
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
 use crate::{
-    Blob, BlobKind, Change, Generation, Hash, LedgerState, Node, Order, ReadStore, Receipt, Recovery, Release,
-    Response, Restore, RevocationList, RosterEntry, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site,
-    SiteHistory, SiteId, Store, StoreError, StoreResult, Subject, TaskId, TaskQueries, TaskRecovery, Upload,
-    decode_value, encode_value,
+    Blob, BlobKind, Change, Generation, LedgerState, Node, Order, ReadStore, Recovery, Response, Restore,
+    RevocationList, RosterEntry, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteHistory, Store,
+    StoreError, StoreResult, Subject, TaskId, TaskQueries, TaskRecovery, decode_value, encode_value,
 };
 
 pub const ROTATED_KEYS: Table<(), RotatedKeys> = Table::new(0);

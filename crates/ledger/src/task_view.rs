@@ -8,10 +8,11 @@ use std::borrow::Cow;
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::is_cluster_key;
-use crate::{Entry, FileRange, Hash, Order, ReadStore, Store, StoreResult};
+use crate::{Entry, FileRange, Order, ReadStore, Store, StoreResult};
 
 pub(crate) const TASK_PREFIX: u8 = 128;
 

@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{ConnectInfo, Query};
 use axum::http::{StatusCode, Uri};
 use axum::routing::{get, put};
-use axum::{Json, Router, body::Body};
+use axum::{Json, Router};
 use bytes::Bytes;
 use futures::StreamExt;
-use pessimist_ledger::{Hash, Receipt, Upload, UploadStatus};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, Credentials, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Generation, Identity, Role,
     Root, SigningRequest, load_or_create_key,
@@ -18,6 +18,7 @@ use pessimist_protocol::pki::{
 use pessimist_protocol::tls::{Peer, TlsListener, bind_listener};
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView, TransferStatus, UploadQuery};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
+use pessimist_types::{Hash, Receipt, Upload, UploadStatus};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;

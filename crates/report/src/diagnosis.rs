@@ -2,9 +2,10 @@
 
 use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus, VersionKind};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{Adoption, ClusterStatus, SiteReport, ViolationRise};
+use pessimist_protocol::wire::{ClusterStatus, SiteReport};
 use pessimist_site_policy::Verdict;
 use pessimist_supervisor::RECENT_DAY_COUNT;
+use pessimist_types::{Adoption, ViolationRise};
 
 use crate::cluster::PolicyState;
 use crate::format::{format_interval, format_rate, format_variant};
@@ -202,7 +203,8 @@ fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<Probl
 
 #[cfg(test)]
 mod tests {
-    use pessimist_ledger::{Evidence, Hash, RejectionReason, RoundTiming, RunStatus, RunTrigger, SiteStatistics};
+    use pessimist_ledger::{Evidence, RoundTiming, RunStatus, RunTrigger, SiteStatistics};
+    use pessimist_types::{Hash, RejectionReason};
 
     use super::*;
 

@@ -1,9 +1,10 @@
 //! Reads that take more than one step. The pages and the operator's commands share them.
 
 use anyhow::Result;
-use pessimist_ledger::{Change, MergedUpload, Release, Round, Run, Version};
+use pessimist_ledger::{Change, MergedUpload, Round, Run, Version};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::Release;
 
 /// Returns the rounds of `run`, oldest first.
 pub async fn fetch_rounds(client: &Client, run: &Run) -> Result<Vec<Round>> {

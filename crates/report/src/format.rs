@@ -1,7 +1,7 @@
 //! Text forms of the values in the pages.
 
-use pessimist_protocol::wire::GainInterval;
 use pessimist_task::Task;
+use pessimist_types::GainInterval;
 use serde::Serialize;
 
 /// Stands for an absent value in a table.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
-use pessimist_protocol::wire::GainInterval;
 use pessimist_supervisor::is_violation_rise;
+use pessimist_types::GainInterval;
 
 use crate::format::{ABSENT, format_time};
 

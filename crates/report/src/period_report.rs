@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use jiff::civil::Date;
 use maud::{Markup, html};
-use pessimist_protocol::wire::{MonthlyTotal, QuantityTotals};
 use pessimist_supervisor::{Interval, SavingsSum};
 use pessimist_task::Metric;
+use pessimist_types::{MonthlyTotal, QuantityTotals};
 use serde::Serialize;
 
 use crate::format::{format_amount_interval, format_number, format_percent_interval, format_quantity, name_gain};

@@ -10,10 +10,11 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
 };
 use pessimist_ledger::{
-    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, SiteId, Submission, UsedUpload,
+    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, Submission, UsedUpload,
 };
 use pessimist_nn::Policy;
 use pessimist_site_policy::{FleetCheck, Verdict, find_effect_signs, opposes_effect_signs};
+use pessimist_types::SiteId;
 
 use crate::check::Scores;
 use crate::{Check, ScoredUpload, catch_panic};

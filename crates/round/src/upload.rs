@@ -4,10 +4,11 @@ use anyhow::Context;
 use pessimist_learn::{
     CONTEXT_SAMPLE_SIZE, CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload,
 };
-use pessimist_ledger::{Rejection, RejectionReason, SiteId};
+use pessimist_ledger::Rejection;
 use pessimist_nn::TensorMap;
 use pessimist_site_policy::Evaluator;
 use pessimist_task::Task;
+use pessimist_types::{RejectionReason, SiteId};
 
 use crate::catch_panic;
 

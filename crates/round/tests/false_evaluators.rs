@@ -5,8 +5,9 @@
 mod harness;
 
 use harness::Harness;
-use pessimist_ledger::{Command, Hash, Run, RunStatus};
+use pessimist_ledger::{Command, Run, RunStatus};
 use pessimist_site_policy::{FleetScale, SiteGains};
+use pessimist_types::Hash;
 
 const HONEST_COUNT: usize = 90;
 const FALSE_COUNT: usize = 30;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use pessimist_protocol::wire::GainInterval;
+use pessimist_types::GainInterval;
 use serde::{Deserialize, Serialize};
 
 /// The probability that the interval ever excludes the true value.

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use jiff::Timestamp;
 use pessimist_files::{inherit_owner, read_versioned, write_versioned};
-use pessimist_protocol::runtime::get_now_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::SupervisorState;
@@ -27,7 +27,11 @@ pub fn record_resumption(policy_path: &Path) -> anyhow::Result<()> {
         return Ok(());
     }
     let path = get_resumption_path(policy_path);
-    write_versioned(&path, FORMAT_VERSION, &Resumption { resumed_at_ms: get_now_ms() })?;
+    write_versioned(
+        &path,
+        FORMAT_VERSION,
+        &Resumption { resumed_at_ms: Timestamp::now().as_millisecond().max(0) as u64 },
+    )?;
     // Root may run `policy resume`, and the service account must read the result.
     inherit_owner(&path).with_context(|| format!("cannot change the owner of {}", path.display()))
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::Hash;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteView;
 use pessimist_task::Task;
+use pessimist_types::Hash;
 use tokio::sync::watch;
 
 use crate::background::{Problem, run_log_job};

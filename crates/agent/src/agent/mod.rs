@@ -21,11 +21,12 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{Hash, RejectionReason, Round, UploadStatus};
+use pessimist_ledger::Round;
 use pessimist_protocol::pki::{Credentials, Role};
 use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
+use pessimist_types::{Hash, RejectionReason, UploadStatus};
 use tokio::sync::watch;
 
 use self::fetch::Fetcher;

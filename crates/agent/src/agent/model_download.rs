@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Version};
+use pessimist_ledger::Version;
 use pessimist_protocol::wire::SiteView;
+use pessimist_types::Hash;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Agent;

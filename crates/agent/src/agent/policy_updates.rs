@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::Release;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
 use pessimist_supervisor::{read_live_problem, read_pause_reason};
+use pessimist_types::Release;
 use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use pessimist_ledger::{Release, Version};
+use pessimist_ledger::Version;
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteView};
 use pessimist_task::Task;
+use pessimist_types::Release;
 use tokio::sync::watch;
 
 use super::Agent;

@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use pessimist_ledger::SiteId;
+use pessimist_ledger::SiteSavings;
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{SiteSavings, SiteView};
+use pessimist_protocol::wire::SiteView;
+use pessimist_types::SiteId;
 use tokio::sync::watch;
 
 use crate::heartbeat::WarningLimiter;

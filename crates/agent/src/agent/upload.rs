@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Receipt};
 use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::{Hash, Receipt};
 
 use super::Agent;
 use crate::state::{Record, get_current_release, is_work_obsolete};

@@ -11,8 +11,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_files::{AppendFile, PRIVATE_MODE, reload_file, sync_directory};
-use pessimist_ledger::{DecisionRecord, Generation, Hash, RecordMark, Statement, decode_value, encode_value};
+use pessimist_ledger::{DecisionRecord, Generation, RecordMark, Statement, decode_value, encode_value};
 use pessimist_protocol::wire::{OpaqueBytes, SignedRecords, SignedStatement, StatementBody};
+use pessimist_types::Hash;
 
 const FILE_NAME: &str = "decisions.bin";
 

@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use pessimist_ledger::{SiteHistory, Statement, UploadStatus, Version};
+use pessimist_ledger::{SiteHistory, Statement, Version};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, OpaqueBytes, RecoveryInvitation, RecoveryReport, ReturnedDecisions,
     SignedRecords, SiteView, StatementBody, VersionMark,
 };
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::UploadStatus;
 
 use self::log::{DecisionLog, StoredChain};
 use crate::history::read_history;

@@ -12,10 +12,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use pessimist_files::inherit_owner;
 use pessimist_import::LocalTime;
-use pessimist_ledger::{Hash, Release, SiteHold};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_policy::{SitePolicy, VerdictKind};
 use pessimist_supervisor::{TrialConfig, record_resumption, supplement_calibration};
+use pessimist_types::{Hash, Release, SiteHold};
 use serde::Serialize;
 
 use crate::SiteConfig;

@@ -4,8 +4,8 @@ use std::path::Path;
 use PolicyCommand::{Approve, Hold, Resume, Withdraw};
 use VerdictKind::{Adopted, InsufficientEvidence, Uncleared, Vetoed};
 use pessimist_files::copy_directory;
-use pessimist_ledger::{Judgement, Lease};
 use pessimist_protocol::wire::SiteView;
+use pessimist_types::{Judgement, Lease};
 use tempfile::TempDir;
 
 use super::*;

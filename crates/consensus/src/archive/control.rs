@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use pessimist_archive::{Key, Location, Store};
-use pessimist_ledger::Hash;
 use pessimist_protocol::runtime::get_system_time_ms;
+use pessimist_types::Hash;
 use tokio::time::{sleep, timeout};
 
 use super::history::{Head, History, KEY_OBJECT, prepare_attachment};

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use pessimist_archive::{Error as StoreError, Key, Location, Store};
-use pessimist_ledger::{BlobKind, Hash};
+use pessimist_ledger::BlobKind;
 use pessimist_protocol::pki::BackupKey;
 use pessimist_protocol::runtime::run_blocking;
+use pessimist_types::Hash;
 
 use super::history::{CLUSTER_ID_OBJECT, EPOCH_PREFIX, Head, History, KEY_OBJECT, Segment};
 use super::state::{Attachment, Mode};

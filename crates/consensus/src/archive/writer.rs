@@ -8,8 +8,9 @@ use futures::future::{BoxFuture, pending};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, ReadPolicy};
-use pessimist_ledger::{BlobKind, Command, Hash, Queries, TaskQueries};
+use pessimist_ledger::{BlobKind, Command, Queries, TaskQueries};
 use pessimist_protocol::runtime::run_blocking;
+use pessimist_types::Hash;
 use tokio::time::sleep;
 
 use super::control::Leadership;

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pessimist_ledger::{FileRange, Hash, LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
+use pessimist_ledger::{FileRange, LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
+use pessimist_types::Hash;
 
 use super::fault::{FaultLatch, StorageResult};
 use super::row_cache::get_cached_row;

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pessimist_ledger::{Command, Hash, NodeId, Queries, Response};
+use pessimist_ledger::{Command, NodeId, Queries, Response};
 use pessimist_protocol::pki::{self, Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Root};
+use pessimist_types::Hash;
 use tempfile::TempDir;
 use tokio::sync::watch;
 

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use pessimist_ledger::{Blob, Command, Hash, Queries, RecoveryCommand, RoundTiming, RunSpec, RunTrigger};
+use pessimist_ledger::{Blob, Command, Queries, RecoveryCommand, RoundTiming, RunSpec, RunTrigger};
 use pessimist_protocol::pki::{DEFAULT_CERTIFICATE_LIFETIME, Generation};
+use pessimist_types::Hash;
 use tokio::time::timeout;
 
 use super::cluster::TestCluster;

@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 use pessimist_agent::progress::{ProgressTracker, TrainingTimer};
 use pessimist_agent::state::{AgentState, Record, Step};
 use pessimist_learn::LEARNER_VERSION;
-use pessimist_ledger::{ChainHead, Hash, LedgerState, Receipt, Round, RunSpec, SiteId, UploadHeader, UploadStatus};
+use pessimist_ledger::{ChainHead, LedgerState, Round, RunSpec, UploadHeader};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
-    DecisionCursor, DecisionUpdate, PageQuery, PollRequest, RecoveryReport, SiteHealth, SiteView, StatementBody,
+    DecisionCursor, DecisionUpdate, PageQuery, PollRequest, RecoveryReport, SiteView, StatementBody,
 };
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::{Hash, Receipt, SiteHealth, SiteId, UploadStatus};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use pessimist_ledger::{RoundTiming, SiteId};
+use pessimist_ledger::RoundTiming;
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
 use pessimist_protocol::wire::RunParameters;
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_types::SiteId;
 
 use crate::uploads::UploadTrainer;
 

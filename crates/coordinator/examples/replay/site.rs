@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_agent::progress::ProgressTracker;
-use pessimist_ledger::{Receipt, RoundTiming, SiteId, UploadStatus, Version};
+use pessimist_ledger::{RoundTiming, Version};
 use pessimist_protocol::wire::{PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_types::{Receipt, SiteId, UploadStatus};
 use tokio::sync::watch;
 
 #[derive(Clone)]

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::Method;
 use axum::http::request::Parts;
-use pessimist_ledger::{CommandError, Hash, Queries, RecoveryQueries, Revision, Site, SiteId, SiteStatus, TaskQueries};
+use pessimist_ledger::{CommandError, Queries, RecoveryQueries, Revision, Site, SiteStatus, TaskQueries};
 use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::{Hash, SiteId};
 
 use super::operator_requests::identify_request;
 use crate::error::{Error, Result};

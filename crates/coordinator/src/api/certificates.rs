@@ -5,13 +5,14 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{ConnectInfo, Path, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Hash, Queries, SiteCertificate, SiteId};
+use pessimist_ledger::{Command, Queries, SiteCertificate};
 use pessimist_protocol::pki::{
     Authority, CertificateInfo, DEFAULT_CERTIFICATE_LIFETIME, EnrolmentToken, Identity, Role, SigningRequest,
 };
 use pessimist_protocol::runtime::{convert_to_ms, get_now_ms};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, TokenReply, TokenRequest};
+use pessimist_types::{Hash, SiteId};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, RenewalCaller, TokenCaller};

@@ -10,8 +10,9 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::join_all;
-use pessimist_ledger::{Hash, Queries, encode_value};
+use pessimist_ledger::{Queries, encode_value};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::Hash;
 use tokio_util::io::StreamReader;
 
 use super::CoordinatorState;

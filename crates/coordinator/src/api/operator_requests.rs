@@ -4,9 +4,10 @@ use axum::body::{Body, Bytes};
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{DefaultBodyLimit, FromRequest, Request};
 use axum::http::request::Parts;
-use pessimist_ledger::{Hash, Revision};
+use pessimist_ledger::Revision;
 use pessimist_protocol::wire::REVISION_HEADER;
 use pessimist_reference_check::TaskBundle;
+use pessimist_types::Hash;
 
 use super::access::get_certificate;
 use super::tasks::TASKS_PATH;

@@ -8,10 +8,11 @@ use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
-    Command, Hash, NodeRole, Queries, ReadStore, Release, Site, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries,
-    SiteStatus, StagingQueries, StoreResult, TaskQueries, list_undone_releases,
+    Command, NodeRole, Queries, ReadStore, Site, SiteLeaseCommand, SiteLeaseQueries, SiteStatus, StagingQueries,
+    StoreResult, TaskQueries, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
+use pessimist_types::{Hash, Release, SiteHold, SiteId};
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 

@@ -5,15 +5,16 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{
-    ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, Hash, LedgerState, LostDecision,
-    Queries, RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, SiteId, Statement,
-    StoreResult, TaskQueries, UploadStatus, decode_value,
+    ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState, LostDecision, Queries,
+    RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, Statement, StoreResult, TaskQueries,
+    decode_value,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, FinishRestoreRequest, OpaqueBytes, RecoveryInvitation, RecoveryReport,
     ReturnedDecisions, SignedRecords, SignedStatement, StatementBody,
 };
+use pessimist_types::{Hash, SiteId, UploadStatus};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReportingSite, ReturningSite};

@@ -4,9 +4,10 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Queries, Release, StagingCommand};
+use pessimist_ledger::{Command, Queries, StagingCommand};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, HoldRequest, MAX_PAGE_SIZE, NextReleaseRequest, PageQuery, ReleaseRequest};
+use pessimist_types::Release;
 use utoipa_axum::routes;
 
 use super::access::OperatorCaller;

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, QuantityTotals, SavingsQueries, SiteId, SiteSavings};
+use pessimist_ledger::{Command, SavingsQueries, SiteSavings};
 use pessimist_protocol::wire::SitePageQuery;
+use pessimist_types::{QuantityTotals, SiteId};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, SiteCaller};

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Queries, Site, SiteId};
+use pessimist_ledger::{Command, Queries, Site};
 use pessimist_protocol::wire::{RegisterSitesRequest, SitePageQuery, SiteReport, SiteStatusRequest};
+use pessimist_types::SiteId;
 use utoipa_axum::routes;
 
 use super::access::OperatorCaller;

@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Release, StagingCommand, StagingPolicy};
+use pessimist_ledger::{Command, StagingCommand, StagingPolicy};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{NextReleaseRequest, TagRequest};
+use pessimist_types::Release;
 use utoipa_axum::routes;
 
 use super::access::OperatorCaller;

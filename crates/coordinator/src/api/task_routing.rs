@@ -13,9 +13,10 @@ use axum::response::{IntoResponse, Response};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use pessimist_ledger::{Queries, SiteId, TaskId, TaskQueries};
+use pessimist_ledger::{Queries, TaskId, TaskQueries};
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::wire::{ErrorCode, TaskQuery};
+use pessimist_types::SiteId;
 
 use super::access::get_certificate;
 use super::middleware::{discard_body, find_certificate_refusal};

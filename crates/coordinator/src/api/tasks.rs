@@ -6,12 +6,13 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, Hash, Queries, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision};
+use pessimist_ledger::{Command, Queries, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{
     ActivateTaskRequest, ErrorCode, NextTask, ProposalQuery, TaskList, TaskQuery, TaskSummary,
 };
 use pessimist_reference_check::TaskBundle;
+use pessimist_types::Hash;
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller};

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use pessimist_ledger::{Queries, SiteId, Upload};
+use pessimist_ledger::Queries;
 use pessimist_protocol::wire::{PageQuery, SitePageQuery, TransferQuery, TransferStatus, UploadQuery};
+use pessimist_types::{SiteId, Upload};
 use utoipa_axum::routes;
 
 use super::access::{OperatorCaller, ReadCaller, SiteCaller};

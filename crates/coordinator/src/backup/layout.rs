@@ -18,8 +18,9 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_consensus::apply_stored_log;
 use pessimist_files::{PRIVATE_MODE, copy_atomically, read_versioned, write_atomically, write_versioned};
-use pessimist_ledger::{ChainHead, Hash};
+use pessimist_ledger::ChainHead;
 use pessimist_protocol::pki::{BackupKey, BackupRecipient};
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 

@@ -15,10 +15,11 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use pessimist_consensus::{download_ledger, open_ledger_file};
 use pessimist_files::FileLock;
-use pessimist_ledger::codec::is_omitted;
-use pessimist_ledger::{BlobKind, DecisionQueries, Hash, Node, Queries, ReadStore, StoreResult, TaskQueries, Version};
+use pessimist_ledger::{BlobKind, DecisionQueries, Node, Queries, ReadStore, StoreResult, TaskQueries, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::Hash;
+use pessimist_types::field_format::is_omitted;
 use serde::Serialize;
 
 use self::layout::{AUTHORITY_DIRECTORY, BackupDirectory, BackupHeader, LEDGER_FILE};

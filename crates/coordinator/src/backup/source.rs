@@ -14,10 +14,11 @@ use pessimist_consensus::{
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
-    Command, Hash, HistoryQueries, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
+    Command, HistoryQueries, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
 };
 use pessimist_protocol::pki::{Authority, BackupKey};
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_types::Hash;
 use tempfile::{NamedTempFile, TempDir};
 
 use super::layout::{AUTHORITY_DIRECTORY, BLOB_DIRECTORY, BackupDirectory, LEDGER_FILE, TASK_DIRECTORIES};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 use tokio::sync::{Notify, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use super::{BlobError, BlobKey, BlobStore, BlobWriter, StagedBlob};

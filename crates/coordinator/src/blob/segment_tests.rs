@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, stream};
-use pessimist_ledger::Hash;
+use pessimist_types::Hash;
 use tempfile::TempDir;
 
 use super::segments::WRITER_COUNT;

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_files::sync_directory;
-use pessimist_ledger::Hash;
+use pessimist_types::Hash;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 

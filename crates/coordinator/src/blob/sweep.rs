@@ -10,7 +10,7 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io};
 
-use pessimist_ledger::Hash;
+use pessimist_types::Hash;
 
 use super::{BlobKey, BlobStore, RoundKey};
 

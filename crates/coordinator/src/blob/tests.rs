@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
-use pessimist_ledger::{Hash, SiteId};
+use pessimist_types::{Hash, SiteId};
 use tempfile::TempDir;
 
 use super::*;

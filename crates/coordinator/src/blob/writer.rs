@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use pessimist_ledger::Hash;
+use pessimist_types::Hash;
 use tempfile::NamedTempFile;
 
 use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pessimist_ledger::{Hash, Manifest, is_within_tolerance};
+use pessimist_ledger::{Manifest, is_within_tolerance};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_reference_check::ReferenceCheck;
+use pessimist_types::Hash;
 
 use super::baselines::{retry_check, score_with_retries};
 use super::{Driver, HealthCheckRequest};

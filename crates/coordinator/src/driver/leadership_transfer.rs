@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::Member;
-use pessimist_ledger::{Hash, Queries, TaskId};
+use pessimist_ledger::{Queries, TaskId};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use super::Driver;

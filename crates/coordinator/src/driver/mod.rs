@@ -15,11 +15,12 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use pessimist_ledger::{
-    Action, Command, Planner, PlannerInput, Queries, Receipt, RecoveryCommand, RefusalReason, RejectionReason,
-    Response, Round, RoundStatus, TaskId, TaskQueries,
+    Action, Command, Planner, PlannerInput, Queries, RecoveryCommand, RefusalReason, Response, Round, RoundStatus,
+    TaskId, TaskQueries,
 };
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
+use pessimist_types::{Receipt, RejectionReason};
 use tracing::{Instrument, Span};
 
 pub use self::leadership_transfer::HealthCheckRequest;

@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::BlobSource;
-use pessimist_ledger::Hash;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::Hash;
 
 use crate::blob::BlobKey;
 use crate::error::Error;

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pessimist_ledger::{Blob, BlobKind, Command, Hash, HistoryQueries, NodeRole, Queries};
+use pessimist_ledger::{Blob, BlobKind, Command, HistoryQueries, NodeRole, Queries};
 use pessimist_protocol::runtime::run_blocking;
+use pessimist_types::Hash;
 use tokio::time::sleep;
 
 use crate::blob::BlobKey;

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Hash, Node, Queries, Receipt, TaskQueries, count_required_copies};
+use pessimist_ledger::{BlobKind, Command, Node, Queries, TaskQueries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::{Hash, Receipt};
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};

@@ -9,8 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pessimist_ledger::{HISTORY_MAGIC, Queries, StoreResult, TaskQueries, UploadStatus};
+use pessimist_ledger::{HISTORY_MAGIC, Queries, StoreResult, TaskQueries};
 use pessimist_protocol::runtime::run_blocking;
+use pessimist_types::UploadStatus;
 
 use crate::StorageConfig;
 use crate::blob::{BlobKey, RoundKey, RoundUsage};

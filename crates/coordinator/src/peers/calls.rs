@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use pessimist_ledger::{Hash, NodeId, decode_value};
+use pessimist_ledger::{NodeId, decode_value};
 use pessimist_protocol::wire::{ApiError, ErrorCode, NodeHealth};
+use pessimist_types::Hash;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use serde::de::DeserializeOwned;

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
-use pessimist_ledger::{Blob, Hash, Node, NodeId, NodeRole, Queries, count_required_copies};
+use pessimist_ledger::{Blob, Node, NodeId, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{BLOB_FETCH_FAILURE, ErrorCode};
+use pessimist_types::Hash;
 
 use super::{BlobCopy, Peer, collect_successes};
 use crate::blob::{BlobError, BlobKey};

@@ -9,9 +9,10 @@ use futures::future::{BoxFuture, Either, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use pessimist_ledger::{Hash, NodeRole, Queries, Receipt, Rejection, RejectionReason, Round};
+use pessimist_ledger::{NodeRole, Queries, Rejection, Round};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::ScoredUpload;
+use pessimist_types::{Hash, Receipt, RejectionReason};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{EvaluationKey, RoundScores, ScoreBatch, ScoreOutcome, ScoreRequest, get_software_version};

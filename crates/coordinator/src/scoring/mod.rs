@@ -14,10 +14,11 @@ use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
 use pessimist_learn::{EvaluationStates, GlobalModel, LEARNER_VERSION, MergeState};
-use pessimist_ledger::{Hash, Rejection, SiteId, TaskId};
+use pessimist_ledger::{Rejection, TaskId};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::score_upload;
+use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 

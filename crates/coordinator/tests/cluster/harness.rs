@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig, run_coordinator};
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Hash, RejectionReason, Round, RoundStatus, RoundTiming, Run, SiteId, Upload, UploadHeader};
+use pessimist_ledger::{Round, RoundStatus, RoundTiming, Run, UploadHeader};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::{AddNodeRequest, ApiError, PageQuery, RunParameters, encode_upload_header};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_reference_check::TaskBundle;
+use pessimist_types::{Hash, RejectionReason, SiteId, Upload};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use pessimist_ledger::{Hash, Upload, UploadStatus};
 use pessimist_protocol::wire::RunParameters;
+use pessimist_types::{Hash, Upload, UploadStatus};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

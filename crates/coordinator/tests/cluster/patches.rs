@@ -1,9 +1,9 @@
 //! Uploads and models that travel as patches.
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, UploadStatus};
 use pessimist_protocol::patch::{apply_patch, create_patch};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::{Hash, UploadStatus};
 
 use crate::harness::Cluster;
 use crate::uploads::{format_upload_path, put_upload};

@@ -1,6 +1,7 @@
 //! The releases that a site's poll offers.
 
-use pessimist_protocol::wire::{PollRequest, SiteHealth, SiteView};
+use pessimist_protocol::wire::{PollRequest, SiteView};
+use pessimist_types::SiteHealth;
 
 use crate::harness::Cluster;
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, RejectionReason, RoundStatus};
+use pessimist_ledger::RoundStatus;
 use pessimist_protocol::wire::PageQuery;
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_types::{Hash, RejectionReason};
 
 use crate::harness::{Cluster, get_site_id, has_content, wait_until};
 

@@ -3,12 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
-use pessimist_ledger::{RefusalReason, RejectionReason, RoundStatus, RunStatus, UploadStatus, Version, VersionKind};
+use pessimist_ledger::{RefusalReason, RoundStatus, RunStatus, Version, VersionKind};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
 use pessimist_site_policy::Evaluator;
 use pessimist_task::Task;
+use pessimist_types::{RejectionReason, UploadStatus};
 
 use crate::harness::{Cluster, TASK_TEXT, get_site_id, wait_until};
 

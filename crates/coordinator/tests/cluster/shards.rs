@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use pessimist_ledger::{RoundStatus, UploadStatus};
+use pessimist_ledger::RoundStatus;
 use pessimist_protocol::wire::{ErrorCode, PollRequest, SiteView};
+use pessimist_types::UploadStatus;
 
 use crate::harness::{Cluster, get_site_id, wait_until};
 use crate::uploads::{format_upload_path, put_upload};

@@ -3,9 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use pessimist_ledger::{Hash, RejectionReason, Round, RoundStatus, RunStatus, Upload, UploadStatus};
+use pessimist_ledger::{Round, RoundStatus, RunStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::AddNodeRequest;
+use pessimist_types::{Hash, RejectionReason, Upload, UploadStatus};
 
 use crate::harness::{Cluster, get_site_id, wait_until};
 

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pessimist_ledger::{Hash, RejectionReason, RoundStatus, Upload, UploadStatus};
-use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteHealth, TransferStatus};
+use pessimist_ledger::RoundStatus;
+use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, TransferStatus};
+use pessimist_types::{Hash, RejectionReason, SiteHealth, Upload, UploadStatus};
 
 use crate::harness::{Cluster, get_site_id};
 

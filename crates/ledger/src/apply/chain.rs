@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_types::Hash;
+
 use super::{Ledger, Outcome};
 use crate::tables::{
     CHAIN_HASHES, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, REPLACED_ROWS, ROSTER, SCHEDULE, SITES, STATE,
     UNRECORDED_ROWS, is_decision_key, list_decision_rows,
 };
 use crate::{
-    ChainHead, DecisionRecord, Entry, Generation, Hash, LedgerState, Order, RECORD_PAGE_BYTES, ReadStore, RosterEntry,
-    Row, Site, SiteStatus, Store, StoreResult, TaskId, TaskView, encode_value,
+    ChainHead, DecisionRecord, Entry, Generation, LedgerState, Order, RECORD_PAGE_BYTES, ReadStore, RosterEntry, Row,
+    Site, SiteStatus, Store, StoreResult, TaskId, TaskView, encode_value,
 };
 
 /// A store that remembers the earlier value of each decision row that is written.

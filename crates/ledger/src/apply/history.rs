@@ -1,11 +1,11 @@
 //! Deletes the rows that a history file holds (P2, P3).
 
+use pessimist_types::Upload;
+
 use super::{Ledger, Outcome, require};
 use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, digest_rows, list_movable_rows};
 use crate::tables::{ROUNDS, SITES, UPLOAD_LISTS, UPLOADS};
-use crate::{
-    Blob, BlobKind, CommandError, HistoryFile, HistoryQueries, NodeRole, Queries, Store, Upload, decode_value,
-};
+use crate::{Blob, BlobKind, CommandError, HistoryFile, HistoryQueries, NodeRole, Queries, Store, decode_value};
 
 impl Ledger<'_> {
     pub(super) fn move_round(&mut self, file: HistoryFile, blob: Blob) -> Outcome<()> {

@@ -1,10 +1,12 @@
 //! The uploads that were pending in a restored state. The lost history may have merged them, so they stay pending until
 //! their sites report what they were told, or until the restore ends.
 
+use pessimist_types::{Receipt, RejectionReason, Upload, UploadStatus};
+
 use super::uploads::Resolution;
 use super::{Ledger, Outcome};
 use crate::tables::{INTERRUPTED, SEALED, UPLOADS, WAITING, get_blob_table};
-use crate::{BlobKind, MAX_STALENESS, Queries, Receipt, Rejection, RejectionReason, Upload, UploadStatus};
+use crate::{BlobKind, MAX_STALENESS, Queries, Rejection};
 
 impl Ledger<'_> {
     pub(super) fn interrupt_pending_uploads(&mut self) -> Outcome<()> {

@@ -1,9 +1,11 @@
 //! Nodes and the copies that they hold.
 
+use pessimist_types::Hash;
+
 use super::{Ledger, Outcome};
 use crate::tables::{BLOB_KINDS, NODES, get_blob_table};
 use crate::{
-    Blob, BlobKind, ClusterVersion, CommandError, FORMAT_VERSION, Hash, LedgerState, Node, NodeId, NodeRole, Queries,
+    Blob, BlobKind, ClusterVersion, CommandError, FORMAT_VERSION, LedgerState, Node, NodeId, NodeRole, Queries,
     count_required_copies,
 };
 

@@ -12,6 +12,8 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_types::{Hash, Judgement, Release};
+
 use super::sites::create_site;
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
@@ -24,10 +26,9 @@ use crate::tables::{
 };
 use crate::{
     Blob, BlobKind, ChainHead, ChainRank, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation,
-    Hash, HoldReason, Judgement, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery,
-    RecoveryCommand, RecoveryQueries, Release, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site,
-    SiteStatus, SourceKind, Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value,
-    encode_value,
+    HoldReason, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery, RecoveryCommand,
+    RecoveryQueries, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, SourceKind,
+    Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value, encode_value,
 };
 
 const CANCELLATION_DETAIL: &str = "the cluster was restored";

@@ -1,11 +1,13 @@
 //! The release rule, and the operator's releases, rollbacks and withdrawals.
 
+use pessimist_types::{Hash, Release};
+
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::tables::{RELEASES, SCORES};
 use crate::{
-    CommandError, EPOCH_STRIDE, FLEET_BASELINE_SCORE, Hash, HoldReason, Queries, Release, ReleaseOutcome, Run,
-    RunStatus, StagingQueries, is_fleet_check,
+    CommandError, EPOCH_STRIDE, FLEET_BASELINE_SCORE, HoldReason, Queries, ReleaseOutcome, Run, RunStatus,
+    StagingQueries, is_fleet_check,
 };
 
 impl Ledger<'_> {

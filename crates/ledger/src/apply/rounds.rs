@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pessimist_types::{RejectionReason, SiteId};
+
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::get_existing_version;
 use crate::tables::{DEPARTED_SITES, ROUNDS, RUNS, SEALED, SITES, WAITING};
 use crate::{
-    CommandError, Queries, RefusalReason, Rejection, RejectionReason, Round, RoundStatus, Run, SiteId, SiteStatus,
-    compute_quorum_size, update_step_scale,
+    CommandError, Queries, RefusalReason, Rejection, Round, RoundStatus, Run, SiteStatus, compute_quorum_size,
+    update_step_scale,
 };
 
 pub(super) struct Refusal {

@@ -1,13 +1,15 @@
 //! Starting and finishing runs.
 
+use pessimist_types::RejectionReason;
+
 use super::rounds::Refusal;
 use super::versions::validate_check_id;
 use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::{find_policy, get_existing_version};
 use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
 use crate::{
-    Baselines, CommandError, Queries, RefusalReason, RejectionReason, ReleaseOutcome, Round, Run, RunSpec, RunStatus,
-    RunTrigger, Schedule, ScoredVersion, Subject,
+    Baselines, CommandError, Queries, RefusalReason, ReleaseOutcome, Round, Run, RunSpec, RunStatus, RunTrigger,
+    Schedule, ScoredVersion, Subject,
 };
 
 impl Ledger<'_> {

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pessimist_types::{MonthlyTotal, QuantityTotals};
+
 use super::{Ledger, Outcome, require};
 use crate::records::SITE_SAVINGS;
-use crate::{MonthlyTotal, QuantityTotals, SavingsQueries, SiteSavings};
+use crate::{SavingsQueries, SiteSavings};
 
 const MAX_TEXT_BYTES: usize = 64;
 

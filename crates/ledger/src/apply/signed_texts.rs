@@ -1,12 +1,13 @@
 //! What a site has from release 0.2.0 or 0.3.0 in place of the chain: signed manifests, and a signed list of revocations,
 //! withdrawals and rollbacks. A recovery needs them if the cluster was lost before its upgrade.
 
+use pessimist_types::Release;
 use serde::Deserialize;
 
 use super::{Ledger, Outcome};
 use crate::signing::Keyring;
 use crate::tables::{RELEASES, RETAINED_SUSPENSIONS, REVOKED_IDENTITIES, ROSTER};
-use crate::{Generation, Queries, Release, Revocation, RosterEntry, SiteStatus, Version, encode_value};
+use crate::{Generation, Queries, Revocation, RosterEntry, SiteStatus, Version, encode_value};
 
 #[derive(Deserialize)]
 struct SignedList {

@@ -1,11 +1,11 @@
 //! The rules for what a site's lease depends on.
 
+use pessimist_types::{Judgement, SiteHold, SiteId};
+
 use super::{Ledger, Outcome, truncate_detail};
 use crate::records::{JUDGEMENTS, SITE_HOLDS, load_judgements, remove_replaced_judgements};
 use crate::tables::RUNS;
-use crate::{
-    CommandError, Judgement, Queries, Response, SiteHold, SiteId, SiteLeaseCommand, SiteLeaseQueries, UsedUpload,
-};
+use crate::{CommandError, Queries, Response, SiteLeaseCommand, SiteLeaseQueries, UsedUpload};
 
 impl Ledger<'_> {
     pub(super) fn apply_site_lease_command(&mut self, command: SiteLeaseCommand) -> Outcome<Response> {

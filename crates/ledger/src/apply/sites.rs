@@ -1,11 +1,13 @@
 //! Enrolment, certificates and the status of sites.
 
+use pessimist_types::{Hash, SiteId};
+
 use super::uploads::find_status_rejection;
 use super::{Ledger, Outcome, require};
 use crate::tables::{DEPARTED_SITES, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
 use crate::{
-    ChangeKind, CommandError, EnrolmentToken, Hash, Queries, RecoveryQueries, Site, SiteCertificate, SiteId,
-    SiteStatistics, SiteStatus, Subject,
+    ChangeKind, CommandError, EnrolmentToken, Queries, RecoveryQueries, Site, SiteCertificate, SiteStatistics,
+    SiteStatus, Subject,
 };
 
 pub(super) fn create_site(id: SiteId) -> Site {

@@ -1,9 +1,11 @@
 //! Site tags, and the end of a candidate.
 
+use pessimist_types::{Release, SiteId};
+
 use super::{Ledger, Outcome, require};
 use crate::records::STAGING_POLICY;
 use crate::tables::SITES;
-use crate::{CommandError, Queries, Release, Response, SiteId, StagingCommand, StagingPolicy, StagingQueries, Subject};
+use crate::{CommandError, Queries, Response, StagingCommand, StagingPolicy, StagingQueries, Subject};
 
 const MAX_TAG_COUNT: usize = 16;
 

@@ -1,11 +1,13 @@
 //! Which task a command applies to, and the commands that create and remove one. `task_view.rs` separates their rows.
 
+use pessimist_types::SiteId;
+
 use super::{Ledger, Outcome, require};
 use crate::records::{SITE_TASKS, TASK_NAME};
 use crate::tables::{SITES, STATE};
 use crate::{
-    Command, CommandError, EPOCH_STRIDE, LedgerState, Order, Queries, ReadStore, Response, Site, SiteId, Store,
-    StoreResult, TaskId, TaskQueries,
+    Command, CommandError, EPOCH_STRIDE, LedgerState, Order, Queries, ReadStore, Response, Site, Store, StoreResult,
+    TaskId, TaskQueries,
 };
 
 /// Each task has its own background loops on every node, and every site stores the decisions of all.

@@ -1,12 +1,14 @@
 //! The rules for tasks. Runs and the schedule use the active one, which only an operator or a release replaces.
 
+use pessimist_types::Hash;
+
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::records::{ACTIVE_TASK, PROPOSED_TASKS, TASK_REVISIONS};
 use crate::tables::SCHEDULE;
 use crate::{
-    BlobKind, CommandError, Hash, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskId,
-    TaskQueries, TaskRevision,
+    BlobKind, CommandError, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskId, TaskQueries,
+    TaskRevision,
 };
 
 /// Every site checks each proposal, and reports on it in its heartbeats.

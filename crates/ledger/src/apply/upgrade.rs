@@ -1,9 +1,11 @@
 //! Changing the cluster's version. It is an entry of the log, so all replicas change their rules at the same index.
 
+use pessimist_types::Hash;
+
 use super::{Ledger, Outcome, require};
 use crate::tables::{FINISHED_RESTORE, ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
 use crate::{
-    ClusterVersion, CommandError, FORMAT_VERSION, Hash, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
+    ClusterVersion, CommandError, FORMAT_VERSION, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
     StoreResult, UPGRADE_CANCELLATION_DETAIL,
 };
 

@@ -3,11 +3,13 @@
 //! An upload is pending exactly while it is in `WAITING`, `SEALED` or `INTERRUPTED`, and leaves them only when
 //! it is resolved.
 
+use pessimist_types::{Receipt, RejectionReason, SiteId, Upload, UploadStatus};
+
 use super::{Failure, Ledger, Outcome, truncate_detail};
 use crate::tables::{ROUNDS, RUNS, SEALED, SITES, Table, UPLOADS, WAITING, get_blob_table};
 use crate::{
-    BlobKind, CommandError, Evidence, HistoryQueries, Queries, Receipt, ReceivedUpload, Rejection, RejectionReason,
-    Round, RoundStatus, Site, SiteId, SiteStatus, Upload, UploadHeader, UploadStatus, is_stale,
+    BlobKind, CommandError, Evidence, HistoryQueries, Queries, ReceivedUpload, Rejection, Round, RoundStatus, Site,
+    SiteStatus, UploadHeader, is_stale,
 };
 
 pub(super) enum Resolution {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use pessimist_types::{Hash, Receipt, RejectionReason, SiteId};
+
 use super::rounds::check_quorum;
 use super::uploads::Resolution;
 use super::{Ledger, Outcome, require};
@@ -10,9 +12,9 @@ use crate::records::{EVIDENCE_LISTS, encode_upload_list};
 use crate::signing::Keyring;
 use crate::tables::{MANIFESTS, RUNS, SCORES, SEALED, UPLOAD_LISTS, WAITING, get_blob_table};
 use crate::{
-    Baselines, Blob, BlobKind, CommandError, Evidence, Hash, LedgerState, Manifest, MergedUpload, Publication, Queries,
-    Receipt, Rejection, RejectionReason, Round, RoundStatus, Run, RunSpec, ScoredVersion, SiteId, TaskQueries, Version,
-    VersionKind, is_fleet_check, is_stale, update_step_scale,
+    Baselines, Blob, BlobKind, CommandError, Evidence, LedgerState, Manifest, MergedUpload, Publication, Queries,
+    Rejection, Round, RoundStatus, Run, RunSpec, ScoredVersion, TaskQueries, Version, VersionKind, is_fleet_check,
+    is_stale, update_step_scale,
 };
 
 pub(super) fn validate_check_id(check_id: &str) -> Outcome<()> {

@@ -3,9 +3,10 @@
 //! The ledger has the hash of the index, and the index has that of each block. A lookup thus reads and verifies only the
 //! index and one block.
 
+use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Hash, StoreError, StoreResult, decode_value, encode_value};
+use crate::{Entry, StoreError, StoreResult, decode_value, encode_value};
 
 /// The first bytes of a history file. Those of no other blob are equal to them.
 pub const MAGIC: [u8; 8] = *b"PESSHIS1";

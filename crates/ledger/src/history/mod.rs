@@ -6,16 +6,14 @@
 
 mod file;
 
+use pessimist_types::{SiteId, Upload, UploadStatus};
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::file::digest_rows;
 pub use self::file::{FileRange, HistoryFile, MAGIC as HISTORY_MAGIC};
 use crate::records::EVIDENCE_LISTS;
 use crate::tables::{Key, ROUNDS, Table, UPLOAD_LISTS, UPLOADS};
-use crate::{
-    Entry, Order, Queries, ReadStore, Round, SiteId, StoreError, StoreResult, Upload, UploadStatus, decode_value,
-    decompress_upload_list,
-};
+use crate::{Entry, Order, Queries, ReadStore, Round, StoreError, StoreResult, decode_value, decompress_upload_list};
 
 /// By round.
 pub(crate) const HISTORY_FILES: Table<u64, HistoryFile> = Table::new(80);

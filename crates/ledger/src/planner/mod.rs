@@ -7,13 +7,14 @@ mod stragglers;
 
 use std::collections::BTreeMap;
 
+use pessimist_types::SiteId;
 pub use stragglers::{SiteActivity, SiteProgress, should_train};
 
 use crate::queries::find_policy;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
     Command, LedgerState, Queries, ReadStore, RecoveryCommand, RefusalReason, Round, RoundStatus, Run, RunStatus,
-    RunTrigger, Schedule, ScheduledStart, SiteId, StoreResult, TaskId, compute_progress,
+    RunTrigger, Schedule, ScheduledStart, StoreResult, TaskId, compute_progress,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.

@@ -8,12 +8,13 @@
 
 use std::collections::BTreeSet;
 
+use pessimist_types::{Judgement, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
-use crate::{Judgement, MAX_STALENESS, ReadStore, Receipt, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
+use crate::{MAX_STALENESS, ReadStore, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
 
 /// The most rounds that one cycle can span.
 const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;

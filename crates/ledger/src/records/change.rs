@@ -4,10 +4,9 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
+use pessimist_types::SiteId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use crate::SiteId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -1,10 +1,11 @@
 //! Cluster-wide state: counters, nodes and blob holders.
 
+use pessimist_types::field_format::{since_format_2, since_format_5};
+use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_5};
-use crate::{ChainHead, EPOCH_STRIDE, Hash, HoldReason, LostDecision, NodeId, Restore, SiteId};
+use crate::{ChainHead, EPOCH_STRIDE, HoldReason, LostDecision, NodeId, Restore};
 
 /// The counters and pointers of one task, with those of the cluster. It has constant size.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -7,13 +7,14 @@
 //! - Every site keeps every [`DecisionRecord`], which holds the rows that concern the whole fleet.
 //! - Each [`RosterEntry`] is kept by its own site and by `WITNESS_COUNT` others. The head has a digest of all entries.
 
+use pessimist_types::{Hash, SiteHold, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, ROSTER};
 use crate::{
-    Generation, Hash, Queries, ReadStore, SiteCertificate, SiteHold, SiteId, SiteLeaseQueries, SiteStatus, StoreResult,
-    TaskId, TaskQueries, encode_value,
+    Generation, Queries, ReadStore, SiteCertificate, SiteLeaseQueries, SiteStatus, StoreResult, TaskId, TaskQueries,
+    encode_value,
 };
 
 /// If half of the sites are silent at random, a recovery loses a revocation with probability 2^-16.

@@ -1,10 +1,11 @@
 //! How a merge treated each site. Sites audit the upload lists, so the evidence is stored apart, for operators.
 
+use pessimist_types::{Hash, SiteId};
 use serde::Serialize;
 
 use crate::history::get_version_record;
 use crate::tables::Table;
-use crate::{Evidence, Hash, MergedUpload, Queries, ReadStore, SiteId, StoreResult};
+use crate::{Evidence, MergedUpload, Queries, ReadStore, StoreResult};
 
 /// By version, in the order of its upload list. Versions from before ledger version 5 have it in that list instead.
 pub(crate) const EVIDENCE_LISTS: Table<u64, Vec<Evidence>> = Table::new(72);

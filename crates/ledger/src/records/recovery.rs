@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pessimist_types::field_format::{is_omitted, since_format_4};
+use pessimist_types::{Hash, Judgement, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{is_omitted, since_format_4};
 use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
 use crate::{
-    Blob, ChainHead, DecisionQueries, Generation, Hash, Judgement, LedgerState, LostDecision, Queries, ReadStore,
-    RecordMark, RosterEntry, Row, RunStatus, SiteId, StoreResult, TaskId, TaskQueries, Upload,
+    Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
+    RosterEntry, Row, RunStatus, StoreResult, TaskId, TaskQueries,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.

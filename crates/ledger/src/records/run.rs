@@ -1,10 +1,11 @@
 //! Runs and their schedule.
 
+use pessimist_types::Hash;
+use pessimist_types::field_format::{since_format_2, since_format_3, since_format_5};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_3, since_format_5};
-use crate::{CommandError, Hash, ReleaseOutcome, TaskRevision};
+use crate::{CommandError, ReleaseOutcome, TaskRevision};
 
 /// What a run trains, and how.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use pessimist_types::field_format::{since_format_2, since_format_5};
+use pessimist_types::{Hash, RejectionReason, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::codec::{since_format_2, since_format_5};
-use crate::{Evidence, Hash, RejectionReason, SiteId};
+use crate::Evidence;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

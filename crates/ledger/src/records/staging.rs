@@ -2,11 +2,12 @@
 //!
 //! A promotion, a rollback and a withdrawal are later releases for all sites, so each of them ends the candidate.
 
+use pessimist_types::{Release, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{Table, WITHHELD_RELEASE};
-use crate::{ChangeKind, Queries, ReadStore, Release, Response, Site, SiteId, StoreResult, Subject};
+use crate::{ChangeKind, Queries, ReadStore, Response, Site, StoreResult, Subject};
 
 /// The chain of decisions records it, so that no recovery turns staging off.
 pub(crate) const STAGING_POLICY: Table<(), StagingPolicy> = Table::new(65);

@@ -1,13 +1,12 @@
 //! Tasks. Their tables have the prefixes 60 to 69.
 
+use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::Table;
 use crate::task_view::TASK_PREFIX;
-use crate::{
-    Blob, BlobKind, ChangeKind, Hash, Order, Queries, ReadStore, SiteId, StoreResult, Subject, TaskId, TaskView,
-};
+use crate::{Blob, BlobKind, ChangeKind, Order, Queries, ReadStore, StoreResult, Subject, TaskId, TaskView};
 
 /// Keyed by `TaskRevision::bundle`. A row never changes.
 pub(crate) const TASK_REVISIONS: Table<Hash, TaskRevision> = Table::new(60);

@@ -1,10 +1,9 @@
 //! Versions and their manifests.
 
+use pessimist_types::field_format::{is_omitted, since_format_2, since_format_5};
+use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-
-use crate::codec::{is_omitted, since_format_2, since_format_5};
-use crate::{Hash, SiteId};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -1,6 +1,7 @@
 //! Submitted candidates: the fleet check's scores, and what a refusal keeps.
 
 use pessimist_ledger::*;
+use pessimist_types::RejectionReason;
 
 use crate::harness::*;
 

@@ -1,6 +1,7 @@
 //! Stability of the stored formats, and fuzzing of the parsers.
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, SiteId};
 use proptest::prelude::*;
 
 use crate::harness::*;

@@ -1,6 +1,7 @@
 //! A ledger with three voters and numbered sites, driven one command at a time.
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, Receipt, RejectionReason, SiteId, Upload};
 
 pub const CHECK_ID: &str = "check";
 pub const INITIAL_SCORE: f64 = 100.0;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, RejectionReason};
 
 use crate::harness::*;
 use crate::upgrade::create_upgrade;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pessimist_ledger::*;
+use pessimist_types::{Judgement, Lease, Release, SiteHold};
 
 use crate::harness::*;
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use pessimist_ledger::*;
+use pessimist_types::{RejectionReason, UploadStatus};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 

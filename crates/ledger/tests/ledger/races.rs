@@ -1,7 +1,8 @@
 //! Scripts for the races between uploads, seals, publications and leaders. Five sites have a quorum of three.
 
-use pessimist_ledger::RejectionReason::*;
 use pessimist_ledger::*;
+use pessimist_types::RejectionReason::*;
+use pessimist_types::UploadStatus;
 
 use crate::harness::*;
 

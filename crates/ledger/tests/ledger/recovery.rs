@@ -6,6 +6,7 @@ mod further_tasks;
 mod scenarios;
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, RejectionReason, Release, SiteId};
 
 use crate::harness::*;
 

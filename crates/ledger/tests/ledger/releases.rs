@@ -1,6 +1,7 @@
 //! The release rule, rollbacks and withdrawals.
 
 use pessimist_ledger::*;
+use pessimist_types::Release;
 
 use crate::harness::*;
 

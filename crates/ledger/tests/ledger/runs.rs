@@ -4,6 +4,7 @@ mod experiments;
 mod tasks;
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, RejectionReason, Upload};
 use serde_json::{Value, json};
 
 use crate::harness::*;

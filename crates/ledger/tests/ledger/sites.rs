@@ -1,6 +1,7 @@
 //! Enrolment, renewal, suspension and revocation.
 
 use pessimist_ledger::*;
+use pessimist_types::{RejectionReason, SiteId};
 
 use crate::harness::*;
 

@@ -1,6 +1,7 @@
 //! Changes of the cluster's version.
 
 use pessimist_ledger::*;
+use pessimist_types::{Hash, RejectionReason};
 
 use crate::harness::*;
 

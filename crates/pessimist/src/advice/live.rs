@@ -9,8 +9,8 @@ use jiff::Timestamp;
 use pessimist_agent::{LimitsWatcher, ModeLock, SiteConfig, UsageRecorder};
 use pessimist_import::{Row, RowReader};
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_protocol::wire::PlantMode;
 use pessimist_supervisor::{Decision, LiveAdvisor};
+use pessimist_types::PlantMode;
 
 use super::encoding::{AdviceWriter, Encoder};
 use super::recorded_input::{FeedHistory, RecordedInput};

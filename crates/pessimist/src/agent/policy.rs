@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pessimist_agent::records::PolicyRecord;
 use pessimist_agent::{PolicyCommand, PolicyStatus, PolicyStore, SiteConfig, run_policy_command};
-use pessimist_protocol::wire::GainInterval;
+use pessimist_types::GainInterval;
 
 use crate::local::find_unlinked_output_directory;
 use crate::operator::run_to_completion;

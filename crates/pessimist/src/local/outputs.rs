@@ -8,12 +8,12 @@ use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
-use pessimist_ledger::{Manifest, RejectionReason, Round, Run, RunStatus, SiteId};
+use pessimist_ledger::{Manifest, Round, Run, RunStatus};
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::Adoption;
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };
+use pessimist_types::{Adoption, RejectionReason, SiteId};
 use rayon::prelude::*;
 
 use super::evaluation::NightEvaluation;

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use pessimist_agent::PolicyStatus;
 use pessimist_agent::records::PolicyRecord;
-use pessimist_ledger::{HoldReason, Release, SiteId, SiteStatus};
+use pessimist_ledger::{HoldReason, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
+use pessimist_protocol::wire::SiteReport;
+use pessimist_types::{GainInterval, Release, SavingsReport, SiteHealth, SiteId};
 use serde::Serialize;
 
 use super::layout::{Layout, get_agent_log_path};

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use pessimist_coordinator::NodeConfig;
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 use rustix::process::{Pid, Signal, kill_process_group, setpriority_process};
 use serde_json::json;
 

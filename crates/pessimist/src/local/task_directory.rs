@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use pessimist_agent::{SiteLog, list_site_logs};
-use pessimist_ledger::SiteId;
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_task::Task;
+use pessimist_types::SiteId;
 
 pub struct TaskDirectory {
     /// Absolute, as are the log paths.

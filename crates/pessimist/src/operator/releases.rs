@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use pessimist_ledger::{HoldReason, Release, StagingPolicy};
+use pessimist_ledger::{HoldReason, StagingPolicy};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery};
 use pessimist_report::fetch_releases;
+use pessimist_types::Release;
 use serde_json::json;
 
 use super::changes::fetch_changes_since;

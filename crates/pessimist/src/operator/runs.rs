@@ -6,12 +6,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteId};
+use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_report::{fetch_rounds, format_score};
 use pessimist_task::Task;
+use pessimist_types::SiteId;
 use serde_json::json;
 
 use self::comparison::{Comparison, fetch_settings};

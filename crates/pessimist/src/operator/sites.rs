@@ -3,10 +3,11 @@
 mod invitations;
 mod site_list;
 
-use pessimist_ledger::{SiteId, SiteStatus};
+use pessimist_ledger::SiteStatus;
 use pessimist_protocol::Client;
-use pessimist_protocol::wire::{PlantMode, SiteHealth, SiteReport, TagRequest};
+use pessimist_protocol::wire::{SiteReport, TagRequest};
 use pessimist_report::find_site_problem;
+use pessimist_types::{PlantMode, SiteHealth, SiteId};
 
 use crate::output::{Output, format_option, format_table, format_time, format_variant};
 

@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 
-use pessimist_ledger::{Change, SiteId, SiteStatus};
+use pessimist_ledger::{Change, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ArchiveHealth, CandidateAssessment, ClusterStatus, PageQuery, SiteReport};
 use pessimist_report::{NodeReport, find_site_problem, format_score, inspect_cluster};
+use pessimist_types::SiteId;
 use serde::Serialize;
 use serde_json::json;
 

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use pessimist_files::{PUBLIC_MODE, write_atomically};
 use pessimist_learn::GlobalModel;
-use pessimist_ledger::{SiteId, Version};
+use pessimist_ledger::Version;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
 use pessimist_report::{describe_gate, fetch_upload_list, format_score, rescale_scores};
+use pessimist_types::SiteId;
 use serde_json::json;
 
 use super::Session;

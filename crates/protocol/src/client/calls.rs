@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pessimist_ledger::{Change, Evidence, Release, Round, Run, Schedule, Site, SiteId, SiteStatus, Upload, Version};
+use pessimist_ledger::{Change, Evidence, Round, Run, Schedule, Site, SiteSavings, SiteStatus, Version};
+use pessimist_types::{Release, SiteId, Upload};
 use reqwest::header::ACCEPT_ENCODING;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;

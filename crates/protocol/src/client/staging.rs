@@ -1,6 +1,7 @@
 //! The calls for staged releases and for the webhook.
 
-use pessimist_ledger::{Release, StagingPolicy, WebhookUrl};
+use pessimist_ledger::{StagingPolicy, WebhookUrl};
+use pessimist_types::Release;
 use reqwest::Method;
 
 use super::{Client, ClientError};

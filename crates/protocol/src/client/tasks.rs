@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use pessimist_ledger::{Hash, TaskRevision};
+use pessimist_ledger::TaskRevision;
+use pessimist_types::Hash;
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 

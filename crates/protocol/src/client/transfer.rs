@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use pessimist_ledger::{Hash, Manifest, SiteId, Upload};
+use pessimist_ledger::Manifest;
+use pessimist_types::{Hash, SiteId, Upload};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use tokio::time::Instant;

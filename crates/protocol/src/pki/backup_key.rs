@@ -11,7 +11,7 @@ use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use pessimist_files::{PRIVATE_MODE, write_atomically};
-use pessimist_ledger::Hash;
+use pessimist_types::Hash;
 
 use super::{PkiError, read_text};
 

@@ -35,7 +35,7 @@ pub const NODE_SERVER_NAME: &str = "node.pessimist.invalid";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PrecedingDecision {
     pub index: u64,
-    pub hash: pessimist_ledger::Hash,
+    pub hash: pessimist_types::Hash,
 }
 
 /// With rcgen's default, P-384, handshakes took over half of a loaded node's time.

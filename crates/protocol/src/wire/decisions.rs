@@ -2,9 +2,8 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use pessimist_ledger::{
-    Generation, Hash, RecordMark, Restrictions, SiteHistory, Statement, Upload, decode_value, encode_value,
-};
+use pessimist_ledger::{Generation, RecordMark, Restrictions, SiteHistory, Statement, decode_value, encode_value};
+use pessimist_types::{Hash, Upload};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 

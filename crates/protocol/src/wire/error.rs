@@ -1,6 +1,6 @@
 //! The body of every error response.
 
-use pessimist_ledger::Upload;
+use pessimist_types::Upload;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -7,7 +7,6 @@ mod error;
 mod node_health;
 mod operator;
 mod site;
-mod site_health;
 mod staging;
 mod webhook;
 
@@ -16,7 +15,6 @@ pub use error::*;
 pub use node_health::*;
 pub use operator::*;
 pub use site::*;
-pub use site_health::*;
 pub use staging::*;
 pub use webhook::*;
 

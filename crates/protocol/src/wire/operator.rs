@@ -1,13 +1,14 @@
 //! Messages of the calls that operators make.
 
 use pessimist_ledger::{
-    Hash, LedgerState, Node, Release, Round, RoundTiming, Run, Schedule, Site, SiteId, SiteProgress, SiteStatus,
-    StagingPolicy, TaskRevision, Version,
+    LedgerState, Node, Round, RoundTiming, Run, Schedule, Site, SiteProgress, SiteStatus, StagingPolicy, TaskRevision,
+    Version,
 };
+use pessimist_types::{Hash, Release, SiteHealth, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{NodeReport, SiteHealth, WebhookStatus};
+use super::{NodeReport, WebhookStatus};
 
 /// Carries `ClusterStatus::revision` in an operator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";

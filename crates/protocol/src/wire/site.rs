@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_ledger::{
-    Hash, Lease, LedgerState, Release, Round, RunSpec, SiteHold, SiteProgress, SiteStatus, Upload, UploadHeader,
-};
+use pessimist_ledger::{LedgerState, Round, RunSpec, SiteProgress, SiteStatus, UploadHeader};
+use pessimist_types::{Hash, Lease, Release, SiteHealth, SiteHold, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{DecisionCursor, DecisionUpdate, SiteHealth};
+use super::{DecisionCursor, DecisionUpdate};
 
 /// On a reply, asks the client to prefer the other nodes for a while.
 pub const AVOID_HEADER: &str = "Pessimist-Avoid";

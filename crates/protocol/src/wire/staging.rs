@@ -1,10 +1,11 @@
 //! The messages of staged releases, and the rule that decides on a candidate from the pilots' heartbeats.
 
-use pessimist_ledger::{Hash, Release, SiteId, SiteStatus, StagingPolicy, compute_quorum_size};
+use pessimist_ledger::{SiteStatus, StagingPolicy, compute_quorum_size};
+use pessimist_types::{CandidateUsage, PlantMode, Release, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{MAX_WAIT_MS, PlantMode, SiteReport};
+use super::{MAX_WAIT_MS, SiteReport};
 
 /// An older heartbeat may lack an alarm.
 const MAX_HEARTBEAT_AGE_MS: u64 = 2 * MAX_WAIT_MS;
@@ -17,17 +18,6 @@ pub struct TagRequest {
     pub added: Vec<String>,
     #[serde(default)]
     pub removed: Vec<String>,
-}
-
-/// What a pilot has seen of a candidate.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct CandidateUsage {
-    pub release: u64,
-    pub version_hash: Hash,
-    /// The length of the steps in which its setpoints were in force in control mode, on the plant's clock.
-    pub control_seconds: u64,
-    /// A budget that was spent, or violations that rose, after it had acted.
-    pub alarm: Option<String>,
 }
 
 /// The evidence on a candidate.

@@ -1,7 +1,8 @@
 //! The tables of runs, releases, versions and changes.
 
 use maud::{Markup, html};
-use pessimist_ledger::{Change, MergedUpload, Release, Run, Version};
+use pessimist_ledger::{Change, MergedUpload, Run, Version};
+use pessimist_types::Release;
 
 use super::links::Links;
 use super::runs::classify_run;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use maud::{Markup, html};
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 
 use super::listing::Listing;
 use crate::format::format_count;

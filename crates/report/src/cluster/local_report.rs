@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use maud::{Markup, PreEscaped, html};
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 use rustix::process::{Pid, test_kill_process};
 use serde::Deserialize;
 

@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use pessimist_ledger::{
-    Change, MAX_STALENESS, Release, Round, RoundStatus, Run, SiteId, SiteStatus, UploadStatus, Version,
-};
+use pessimist_ledger::{Change, MAX_STALENESS, Round, RoundStatus, Run, SiteStatus, Version};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
 use pessimist_task::Task;
+use pessimist_types::{Release, SiteId, UploadStatus};
 
 use crate::diagnosis::{Problem, find_reported_verdict_problem, list_site_problems};
 use crate::fetch::{convert_not_found, fetch_changes, fetch_rounds};

@@ -6,9 +6,10 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, Hash, MergedUpload, Node, Release, SiteId, Upload};
+use pessimist_ledger::{Evidence, MergedUpload, Node};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{PageQuery, SiteReport};
+use pessimist_types::{Hash, Release, SiteId, Upload};
 
 use super::answers::{render_answers, render_release_answer};
 use super::history::{render_changes, render_merged_uploads, render_releases, render_runs, render_versions};

@@ -1,7 +1,8 @@
 //! What runs at a plant, from its heartbeat.
 
 use maud::{Markup, html};
-use pessimist_protocol::wire::{Adoption, SiteReport};
+use pessimist_protocol::wire::SiteReport;
+use pessimist_types::Adoption;
 
 use super::links::Links;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use maud::{Markup, html};
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 
 use super::answers::render_answers;
 use super::links::Links;

@@ -2,8 +2,9 @@
 
 use maud::{Markup, html};
 use pessimist_ledger::{
-    FLEET_BASELINE_SCORE, RefusalReason, Release, ReleaseOutcome, Round, RoundStatus, Run, RunStatus, is_fleet_check,
+    FLEET_BASELINE_SCORE, RefusalReason, ReleaseOutcome, Round, RoundStatus, Run, RunStatus, is_fleet_check,
 };
+use pessimist_types::Release;
 
 use super::history::render_change;
 use super::links::Links;

@@ -1,8 +1,9 @@
 //! The alliance's measured and estimated savings.
 
 use maud::{Markup, html};
-use pessimist_protocol::wire::{GainInterval, SavingsReport, SiteHealth, SiteReport};
+use pessimist_protocol::wire::SiteReport;
 use pessimist_supervisor::{Interval, PercentEstimate};
+use pessimist_types::{GainInterval, SavingsReport, SiteHealth};
 
 use super::night::Night;
 use super::policy_state::PolicyState;

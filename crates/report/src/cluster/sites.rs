@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use pessimist_ledger::{Evidence, Hash, SiteStatistics, Upload, UploadStatus};
+use pessimist_ledger::{Evidence, SiteStatistics};
 use pessimist_protocol::wire::SiteReport;
+use pessimist_types::{Hash, Upload, UploadStatus};
 
 use super::links::Links;
 use super::night::Night;

@@ -4,10 +4,10 @@ use jiff::Timestamp;
 use maud::{Markup, html};
 use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_import::RowReader;
-use pessimist_protocol::wire::GainInterval;
 use pessimist_site_policy::Verdict;
 use pessimist_supervisor::{Interval, MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialState};
 use pessimist_task::Task;
+use pessimist_types::GainInterval;
 
 use super::Plant;
 use crate::chart::{Chart, SECONDS_PER_DAY, Scale, Shape, render_chart};

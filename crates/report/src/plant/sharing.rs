@@ -7,9 +7,8 @@ use maud::{Markup, html};
 use pessimist_agent::records::{HealthRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE, UploadRecord, read_record};
 use pessimist_agent::state::Record;
 use pessimist_agent::{SiteConfig, list_shared_columns, read_history};
-use pessimist_ledger::UploadStatus;
 use pessimist_protocol::pki::Credentials;
-use pessimist_protocol::wire::SiteHealth;
+use pessimist_types::{SiteHealth, UploadStatus};
 
 use crate::diagnosis::describe_violation_rise;
 use crate::format::{

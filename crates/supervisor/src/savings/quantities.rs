@@ -5,8 +5,8 @@ use std::ops::Range;
 use anyhow::{Context, anyhow, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use pessimist_protocol::wire::{MonthlyTotal, QuantityTotals};
 use pessimist_task::{Log, Metric, Task};
+use pessimist_types::{MonthlyTotal, QuantityTotals};
 use serde::Serialize;
 
 use super::{MonthlySavings, SavingsEstimator, TrialAssignments, TrialSource};

@@ -261,7 +261,7 @@ fn rows_that_are_dated_in_the_future_hide_no_rise_of_violations() {
         columns.push(("temperature", &temperatures));
         let (log, _) = import_columns(&TASK, &Default::default(), &timestamps, &[], &columns).unwrap();
         let rates = ViolationRates::measure_constraints(&log, None).remove(0);
-        let is_reported = |rise: pessimist_protocol::wire::ViolationRise| rise.recent_percent > 15.0;
+        let is_reported = |rise: pessimist_types::ViolationRise| rise.recent_percent > 15.0;
         assert!(rates.find_rise().is_some_and(is_reported), "{future_steps:?}: {rates:?}");
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use jiff::Timestamp;
-use pessimist_protocol::wire::ViolationRise;
 use pessimist_task::{Log, LoggedConstraint};
+use pessimist_types::ViolationRise;
 
 use super::{MICROSECONDS_PER_DAY, TrialAssignments, WeightedSum};
 

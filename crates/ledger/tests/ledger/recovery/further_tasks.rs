@@ -1,5 +1,7 @@
 //! Several tasks in one ledger: their isolation, and their recovery from one chain.
 
+use pessimist_types::Hash;
+
 use super::*;
 
 const CHILLER: &str = "chiller";

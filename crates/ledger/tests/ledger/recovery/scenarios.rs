@@ -1,5 +1,7 @@
 //! What operators and sites do around a recovery.
 
+use pessimist_types::{RejectionReason, SiteHold, Upload, UploadStatus};
+
 use super::*;
 
 fn create_hold(site: usize, sequence: u64, is_held: bool) -> Command {

@@ -1,6 +1,7 @@
 //! An experiment starts from the release, and leaves production as it was.
 
 use pessimist_ledger::*;
+use pessimist_types::Hash;
 
 use crate::harness::*;
 

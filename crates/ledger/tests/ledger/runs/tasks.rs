@@ -1,6 +1,7 @@
 //! Which task is active after activations, runs and releases in any order.
 
 use pessimist_ledger::*;
+use pessimist_types::Hash;
 
 use crate::harness::*;
 

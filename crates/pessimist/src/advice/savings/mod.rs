@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use period::PeriodArguments;
-use pessimist_protocol::wire::QuantityTotals;
 use pessimist_report::PeriodReport;
 use pessimist_supervisor::PercentEstimate;
+use pessimist_types::QuantityTotals;
 use plant::report_plant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

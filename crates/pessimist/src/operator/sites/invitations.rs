@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::StreamExt;
 use pessimist_files::{PRIVATE_MODE, write_atomically};
-use pessimist_ledger::SiteId;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::TokenReply;
+use pessimist_types::SiteId;
 use serde::Serialize;
 
 use super::site_list::SiteList;

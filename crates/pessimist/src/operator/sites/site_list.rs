@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_ledger::SiteId;
+use pessimist_types::SiteId;
 
 #[derive(clap::Args)]
 pub struct SiteList {

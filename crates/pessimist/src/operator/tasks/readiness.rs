@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use pessimist_ledger::{SiteId, SiteStatus, TaskRevision, compute_quorum_size};
+use pessimist_ledger::{SiteStatus, TaskRevision, compute_quorum_size};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteReport;
+use pessimist_types::SiteId;
 use serde::Serialize;
 
 use crate::output::format_table;

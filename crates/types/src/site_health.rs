@@ -1,9 +1,9 @@
 //! What a site reports about itself in each poll.
 
-use pessimist_ledger::Hash;
-pub use pessimist_ledger::{MonthlyTotal, QuantityTotals, SiteSavings};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::{Hash, QuantityTotals};
 
 /// What the operator needs in order to decide which plant to call.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -35,7 +35,7 @@ pub struct SiteHealth {
     pub spent_budget: Option<String>,
     /// Present while the site's newest release is a candidate.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub candidate_usage: Option<super::CandidateUsage>,
+    pub candidate_usage: Option<CandidateUsage>,
     pub has_trial: bool,
     pub shares_costs: bool,
     /// Why the installed policy is not adopted. It holds no amount and no logged value.
@@ -165,4 +165,15 @@ pub struct SavingsReport {
     /// The monthly totals, if the plant shares its costs. A heartbeat has none, since they are sent by their own call.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub quantities: Vec<QuantityTotals>,
+}
+
+/// What a pilot has seen of a candidate.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CandidateUsage {
+    pub release: u64,
+    pub version_hash: Hash,
+    /// The length of the steps in which its setpoints were in force in control mode, on the plant's clock.
+    pub control_seconds: u64,
+    /// A budget that was spent, or violations that rose, after it had acted.
+    pub alarm: Option<String>,
 }
