@@ -9,8 +9,8 @@ import time
 import heating_plant
 import pytest
 
-from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import find_free_address
+from tools.harness.faketime import FAKETIME_LIBRARY, build_faketime_preload
 from tools.harness.https import TIMEOUT_SECONDS
 
 
@@ -55,11 +55,11 @@ class ControlledPlant:
         return "\n".join(lines)
 
     def set_clock_offset(self, seconds):
-        """Shifts the system time of the next process. End it with `stop_control`, so that libfaketime cleans up."""
+        """Shifts the system time of the next process."""
         if not FAKETIME_LIBRARY:
             pytest.skip("needs libfaketime")
         self.environment = {
-            "LD_PRELOAD": FAKETIME_LIBRARY,
+            "LD_PRELOAD": build_faketime_preload(self.directory),
             "FAKETIME": f"{seconds:+}",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }

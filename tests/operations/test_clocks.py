@@ -6,8 +6,8 @@ import pytest
 from deployment import DROP_CAPABILITIES, SITES
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
-from tools.fault_test.processes import FAKETIME_LIBRARY
 from tools.harness.cluster import wait_until
+from tools.harness.faketime import FAKETIME_LIBRARY, build_faketime_preload
 from tools.harness.https import send_request
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="needs libfaketime")
@@ -19,7 +19,7 @@ def set_clock_offset(deployment, name, offset):
     path.with_suffix(".new").write_text(offset)
     path.with_suffix(".new").replace(path)
     deployment.environments[name] = {
-        "LD_PRELOAD": str(FAKETIME_LIBRARY),
+        "LD_PRELOAD": build_faketime_preload(deployment.root),
         "FAKETIME_TIMESTAMP_FILE": str(path),
         "FAKETIME_CACHE_DURATION": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",

@@ -11,8 +11,8 @@ import subprocess
 from pathlib import Path
 
 from tools.harness.cluster import Cluster
+from tools.harness.faketime import FAKETIME_LIBRARY, build_faketime_preload
 
-FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 FSYNC_LIBRARY_NAME = "failing_fsync.so"
 DISK_SIZE_BYTES = 2 << 30
 
@@ -114,8 +114,9 @@ class Replica(Process):
         )
         self.set_clock_offset(0)
         self.fsync_failure_path = directory / "fsync-fails"
-        self.environment["LD_PRELOAD"] = f"{cluster.root / FSYNC_LIBRARY_NAME}:{FAKETIME_LIBRARY or ''}"
+        self.environment["LD_PRELOAD"] = str(cluster.root / FSYNC_LIBRARY_NAME)
         if FAKETIME_LIBRARY:
+            self.environment["LD_PRELOAD"] += f":{build_faketime_preload(cluster.root)}"
             self.environment |= {
                 "FAKETIME_TIMESTAMP_FILE": str(directory / "clock-offset"),
                 "FAKETIME_CACHE_DURATION": "1",

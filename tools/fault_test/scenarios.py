@@ -7,9 +7,11 @@ import signal
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
+from tools.harness.faketime import FAKETIME_LIBRARY
+
 from .history import Json
 from .injector import Injector
-from .processes import FAKETIME_LIBRARY, Process, Replica
+from .processes import Process, Replica
 from .relay import Flow, list_all_flows, list_flows
 from .task import set_score_override
 

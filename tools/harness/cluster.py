@@ -104,9 +104,6 @@ class Cluster:
         process = self.processes.pop(machine)
         process.kill()
         process.wait()
-        # libfaketime removes these only at a normal exit.
-        for prefix in ("faketime_shm", "sem.faketime_sem"):
-            Path(f"/dev/shm/{prefix}_{process.pid}").unlink(missing_ok=True)
 
     def kill_processes(self) -> None:
         for machine in list(self.processes):
