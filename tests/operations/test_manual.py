@@ -16,7 +16,7 @@ from tools.harness.https import TIMEOUT_SECONDS
 
 DOCS = Path(__file__).resolve().parents[2] / "docs"
 MACHINES = {
-    "# On the operator's machine": ["."],
+    "# On the administrator's machine": ["."],
     "# On replicas a, b and c": ["a", "b", "c"],
     "# On replica d": ["d"],
     "# On each site": SITES,

@@ -1,1 +1,1 @@
-"""A black-box fault test: recording clients, fault injection and a history checker. See docs/fault-testing.md."""
+"""A black-box fault test: recording clients, fault injection and a history checker. See README.md."""

@@ -1,4 +1,4 @@
-"""The command line of the fault test. See docs/fault-testing.md."""
+"""The command line of the fault test. See README.md."""
 
 import argparse
 import asyncio

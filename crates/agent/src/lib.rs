@@ -2,6 +2,20 @@
 //!
 //! [`state`] makes every decision and does no I/O. The other modules carry the decisions out. The agent has no shutdown
 //! procedure, because it may be killed at any instant anyway.
+//!
+//! | In the data directory | Contents |
+//! |---|---|
+//! | `released/`, `latest/` | The policy that the plant runs, and the newest release, which may wait for approval |
+//! | `state.json` | The plant's hold or withdrawal, the versions of the last lease, and each task's last flag and clearance |
+//! | `task.toml`, `import.json`, `tasks/` | The last run's task, the last import's report, and each task that the site has seen |
+//! | `sent-upload.json`, `sent-health.json` | An upload's layout, and the heartbeat's contents |
+//! | `cost-columns.json` | The columns that the first task used only for its reward |
+//! | `outbox-consent.json` | `shared_columns` and `share_costs` at the last upload. If they are narrower now, the round is trained again |
+//! | `history.jsonl` | Every manifest, receipt and release. An end that a crash left incomplete moves to `history.incomplete-*` |
+//! | `signals.json` | The contracts that the log first proposed |
+//! | `decisions.bin` | The cluster's signed decisions |
+//! | `learner.bin` | The learner's state, which can be recomputed |
+//! | Other `*.bin` | The last upload, and the models that a recovery gets back |
 
 mod agent;
 mod allocator;

@@ -1,4 +1,16 @@
 //! Runs the simulations and the model checker beyond the sizes that the tests use.
+//!
+//! `cargo run -p pessimist-cluster-sim -- ARGUMENTS` checks the promises of `docs/guarantees.md` with these arguments:
+//!
+//! ```text
+//! faults --first-seed 300 --seeds 3000
+//! stragglers --first-seed 300 --seeds 10
+//! recovery --replicas 3 --campaigns 2 --entries 2 --crashes --liveness
+//! membership a ab abc acd --elections 1
+//! archive --entries 2 --branches 3
+//! chain --versions 1 --recoveries 2 --lying-site
+//! chain --versions 1 --recoveries 2 --enrolled 2 --roster-changes 1
+//! ```
 
 use std::collections::BTreeMap;
 use std::ops::Range;

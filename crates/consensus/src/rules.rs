@@ -11,6 +11,14 @@
 //! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/decisions/cluster/restart-recovery.md`.
 //!
+//! A running majority therefore waits in these cases, since it cannot rule out a history in which continuing loses data:
+//!
+//! | Wait | History |
+//! |---|---|
+//! | a reboots while c is unreachable | a and c committed without b, and a's disk was then rolled back |
+//! | The only replica reboots, or its configuration lists unreachable ones | The cluster has grown since this disk was written |
+//! | A majority reboots while a joining or leaving replica is unreachable | That replica leads, with a vote that a rolled-back disk has forgotten |
+//!
 //! A node that neither source reaches can continue from an archive. See [`ArchiveHead`].
 //!
 //! `V` is a vote, ordered by (term, candidate). `L` is a last log ID, ordered by (term, index).

@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` lists them.
+//! Prometheus metrics. `docs/monitoring.md` has the scrape configuration.
 //!
 //! Counters and histograms describe this process. Gauges are read from the local ledger at each scrape, so every node
 //! reports the same values, and a failover or a restart loses nothing.

@@ -50,7 +50,7 @@ pub struct Settings {
     pub method: Method,
     /// Seeds every random choice.
     pub seed: u64,
-    /// Hidden layer widths of the policy. A run with other widths than the last starts from an untrained policy.
+    /// Hidden layer widths of the policy. With new widths, the next candidate imitates the current policy.
     pub policy_widths: Vec<usize>,
     /// Hidden layer widths of the critic.
     pub critic_widths: Vec<usize>,

@@ -275,5 +275,10 @@ after a run of the old build had ended, and a P4 violation after a restore is pl
 
 ## What is not covered
 
-[docs/fault-testing.md](../../../docs/fault-testing.md#promises-and-their-checks) lists the gaps. The runs on separate machines have no real agents, so no site lost power.
+[The fault test's README](../../../tools/fault_test/README.md#promises-and-their-checks) lists the gaps. The runs on separate machines have no real agents, so no site lost power.
 A rollback shows in the advice only if the two site policies differ in the row; a withdrawal and its rollback always do.
+
+## Availability before release 0.4.0
+
+With `python -m tools.fault_test.availability --seed 2`, crashes, partitions and pauses left no gap above 4.4 s. With the archive, 7 minutes of power
+losses left none above 4.9 s with three replicas, and 8.2 s with five. Without it, a reboot beside a dead replica waits for that replica.

@@ -10,7 +10,7 @@ about to go stale.
 ## Options
 
 All figures are from `pessimist-cluster-sim stragglers --seeds 4`, worst seed, at commit 086a7b3, where the environment
-variable `STRAGGLER_VARIANTS` selects a variant and the default grace is 20%. Each row changes one thing. docs/rounds.md
+variable `STRAGGLER_VARIANTS` selects a variant and the default grace is 20%. Each row changes one thing. The last section
 reports the chosen policy on other seeds.
 
 "Spread" has log-uniform speeds. "Few slow" has three slow sites among 117 fast ones, which turned out to be the hard case.
@@ -129,3 +129,39 @@ take effect a night late. Eight agents at 40 ms and 1% loss, one with a twentiet
 | `07de6be` | 11.2 | 50.8 / 10 | 11.2 / 10 |
 
 In the last cell the other sites' idle log check also saved about a second.
+
+## The chosen policy
+
+A site's *cycle* is its time to download, train and upload. Each heartbeat carries the site's estimate of it.
+
+1. The round waits for 60% of the active sites. At `quorum_timeout_ms` it is refused, and its uploads stay pending.
+   An upload that cannot be scored is rejected, and does not count.
+2. It is sealed at once when every site has reported or is silent.
+3. It runs up to `grace_percent` past its quorum, for a site that expects to arrive by then.
+4. The wait for a slower site is spread over the three rounds that can merge its work, or over two if it lags a third
+   of the run's rounds. No round waits longer than `straggler_cap_ms`, or for a site that would need more.
+5. With a finish-by time, a wait beyond the grace takes at most a quarter of the time that the remaining rounds can spare.
+6. The slowest site of every 200 is awaited only in the second half of a run that has not merged it yet.
+
+A very slow site thus lengthens the night, or with a near finish-by time is merged less often. No pace avoids both.
+
+During a site's first cycle of a run, rounds last at least half of its elapsed time, for one `straggler_cap_ms` in all, but the first fifth of a run goes on
+without the slowest tenth of the sites. A site that has trained for three times its longest cycle counts as hung, and is
+not awaited. So does one whose first cycle has used almost no CPU time for 20 s since the model's download.
+
+A late site trains for about twice the quorum's time, and uploads what it has. After one slow night, its agent fits its
+models as soon as the log has changed. Export such a site's log well before the run, or the fleet waits for that work.
+
+    cargo run -p pessimist-cluster-sim -- stragglers --first-seed 300 --seeds 10
+
+This runs the real planner and agent decisions in simulated time: 120 sites, 40 rounds, 1 MB uploads, and 2 s of training
+at the fastest site. Each figure is the worst of the seeds.
+
+| Sites | Median round | Least-merged site's share of rounds |
+|---|---|---|
+| Equal | 2.4 s | 100% |
+| Speeds spread over 20x, links of 1 to 100 Mbit/s | 10.2 s | 35% |
+| The same, and one site hangs | 10.4 s | 35% |
+| Three sites 5 to 20x slower than the rest | 6.2 s | 35% |
+| 10 MB uploads on 10 or 20 Mbit/s, after 15 s of training | 24.1 s | 100% |
+| The same, with six sites on 1 Mbit/s | 32.3 s | 35% |

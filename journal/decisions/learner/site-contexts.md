@@ -10,7 +10,7 @@ constraint margins compare them with others. One absolute network also had to re
 
 ## The design
 
-`action = origin(observations) + network(standardized disturbances, storage levels)`. [method.md](../../../docs/method.md#origins) defines the origin.
+`action = origin(observations) + network(standardized disturbances, storage levels)`. [method.md](../../../docs/method.md#contexts) defines the origin.
 
 - **The origin is a small network** that the site fits to its limits and its curve. Two SiLU networks add into one exactly, since `silu(x) - silu(-x) = x`. So a site's policy is still a plain network:
   the rollouts, the fleet check, the ONNX format and the site's safeguards did not change. The coordinator builds the same policy from the upload.

@@ -55,3 +55,18 @@ kept rule takes the alarm from the second, and the start from the first.
 A test's policy saved at low load and lost at high load, and no baseline block met a high load. The regression's effect varied only with time, so the
 baseline absorbed the difference: 2,196 (2,060 to 2,646) against a true 1,979. With an effect for each knot of the dominant disturbance, the same log gives 2,015
 (1,918 to 2,413). The errors at 35 plants of the year benchmark (seed 101, 120 days) changed by at most 1.9% of the cost, in both directions.
+
+## Accuracy before release 0.4.0
+
+`python -m benchmarks.year --record-savings --seeds 101 --days 120 --night-interval 60 --rounds 6 --faults none`, then
+`python benchmarks/savings/check.py`, gives these for 12 plants each, in percent of the period's cost:
+
+| Workload | True saving | Mean error | Median radius: trial, month | Intervals that contain the truth: trials, months |
+|---|---|---|---|---|
+| Field | 3.4 | -0.2 ± 0.3 | 3.1, 5.9 | 12 of 12, 47 of 48 |
+| Independent | 12.8 | -1.0 ± 0.5 | 5.4, 11.4 | 12 of 12, 36 of 36 |
+| Alliance | 3.8 | +0.6 ± 0.9 | 1.3, 1.9 | 12 of 12, 48 of 48 |
+| pandapipes, where one plant was vetoed | 17.8 | +0.3 ± 1.7 | 6.5, 11.7 | 11 of 11, 44 of 44 |
+
+All four pooled intervals contain the truth. A network that does not settle within half a block understates the midpoint. If noise hides that trend, the figure is
+given, and its interval allows for the trend.

@@ -1,4 +1,13 @@
 //! Proposes contracts from a whole log. A site stores the result, and a person can read and correct it.
+//!
+//! | Key | Proposal |
+//! |---|---|
+//! | `kind` | A counter, if the task uses its differences and it falls only by resets |
+//! | `max_constant_seconds` | [`FROZEN_STEP_COUNT`] steps, and more for a coarse sensor. For a counter, a multiple of its interval or of its long runs. No limit for a flag or a tariff |
+//! | `rests_at` | Readings at which a long run has ended: once at 0 or a bound, twice at an extreme, or [`MIN_REST_COUNT`] times |
+//! | `rests_when` | That another counter consumes instead, as for a standby boiler |
+//! | `max_increase` | [`MAX_INCREASE_FACTOR`] times the largest sustained increase |
+//! | `grid_offset_seconds` | The phase at which the setpoints change |
 
 use std::ops::Range;
 

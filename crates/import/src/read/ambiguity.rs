@@ -1,4 +1,8 @@
 //! Requires a unit or a time zone in the site's config only where the files leave a result open.
+//!
+//! A column needs `unit` if a doubtful statement would change its values: a sentence, a footer, one letter, a legend in
+//! another sheet or file, or a unit that may belong to another column. Local times need `time_zone` in a trial, under
+//! `control`, beside times with an offset, or if they show daylight saving.
 
 use jiff::tz::{AmbiguousOffset, TimeZone};
 

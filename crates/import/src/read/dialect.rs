@@ -1,4 +1,7 @@
 //! Decides what single cells leave open, by reading ahead until the file settles it.
+//!
+//! One `13/02/2024` makes dates day-first, and one `2,5` makes commas decimal. An unsettled `1.234` is a fraction only
+//! in a comma-delimited file. A mark that another file settles separates thousands only if both have the same header.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};

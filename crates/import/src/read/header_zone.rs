@@ -1,4 +1,8 @@
 //! The UTC offset that a time column's name states.
+//!
+//! An offset overrides `time_zone` if it ends the name after `UTC` or `GMT`, or stands among words such as "date" and
+//! "time". Among other words, as in `(UTC+01:00) Berlin`, it labels a zone, and `time_zone` applies. A plain `UTC` or
+//! `GMT` overrides `time_zone` among any words, unless they revoke it, as in `(local, not UTC)`, or label a zone.
 
 use std::sync::LazyLock;
 

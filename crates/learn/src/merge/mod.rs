@@ -1,4 +1,20 @@
 //! The merge: turns one round's critic evaluations into a candidate version.
+//!
+//! The first policy is a weighted median of the sites' behavior cloning policies (`initialization`). Each later merge
+//! changes every action at every evaluation state. With the mean `m` and the standard deviation `s` of a site's logged
+//! action, and `z = (m - action) / s`:
+//!
+//! ```text
+//! weight      = trust * identifiability * state_weight * exp(-(z^2 + 0.3 * mean of z^2 over the actions) / 2)
+//! g, h        = weighted medians of the sites' gradients and curvatures; z is their weighted mean
+//! lower_bound = g + pessimism * standard_error * z
+//! damping     = 0.2 * (|g| + typical |g|) + spread of g + s * h + pessimism * standard_error
+//! change      = support * step_size * s * lower_bound / damping
+//! ```
+//!
+//! `ensemble` computes the weights, `aggregation` the medians, and `update` the change. The step shrinks over a run,
+//! after a refusal, with stale uploads, and while the sites that support the policy are absent. Units, roles and ranges
+//! come only from the current run's uploads (`fleet`), so a corrected log takes effect in the next run.
 
 mod aggregation;
 pub(crate) mod baselines;
