@@ -12,7 +12,7 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use pessimist_ledger::{Blob, Node, NodeId, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
-use pessimist_protocol::wire::{BLOB_FETCH_FAILURE, ErrorCode};
+use pessimist_protocol::wire::{ApiError, ErrorCode};
 use pessimist_types::Hash;
 
 use super::{BlobCopy, Peer, collect_successes};
@@ -239,7 +239,8 @@ impl Coordinator {
         Err(if failure_count == 0 || is_expendable {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {
-            Error::from_causes(ErrorCode::Unavailable, &format!("{BLOB_FETCH_FAILURE} {}", key.hash), &causes)
+            let error = Error::from_causes(ErrorCode::Unavailable, &format!("cannot fetch blob {}", key.hash), &causes);
+            Error(ApiError { missing_blob: Some(key.hash), ..error.0 })
         })
     }
 

@@ -152,7 +152,10 @@ impl Client {
         let request = self.build_request(Method::GET, address, "/v1/health");
         self.fetch_json(address, request, &Activity::new(Duration::ZERO)).await.map_err(|failure| match failure {
             Failure::Refused(error) => error.message,
-            Failure::Transient(cause) | Failure::Busy(cause, _) | Failure::Persistent(cause) => cause,
+            Failure::Transient(cause)
+            | Failure::InvalidBlob(cause)
+            | Failure::Busy(cause, _)
+            | Failure::Persistent(cause) => cause,
         })
     }
 

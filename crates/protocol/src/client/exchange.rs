@@ -250,6 +250,7 @@ async fn read_error(response: Response) -> Failure {
     });
     match error.code {
         ErrorCode::Busy => Failure::Busy(error.message, Duration::from_secs(retry_seconds.unwrap_or(0).into())),
+        _ if error.missing_blob.is_some() => Failure::InvalidBlob(error.message),
         code if code.is_retryable() => Failure::Transient(error.message),
         _ => Failure::Refused(error),
     }

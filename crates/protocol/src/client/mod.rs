@@ -51,18 +51,26 @@ pub enum ClientError {
     Refused(#[from] ApiError),
     /// No node answered. Holds the last failure at each address.
     #[error("no replica answered{}", format_causes(.0))]
-    Unavailable(BTreeMap<String, String>),
+    Unavailable(BTreeMap<String, FailureCause>),
     /// Like `Unavailable`, but every address will fail again until a person acts.
     #[error("no replica answered{}", format_causes(.0))]
-    Misconfigured(BTreeMap<String, String>),
+    Misconfigured(BTreeMap<String, FailureCause>),
     #[error("{0}")]
     Configuration(String),
     #[error(transparent)]
     Credentials(#[from] PkiError),
 }
 
-fn format_causes(causes: &BTreeMap<String, String>) -> String {
-    causes.iter().map(|(address, cause)| format!("\n  {address}: {cause}")).collect()
+/// The last failure of a call at one address.
+#[derive(Debug)]
+pub struct FailureCause {
+    message: String,
+    /// The node has answered, but with a wrong copy of the requested file, or with none.
+    is_invalid_blob: bool,
+}
+
+fn format_causes(causes: &BTreeMap<String, FailureCause>) -> String {
+    causes.iter().map(|(address, cause)| format!("\n  {address}: {}", cause.message)).collect()
 }
 
 impl ClientError {
@@ -76,6 +84,8 @@ enum Failure {
     Refused(ApiError),
     /// Another node, or a later attempt, may succeed.
     Transient(String),
+    /// Like `Transient`, but the node has answered with a wrong copy of the requested file, or with none.
+    InvalidBlob(String),
     /// The node is serving other clients, so the retry timeout starts again. It asks for this pause.
     Busy(String, Duration),
     /// This node will fail again until a person acts, as with an expired certificate.
@@ -223,7 +233,9 @@ impl Client {
                 || self.pinned_address.clone().map_or_else(|| self.rank_addresses(), |pinned| vec![pinned]);
             while let Some(address) = list_addresses().into_iter().find(|address| tried.insert(address.clone())) {
                 let start = Instant::now();
-                let cause = match attempt(address.clone()).await {
+                let result = attempt(address.clone()).await;
+                let is_invalid_blob = matches!(result, Err(Failure::InvalidBlob(_)));
+                let cause = match result {
                     Ok(value) => {
                         // The reply itself can have demoted the node.
                         let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
@@ -240,14 +252,14 @@ impl Client {
                         }
                         cause
                     }
-                    Err(Failure::Transient(cause)) => {
+                    Err(Failure::Transient(cause) | Failure::InvalidBlob(cause)) => {
                         may_recover = true;
                         cause
                     }
                 };
                 tracing::debug!(address, cause, "request failed");
                 self.demote_node(&address);
-                causes.insert(address, cause);
+                causes.insert(address, FailureCause { message: cause, is_invalid_blob });
             }
             if !may_recover {
                 return Err(ClientError::Misconfigured(causes));

@@ -15,12 +15,11 @@ use tokio::time::Instant;
 use super::exchange::Activity;
 use super::{Client, ClientError, Failure};
 use crate::patch::{self, apply_patch, create_patch};
-use crate::wire::{BLOB_FETCH_FAILURE, DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
+use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
 const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link for large uploads, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;
-const WRONG_HASH_CAUSE: &str = "has a wrong hash";
 
 #[derive(Default)]
 pub(super) struct PatchBases {
@@ -32,9 +31,8 @@ pub(super) struct PatchBases {
 impl ClientError {
     /// Whether [`Client::download_model`] has failed because of an outage, and not because of a wrong or missing model.
     pub fn is_download_outage(&self) -> bool {
-        let is_model_fault =
-            |cause: &String| cause.ends_with(WRONG_HASH_CAUSE) || cause.starts_with(BLOB_FETCH_FAILURE);
-        matches!(self, Self::Unavailable(causes) | Self::Misconfigured(causes) if !causes.values().any(is_model_fault))
+        let (Self::Unavailable(causes) | Self::Misconfigured(causes)) = self else { return false };
+        !causes.values().any(|cause| cause.is_invalid_blob)
     }
 }
 
@@ -174,8 +172,8 @@ impl Client {
             }
             let model = result.and_then(|()| self.decode_model(base.as_ref(), reply))?;
             if Hash::digest_bytes(&model) != manifest.model_hash {
-                return Err(Failure::Transient(format!(
-                    "the model of version {} {WRONG_HASH_CAUSE}",
+                return Err(Failure::InvalidBlob(format!(
+                    "the model of version {} has a wrong hash",
                     manifest.version
                 )));
             }

@@ -1,6 +1,6 @@
 //! The body of every error response.
 
-use pessimist_types::Upload;
+use pessimist_types::{Hash, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,10 +62,13 @@ pub struct ApiError {
     /// Present with `upload_conflict`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upload: Option<Box<Upload>>,
+    /// Present with `unavailable` if the node is in a quorum, and no node that answers has a valid copy of this file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_blob: Option<Hash>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), upload: None }
+        Self { code, message: message.into(), upload: None, missing_blob: None }
     }
 }

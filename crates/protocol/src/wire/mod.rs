@@ -22,5 +22,3 @@ pub use webhook::*;
 pub const MAX_PAGE_SIZE: usize = 1000;
 /// The longest that a node holds a long poll.
 pub const MAX_WAIT_MS: u64 = 30_000;
-/// Starts the `unavailable` message of a node that is in a quorum, and gets no valid copy of a blob from any node.
-pub const BLOB_FETCH_FAILURE: &str = "cannot fetch blob";
