@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use bytes::Bytes;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_learn::{GlobalModel, LEARNER_VERSION, Policy, RoundPosition, Settings, SiteLearner};
+use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
-use pessimist_protocol::wire::{LEARNER_VERSION_KEY, encode_upload_header};
+use pessimist_round::UploadFile;
 use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
@@ -117,20 +117,18 @@ impl Trainer {
             .map_err(|error| Problem::new("the agent cannot read the global model; upgrade it", error))?;
         let position =
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
-        let mut tensors = lock_mutex(&self.learner)
+        let tensors = lock_mutex(&self.learner)
             .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
             .map_err(Problem::from_training_error)?;
-        tensors.metadata.extend(encode_upload_header(&UploadHeader {
+        let file = UploadFile::new(tensors, &self.analysis.evaluator).with_header(&UploadHeader {
             site: self.source.site.clone(),
             round: round.round,
             base_version: round.base_version,
             base_hash: round.base_hash,
             task_hash: self.spec.task_hash,
-        }));
-        tensors.metadata.insert(LEARNER_VERSION_KEY.into(), LEARNER_VERSION.to_string());
-        self.analysis.evaluator.insert_tensors(&mut tensors);
+        });
         self.unsaved_training_time += start.elapsed();
-        let upload = tensors.to_bytes();
+        let (upload, tensors) = (file.to_bytes(), &file.tensors);
         let directory = &self.source.config.data_directory;
         if !self.has_uploaded {
             release_freed_memory();

@@ -7,7 +7,6 @@ use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
 use pessimist_import::normalize_name;
 use pessimist_nn::TensorMap;
-use pessimist_protocol::wire::decode_upload_header;
 use pessimist_task::Task;
 use pessimist_types::{Hash, Judgement, Release};
 use serde::Deserialize;
@@ -127,7 +126,7 @@ pub(crate) fn remove_earlier_state(config: &SiteConfig) {
 /// Release 0.1.0 recorded no columns, but its directory has the task of its last upload.
 fn find_uploaded_task(config: &SiteConfig) -> Option<Task> {
     let (_, upload) = Storage::new(&config.data_directory).read_slot(Slot::Outbox).ok()??;
-    let hash = decode_upload_header(&TensorMap::from_bytes(&upload).ok()?.metadata).ok()?.task_hash.to_string();
+    let hash = TensorMap::from_bytes(&upload).ok()?.metadata.remove("task_hash")?;
     let paths = [&config.data_directory, &config.get_released_directory()].map(|directory| directory.join(TASK_FILE));
     paths.iter().filter_map(|path| Task::load_file(path).ok()).find(|task| task.compute_hash() == hash)
 }

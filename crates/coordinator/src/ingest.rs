@@ -7,15 +7,14 @@ use std::time::Instant;
 
 use axum::body::Body;
 use bytes::Bytes;
-use pessimist_learn::{LEARNER_VERSION, validate_upload};
+use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{
     Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RunStatus, UploadHeader,
 };
-use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
-use pessimist_protocol::wire::{ErrorCode, LEARNER_VERSION_KEY, UploadQuery, decode_upload_header};
-use pessimist_round::create_rejection;
+use pessimist_protocol::wire::{ErrorCode, UploadQuery};
+use pessimist_round::{UploadFile, create_rejection};
 use pessimist_types::{RejectionReason, SiteId, Upload};
 
 use crate::api::find_authorized_site;
@@ -150,13 +149,9 @@ fn inspect_upload(
     context: &Arc<RunContext>,
     is_run_cancelled: bool,
 ) -> Result<(UploadHeader, Option<Rejection>)> {
-    let validation = validate_upload(bytes, &context.layout);
-    let parse_metadata =
-        |_| TensorMap::from_bytes(bytes).map(|tensors| tensors.metadata).map_err(|error| error.to_string());
-    let metadata = validation.as_ref().cloned().or_else(parse_metadata);
-    let learner_version = metadata.as_ref().ok().and_then(|metadata| metadata.get(LEARNER_VERSION_KEY).cloned());
-    let header = match metadata.and_then(|metadata| decode_upload_header(&metadata)) {
-        Ok(header) => header,
+    let file = UploadFile::from_bytes(bytes).map_err(|error| error.to_string());
+    let (header, file) = match file.and_then(|file| Ok((file.decode_header()?, file))) {
+        Ok(parsed) => parsed,
         Err(cause) => {
             return Ok((expected, Some(Rejection { reason: RejectionReason::Malformed, detail: Some(cause) })));
         }
@@ -169,9 +164,8 @@ fn inspect_upload(
         let message = format!("the metadata names round {}, but the path names round {}", header.round, expected.round);
         return Err(Error::from_invalid_input(message));
     }
-    let defect = if let Some(version) =
-        learner_version.as_ref().filter(|version| version.parse() != Ok(LEARNER_VERSION))
-    {
+    let learner_version = file.get_learner_version();
+    let defect = if let Some(version) = learner_version.filter(|version| version.parse() != Ok(LEARNER_VERSION)) {
         let detail = format!(
             "the upload has learner version {version:.20}, but the cluster has {LEARNER_VERSION}; upgrade the site"
         );
@@ -179,7 +173,7 @@ fn inspect_upload(
     } else if header.task_hash == expected.task_hash {
         // An upgrade cancels the run, whose sites may have been given another layout than this build's.
         let is_layout_known = learner_version.is_some() || !is_run_cancelled;
-        let defect = validation.err().map(|error| create_rejection(&error));
+        let defect = file.validate_tensors(&context.layout).err().map(|error| create_rejection(&error));
         defect.filter(|defect| is_layout_known || defect.reason != RejectionReason::Malformed)
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use pessimist_learn::{Settings, UploadLayout};
+use pessimist_learn::Settings;
 use pessimist_ledger::{Queries, RunSpec, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, RunParameters};
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
-use pessimist_round::get_upload_layout;
+use pessimist_round::UploadLayout;
 use pessimist_task::{Log, Task};
 use pessimist_types::Hash;
 
@@ -36,7 +36,7 @@ impl RunContext {
         let settings = Settings::from_json(&spec.learner_settings)
             .or_else(|_| Settings::from_json(&Settings::migrate_version_1(&spec.learner_settings)?))
             .map_err(Error::from_invalid_input)?;
-        Ok(Self { layout: get_upload_layout(&task, &settings), spec, task, settings })
+        Ok(Self { layout: UploadLayout::new(&task, &settings), spec, task, settings })
     }
 
     pub fn get_max_upload_bytes(&self) -> u64 {

@@ -6,6 +6,7 @@ use pessimist_heating_sim::Fault;
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
+use pessimist_round::UploadFile;
 use pessimist_site_policy::{SiteModel, SitePolicy};
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
@@ -81,10 +82,10 @@ impl SimulatedSite {
 
     fn train_round(&mut self, site_index: u64, training: &TrainingRound) -> Result<()> {
         let &TrainingRound { task, options, round, position, model, .. } = training;
-        let mut upload = self.learner.train_round(model, position, &|| false)?;
-        self.model.get_evaluator().insert_tensors(&mut upload);
+        let mut upload =
+            UploadFile::new(self.learner.train_round(model, position, &|| false)?, self.model.get_evaluator());
         if matches!(self.fault, Some(Fault::Byzantine { .. })) {
-            falsify_upload(&mut upload, task)?;
+            falsify_upload(&mut upload.tensors, task)?;
         }
         let header = UploadHeader {
             site: self.id.clone(),

@@ -87,7 +87,7 @@ pub use schedule::RoundPosition;
 pub use settings::{Method, Settings};
 pub use site::{MIN_TRANSITION_COUNT, SiteLearner, adapt_policy};
 pub use states::EvaluationStates;
-pub use upload::{UploadLayout, get_upload_layout, validate_upload};
+pub use upload::{OPTIONAL_TENSOR_NAME, list_learner_shapes};
 
 /// Changes whenever the layout or the meaning of an upload, a critic evaluation or a setting changes. Sites and
 /// replicas with different values must not train together. Models of earlier versions stay readable.

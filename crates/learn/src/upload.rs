@@ -1,4 +1,4 @@
-//! The tensors of an upload.
+//! The learner's tensors in an upload. `pessimist_round::UploadFile` describes the whole file.
 
 use std::collections::BTreeMap;
 
@@ -14,15 +14,12 @@ use crate::normalization::{Normalization, Normalizations};
 use crate::training::create_architecture;
 use crate::{Error, Settings, SiteMetrics, SiteProfile};
 
-/// The only tensor that an upload may lack.
 const POLICY_NAME: &str = "policy";
-/// An upload has these two, and the others of [`UploadLayout::add_origin_shapes`], if the task has constraints.
+/// The only tensor of [`list_learner_shapes`] that an upload may lack.
+pub const OPTIONAL_TENSOR_NAME: &str = POLICY_NAME;
+/// An upload has these two, and the others of [`list_origin_shapes`], if the task has constraints.
 const ORIGIN_NAME: &str = "origin";
 const EFFECTS_NAME: &str = "constraint_effects";
-/// Room for the safetensors header and its metadata.
-const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
-/// A rejection's text passes through the Raft log, so it quotes only this much of a name that a site chose.
-const MAX_QUOTED_CHAR_COUNT: usize = 100;
 /// Bounds the hidden widths of a behavior cloning policy, since the leader holds that of every site.
 const MAX_CLONING_WIDTH: usize = 64;
 
@@ -92,7 +89,7 @@ pub(crate) struct Summary {
     pub constraints: Option<SiteConstraints>,
 }
 
-/// Everything that a site sends in one round. The critic may be large, so the coordinator leaves it in its tensor.
+/// The result of a round at one site. The critic may be large, so the coordinator leaves it in its tensor.
 pub(crate) struct Upload<Critic = Mlp> {
     /// The critic of the evaluated policy.
     pub critic: Critic,
@@ -193,20 +190,20 @@ impl<'a> Upload<&'a Tensor<'a>> {
         action_count: usize,
         settings: &Settings,
     ) -> Result<Self, Error> {
-        let layout = UploadLayout::new(observation_count, action_count, settings)
-            .add_origin_shapes(observation_count, action_count);
+        let mut shapes = list_common_shapes(observation_count, action_count, settings);
+        shapes.extend(list_origin_shapes(observation_count, action_count));
         let has_origin = tensors.get_tensors().contains_key(ORIGIN_NAME);
         let read_constraints = || -> Result<_, Error> {
             let effects = SiteEffects::from_values(tensors.get_tensor(EFFECTS_NAME)?.get_values());
-            let limits = tensors.get_values("origin_limits", &layout.shapes["origin_limits"])?.as_chunks().0;
+            let limits = tensors.get_values("origin_limits", &shapes["origin_limits"])?.as_chunks().0;
             Ok(SiteConstraints { effects, limits: limits.iter().map(OriginLimit::from_values).collect() })
         };
         let architectures = Architectures::new(observation_count, action_count, settings);
-        let read_values = |name: &str| tensors.get_values(name, &layout.shapes[name]);
+        let read_values = |name: &str| tensors.get_values(name, &shapes[name]);
         let read_network = |name, architecture| Mlp::from_parameters(architecture, read_values(name)?.to_vec());
         let read_mixture = |name| read_values(name).map(|values| Mixture::from_values(values, observation_count));
         let read_moments = |name| -> Result<Normalization, Error> {
-            let (mean, scale) = read_values(name)?.split_at(layout.shapes[name][0] / 2);
+            let (mean, scale) = read_values(name)?.split_at(shapes[name][0] / 2);
             Ok(Normalization { mean: mean.to_vec(), scale: scale.to_vec() })
         };
         let mut values = read_values("statistics")?.iter().copied();
@@ -244,7 +241,7 @@ impl<'a> Upload<&'a Tensor<'a>> {
         };
         let has_policy = tensors.get_tensors().contains_key(POLICY_NAME);
         Ok(Self {
-            critic: tensors.get_shaped_tensor("critic", &layout.shapes["critic"])?,
+            critic: tensors.get_shaped_tensor("critic", &shapes["critic"])?,
             behavior_critic: read_network("behavior_critic", architectures.behavior_critic)?,
             critic_scales: read_values("critic_scale")?.to_vec(),
             behavior: read_network("behavior", architectures.behavior)?,
@@ -255,76 +252,43 @@ impl<'a> Upload<&'a Tensor<'a>> {
     }
 }
 
-/// The tensors that an upload holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct UploadLayout {
-    /// The shape of each tensor, by name. Callers may add their own.
-    pub shapes: BTreeMap<String, Vec<usize>>,
-}
+/// The shape of each tensor, by name.
+type Shapes = BTreeMap<String, Vec<usize>>;
 
-impl UploadLayout {
-    fn new(observation_count: usize, action_count: usize, settings: &Settings) -> Self {
-        let architectures = Architectures::new(observation_count, action_count, settings);
-        let vectors = [
-            ("critic", architectures.critic.count_parameters()),
-            ("behavior_critic", architectures.behavior_critic.count_parameters()),
-            ("behavior", architectures.behavior.count_parameters()),
-            (POLICY_NAME, architectures.policy.count_parameters()),
-            ("critic_scale", 2 * action_count),
-            ("observation_moments", 2 * observation_count),
-            ("action_moments", 2 * action_count),
-            ("coverage", Coverage::count_values(observation_count)),
-            ("statistics", list_statistics_lengths(observation_count, action_count).iter().sum()),
-        ];
-        let vectors = vectors.map(|(name, length)| (name.into(), vec![length]));
-        let mixtures = ["logged_states", "visited_states"]
-            .map(|name| (name.into(), Mixture::get_shape(observation_count).to_vec()));
-        Self { shapes: vectors.into_iter().chain(mixtures).collect() }
-    }
-
-    fn add_origin_shapes(mut self, observation_count: usize, action_count: usize) -> Self {
-        let parameter_count = Origin::create_architecture(observation_count, action_count).count_parameters();
-        let vectors = [
-            (ORIGIN_NAME, parameter_count),
-            ("origin_inputs", 2 * observation_count),
-            ("origin_limits", 2 * action_count),
-        ];
-        self.shapes.extend(vectors.map(|(name, length)| (name.into(), vec![length])));
-        self
-    }
-
-    /// Returns the size above which an upload can be refused unread.
-    pub fn get_max_byte_count(&self) -> usize {
-        let value_count: usize = self.shapes.values().map(|shape| shape.iter().product::<usize>()).sum();
-        MAX_HEADER_BYTE_COUNT + value_count * size_of::<f32>()
-    }
-}
-
-/// Returns the tensors that [`crate::SiteLearner::train_round`] writes.
-pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
+/// Returns the shapes of the tensors that [`crate::SiteLearner::train_round`] writes.
+pub fn list_learner_shapes(task: &Task, settings: &Settings) -> Shapes {
     let (observation_count, action_count) = (task.observations.len(), task.actions.len());
-    let mut layout = UploadLayout::new(observation_count, action_count, settings);
+    let mut shapes = list_common_shapes(observation_count, action_count, settings);
     if !task.constraints.is_empty() {
-        layout = layout.add_origin_shapes(observation_count, action_count);
-        layout.shapes.insert(EFFECTS_NAME.into(), vec![SiteEffects::count_values(task)]);
+        shapes.extend(list_origin_shapes(observation_count, action_count));
+        shapes.insert(EFFECTS_NAME.into(), vec![SiteEffects::count_values(task)]);
     }
-    layout
+    shapes
 }
 
-/// Checks that `bytes` hold the tensors of `layout` and no others, with finite values. Returns the file's metadata.
-pub fn validate_upload(bytes: &[u8], layout: &UploadLayout) -> Result<BTreeMap<String, String>, Error> {
-    let tensors = TensorMap::from_bytes(bytes)?;
-    for (name, shape) in &layout.shapes {
-        if name != POLICY_NAME || tensors.get_tensors().contains_key(name) {
-            tensors.get_shaped_tensor(name, shape)?;
-        }
-    }
-    if let Some(name) = tensors.get_tensors().keys().find(|name| !layout.shapes.contains_key(*name)) {
-        let name: String = name.chars().take(MAX_QUOTED_CHAR_COUNT).collect();
-        return Err(Error::Malformed(format!("tensor {name:?} is not part of the upload layout")));
-    }
-    match tensors.find_non_finite() {
-        Some(name) => Err(Error::NonFinite(format!("tensor {name:?}"))),
-        None => Ok(tensors.metadata),
-    }
+/// Returns the shapes that do not depend on whether the task has constraints.
+fn list_common_shapes(observation_count: usize, action_count: usize, settings: &Settings) -> Shapes {
+    let architectures = Architectures::new(observation_count, action_count, settings);
+    let vectors = [
+        ("critic", architectures.critic.count_parameters()),
+        ("behavior_critic", architectures.behavior_critic.count_parameters()),
+        ("behavior", architectures.behavior.count_parameters()),
+        (POLICY_NAME, architectures.policy.count_parameters()),
+        ("critic_scale", 2 * action_count),
+        ("observation_moments", 2 * observation_count),
+        ("action_moments", 2 * action_count),
+        ("coverage", Coverage::count_values(observation_count)),
+        ("statistics", list_statistics_lengths(observation_count, action_count).iter().sum()),
+    ];
+    let vectors = vectors.map(|(name, length)| (name.into(), vec![length]));
+    let mixtures =
+        ["logged_states", "visited_states"].map(|name| (name.into(), Mixture::get_shape(observation_count).to_vec()));
+    vectors.into_iter().chain(mixtures).collect()
+}
+
+fn list_origin_shapes(observation_count: usize, action_count: usize) -> Shapes {
+    let parameter_count = Origin::create_architecture(observation_count, action_count).count_parameters();
+    [(ORIGIN_NAME, parameter_count), ("origin_inputs", 2 * observation_count), ("origin_limits", 2 * action_count)]
+        .map(|(name, length)| (name.into(), vec![length]))
+        .into()
 }

@@ -4,7 +4,8 @@ use anyhow::Context;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion, SealedRound};
 use pessimist_nn::Policy;
-use pessimist_site_policy::{FleetCheck, SiteGains};
+
+use crate::{FleetCheck, SiteGains};
 
 #[derive(Clone, Copy)]
 pub enum Check<'a> {

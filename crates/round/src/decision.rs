@@ -13,11 +13,11 @@ use pessimist_ledger::{
     Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, Submission, UsedUpload,
 };
 use pessimist_nn::Policy;
-use pessimist_site_policy::{FleetCheck, Verdict, find_effect_signs, opposes_effect_signs};
+use pessimist_site_policy::{Verdict, find_effect_signs, opposes_effect_signs};
 use pessimist_types::SiteId;
 
 use crate::check::Scores;
-use crate::{Check, ScoredUpload, catch_panic};
+use crate::{Check, FleetCheck, ScoredUpload, catch_panic};
 
 pub struct RoundInput<'a> {
     pub sealed: &'a SealedRound,

@@ -1,95 +1,129 @@
-//! Reduces one upload to what the merge and the fleet check need.
+//! The format of an upload. Agents write it and the coordinator reads it, both through [`UploadFile`].
 
-use anyhow::Context;
-use pessimist_learn::{
-    CONTEXT_SAMPLE_SIZE, CriticEvaluation, Error, EvaluationStates, Settings, UploadLayout, evaluate_upload,
-};
-use pessimist_ledger::Rejection;
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use pessimist_learn::{Error, LEARNER_VERSION, OPTIONAL_TENSOR_NAME, Settings, list_learner_shapes};
+use pessimist_ledger::UploadHeader;
 use pessimist_nn::TensorMap;
 use pessimist_site_policy::Evaluator;
 use pessimist_task::Task;
-use pessimist_types::{RejectionReason, SiteId};
 
-use crate::catch_panic;
+const FORMAT_VERSION: &str = "1";
+const LEARNER_VERSION_KEY: &str = "learner_version";
+/// The size that is allowed for the safetensors header, including its metadata.
+const MAX_HEADER_BYTE_COUNT: usize = 1 << 16;
+/// The longest quotation of a tensor's name in a rejection. A site chooses the name, and the Raft log stores the text.
+const MAX_QUOTED_CHAR_COUNT: usize = 100;
 
-const MEAN_EFFECTS_NAME: &str = "mean_effects";
-const EFFECT_VOTES_NAME: &str = "effect_votes";
-
-/// It is never stored, and travels only between nodes of one `ClusterVersion`.
-pub struct ScoredUpload {
-    pub(crate) evaluation: CriticEvaluation,
-    /// `None` if the site is not in the fleet check's sample, or its evaluator is invalid.
-    pub(crate) evaluator: Option<Evaluator>,
-    /// [`Evaluator::list_mean_effects`], or zeros if the evaluator is invalid.
-    pub(crate) mean_effects: Vec<f32>,
-    /// The same for [`Evaluator::list_effect_votes`].
-    pub(crate) effect_votes: Vec<f32>,
+/// What a site sends in one round: a safetensors file with three parts.
+///
+/// | Part | Stored as | Used by |
+/// |---|---|---|
+/// | The [`UploadHeader`], the format version and the learner version | Metadata | The ledger |
+/// | The result of [`pessimist_learn::SiteLearner::train_round`] | The tensors of [`list_learner_shapes`] | The merge |
+/// | The site's [`Evaluator`] | The tensors `evaluator.*` | The [`crate::FleetCheck`] |
+#[derive(Clone)]
+pub struct UploadFile<'a> {
+    pub tensors: TensorMap<'a>,
 }
 
-impl ScoredUpload {
-    fn new(
-        evaluation: CriticEvaluation,
-        evaluator: Option<Evaluator>,
-        [mean_effects, effect_votes]: [Vec<f32>; 2],
-    ) -> Self {
-        let evaluator = evaluator.map(|evaluator| evaluator.with_context(evaluation.get_context()));
-        Self { evaluation, evaluator, mean_effects, effect_votes }
+impl<'a> UploadFile<'a> {
+    /// Returns an upload without metadata. A cluster accepts it only after [`Self::with_header`].
+    pub fn new(mut learner_tensors: TensorMap<'a>, evaluator: &Evaluator) -> Self {
+        evaluator.insert_tensors(&mut learner_tensors);
+        Self { tensors: learner_tensors }
+    }
+
+    /// Adds `header` and this build's format and learner versions.
+    pub fn with_header(mut self, header: &UploadHeader) -> Self {
+        self.tensors.metadata.extend(Self::encode_header(header));
+        self.tensors.metadata.insert(LEARNER_VERSION_KEY.into(), LEARNER_VERSION.to_string());
+        self
+    }
+
+    /// Returns the metadata that every upload must have. The learner version is optional.
+    pub fn encode_header(header: &UploadHeader) -> BTreeMap<String, String> {
+        [
+            ("format_version", FORMAT_VERSION.to_owned()),
+            ("site", header.site.to_string()),
+            ("round", header.round.to_string()),
+            ("base_version", header.base_version.to_string()),
+            ("base_hash", header.base_hash.to_string()),
+            ("task_hash", header.task_hash.to_string()),
+        ]
+        .map(|(key, value)| (key.to_owned(), value))
+        .into()
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut tensors = TensorMap::default();
-        self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensors(&mut tensors));
-        tensors.insert_vector(MEAN_EFFECTS_NAME, &self.mean_effects);
-        tensors.insert_vector(EFFECT_VOTES_NAME, &self.effect_votes);
-        let tensors = tensors.to_bytes();
-        [&(tensors.len() as u64).to_le_bytes()[..], &tensors, &self.evaluation.to_bytes()].concat()
+        self.tensors.to_bytes()
     }
 
-    pub fn from_bytes(bytes: &[u8], task: &Task) -> anyhow::Result<Self> {
-        let parts = bytes
-            .split_first_chunk()
-            .and_then(|(length, rest)| rest.split_at_checked(u64::from_le_bytes(*length) as usize));
-        let (tensors, evaluation) = parts.context("the scores are truncated")?;
-        let tensors = TensorMap::from_bytes(tensors)?;
-        let read_vector = |name| tensors.get_values(name, &[task.actions.len()]).map(<[f32]>::to_vec);
-        Ok(Self::new(
-            CriticEvaluation::from_bytes(evaluation)?,
-            Evaluator::from_tensors(&tensors, task).ok(),
-            [read_vector(MEAN_EFFECTS_NAME)?, read_vector(EFFECT_VOTES_NAME)?],
-        ))
+    /// Parses untrusted bytes. [`Self::validate_tensors`] checks the shapes and the values.
+    pub fn from_bytes(bytes: &'a [u8]) -> Result<Self, pessimist_nn::Error> {
+        Ok(Self { tensors: TensorMap::from_bytes(bytes)? })
+    }
+
+    /// The inverse of [`Self::encode_header`]. The error names the key that is missing or invalid.
+    pub fn decode_header(&self) -> Result<UploadHeader, String> {
+        if self.parse_metadata::<String>("format_version")? != FORMAT_VERSION {
+            return Err(format!("the metadata's format_version is not {FORMAT_VERSION}"));
+        }
+        Ok(UploadHeader {
+            site: self.parse_metadata("site")?,
+            round: self.parse_metadata("round")?,
+            base_version: self.parse_metadata("base_version")?,
+            base_hash: self.parse_metadata("base_hash")?,
+            task_hash: self.parse_metadata("task_hash")?,
+        })
+    }
+
+    fn parse_metadata<T: FromStr>(&self, key: &str) -> Result<T, String> {
+        let text = self.tensors.metadata.get(key).ok_or_else(|| format!("the metadata has no {key}"))?;
+        text.parse().map_err(|_| format!("the metadata has an invalid {key}"))
+    }
+
+    /// Returns the learner version as the site wrote it, which need not be a number.
+    pub fn get_learner_version(&self) -> Option<&str> {
+        self.tensors.metadata.get(LEARNER_VERSION_KEY).map(String::as_str)
+    }
+
+    /// Returns `None` if a tensor of the evaluator is missing or has a wrong shape.
+    pub(crate) fn decode_evaluator(&self, task: &Task) -> Option<Evaluator> {
+        Evaluator::from_tensors(&self.tensors, task).ok()
+    }
+
+    /// Checks that the upload has the tensors of `layout` and no others, and that all values are finite.
+    pub fn validate_tensors(&self, layout: &UploadLayout) -> Result<(), Error> {
+        let tensors = self.tensors.get_tensors();
+        for (name, shape) in &layout.shapes {
+            if name != OPTIONAL_TENSOR_NAME || tensors.contains_key(name) {
+                self.tensors.get_shaped_tensor(name, shape)?;
+            }
+        }
+        if let Some(name) = tensors.keys().find(|name| !layout.shapes.contains_key(*name)) {
+            let name: String = name.chars().take(MAX_QUOTED_CHAR_COUNT).collect();
+            return Err(Error::Malformed(format!("tensor {name:?} is not part of the upload layout")));
+        }
+        self.tensors.find_non_finite().map_or(Ok(()), |name| Err(Error::NonFinite(format!("tensor {name:?}"))))
     }
 }
 
-/// Returns the learner's tensors and the evaluator.
-pub fn get_upload_layout(task: &Task, settings: &Settings) -> UploadLayout {
-    let mut layout = pessimist_learn::get_upload_layout(task, settings);
-    layout.shapes.extend(Evaluator::list_shapes(task));
-    layout
+/// The tensors of every [`UploadFile`] of one run.
+pub struct UploadLayout {
+    /// The shape of each tensor, by name.
+    pub shapes: BTreeMap<String, Vec<usize>>,
 }
 
-/// Converts the learner's verdict on an upload into the ledger's.
-pub fn create_rejection(error: &Error) -> Rejection {
-    let reason =
-        if matches!(error, Error::NonFinite(_)) { RejectionReason::NonFinite } else { RejectionReason::Malformed };
-    Rejection { reason, detail: Some(error.to_string()) }
-}
+impl UploadLayout {
+    pub fn new(task: &Task, settings: &Settings) -> Self {
+        Self { shapes: list_learner_shapes(task, settings).into_iter().chain(Evaluator::list_shapes(task)).collect() }
+    }
 
-/// Runs on the calling thread.
-pub fn score_upload(
-    bytes: &[u8],
-    site: &SiteId,
-    states: &EvaluationStates,
-    task: &Task,
-) -> Result<ScoredUpload, Rejection> {
-    let result = catch_panic(|| {
-        let tensors = TensorMap::from_bytes(bytes)?;
-        let evaluator = Evaluator::from_tensors(&tensors, task).ok();
-        let effects = [Evaluator::list_mean_effects, Evaluator::list_effect_votes]
-            .map(|list_effects| evaluator.as_ref().map_or(vec![0.0; task.actions.len()], list_effects));
-        let evaluator = evaluator.filter(|_| states.is_site_sampled(site.as_str(), CONTEXT_SAMPLE_SIZE));
-        Ok(ScoredUpload::new(evaluate_upload(&tensors, site.as_str(), states)?, evaluator, effects))
-    });
-    result
-        .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))
-        .map_err(|error| create_rejection(&error))
+    /// Returns the size above which an upload can be refused unread.
+    pub fn get_max_byte_count(&self) -> usize {
+        let value_count: usize = self.shapes.values().map(|shape| shape.iter().product::<usize>()).sum();
+        MAX_HEADER_BYTE_COUNT + value_count * size_of::<f32>()
+    }
 }

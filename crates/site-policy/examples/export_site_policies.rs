@@ -1,7 +1,7 @@
 //! Writes site policies, with observations and their outputs, for `tests/test_onnx.py`.
 
 #[allow(dead_code)]
-#[path = "../tests/safety/fixture.rs"]
+#[path = "../tests/site_policy/fixture.rs"]
 mod fixture;
 
 use std::path::PathBuf;

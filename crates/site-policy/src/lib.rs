@@ -1,20 +1,20 @@
-//! Site policies, their estimated gain, and the fleet check. Nothing here opens a socket or a file.
+//! Site policies and their estimated gain. Nothing here opens a socket or a file.
 //!
 //! A plant's *baseline* is a fit of its own controller, and an *offset* is an action minus the baseline's. A
 //! [`SiteModel`] measures how the reward and the sensors respond to logged offsets. It bounds a released policy to the
 //! offsets that the log supports, estimates the gain, and returns a [`SitePolicy`]. Its [`Evaluator`] goes to the
-//! coordinator, where a [`FleetCheck`] scores candidates. `docs/site-policies.md` explains the method.
+//! coordinator, where a `pessimist_round::FleetCheck` scores candidates. `docs/site-policies.md` explains the method.
 
 mod affine;
 mod clearance;
-mod fleet;
+mod gain_model;
 mod jackknife;
 mod model;
 mod policy;
 mod statistics;
 
 pub use clearance::{find_effect_signs, opposes_effect_signs};
-pub use fleet::{Evaluator, FleetCheck, FleetScale, SiteGains};
+pub use gain_model::Evaluator;
 pub use model::{ActionSource, SiteModel, Variation, measure_variation};
 pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 

@@ -11,7 +11,7 @@ different rounds' judges in one column, so it listed drops that the gate had nev
   and leaves even 49% of false evaluators without effect where the honest ones agree, as in the fault test.
 - An earlier version counts with its own score, or with the candidate's plus the judges' mean loss without the favorable quarter, whichever is higher.
 
-| Option, on `crates/round/tests/false_evaluators.rs` (30 of 120 false, ten nights) | Result |
+| Option, on `crates/round/tests/round/false_evaluators.rs` (30 of 120 false, ten nights) | Result |
 |---|---|
 | The trimmed score alone, with a veto if the median judge loses 2% | The true score fell from -0.80 to -0.88. With the false sites above all honest ones, the score is that of the upper two thirds, which rises with the spread |
 | The paired loss too, with its top quarter winsorized, so that it stays in the honest range | The same fall. The bias of 0.22 standard deviations exceeded the true loss of a step, so each candidate became the best version |

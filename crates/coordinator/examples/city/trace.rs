@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use pessimist_ledger::UploadHeader;
-use pessimist_protocol::wire::encode_upload_header;
+use pessimist_round::UploadFile;
 
 pub struct Trace {
     /// From the arrival of the model to the complete upload. The first includes the import and the pretraining.
@@ -43,7 +43,7 @@ impl Trace {
     pub fn create_upload(&self, index_in_run: usize, header: &UploadHeader) -> Bytes {
         let (json, tensors) = &self.uploads[index_in_run.min(self.uploads.len() - 1)];
         let mut json = json.clone();
-        for (key, value) in encode_upload_header(header) {
+        for (key, value) in UploadFile::encode_header(header) {
             json["__metadata__"][key] = value.into();
         }
         let text = json.to_string();

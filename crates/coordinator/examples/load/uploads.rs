@@ -8,7 +8,7 @@ use pessimist_agent::list_site_logs;
 use pessimist_import::import_log;
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
-use pessimist_protocol::wire::encode_upload_header;
+use pessimist_round::UploadFile;
 use pessimist_site_policy::SiteModel;
 use pessimist_task::Task;
 use rayon::prelude::*;
@@ -39,21 +39,18 @@ impl UploadTrainer {
         let position =
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
         let train_learner = |(learner, site_model): &mut (SiteLearner, SiteModel)| {
-            let mut tensors = learner.train_round(&model, position, &|| false)?;
-            site_model.get_evaluator().insert_tensors(&mut tensors);
-            anyhow::Ok(tensors)
+            anyhow::Ok(UploadFile::new(learner.train_round(&model, position, &|| false)?, site_model.get_evaluator()))
         };
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
         let encode_upload = |(index, site): (usize, &Site)| {
-            let mut tensors = templates[index % templates.len()].clone();
-            tensors.metadata = encode_upload_header(&UploadHeader {
+            let upload = templates[index % templates.len()].clone().with_header(&UploadHeader {
                 site: site.id.clone(),
                 round: round.round,
                 base_version: round.base_version,
                 base_hash: round.base_hash,
                 task_hash: self.spec.task_hash,
             });
-            Bytes::from(tensors.to_bytes())
+            Bytes::from(upload.to_bytes())
         };
         Ok(sites.par_iter().enumerate().map(encode_upload).collect())
     }

@@ -14,9 +14,10 @@ use pessimist_ledger::{Round, RoundStatus, RoundTiming, Run, UploadHeader};
 use pessimist_nn::TensorMap;
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 use pessimist_protocol::tls::create_http_client_builder;
-use pessimist_protocol::wire::{AddNodeRequest, ApiError, PageQuery, RunParameters, encode_upload_header};
+use pessimist_protocol::wire::{AddNodeRequest, ApiError, PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_reference_check::TaskBundle;
+use pessimist_round::UploadFile;
 use pessimist_types::{Hash, RejectionReason, SiteId, Upload};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
@@ -340,7 +341,7 @@ impl Cluster {
                 (0..shape.iter().product()).map(|index: usize| 0.01 + 0.001 * ((index * 31 + seed) % 97) as f32);
             tensors.insert_tensor(name, &shape, values.collect::<Vec<f32>>());
         }
-        tensors.metadata = encode_upload_header(&UploadHeader {
+        tensors.metadata = UploadFile::encode_header(&UploadHeader {
             site: get_site_id(site_index),
             round: round.round,
             base_version: round.base_version,

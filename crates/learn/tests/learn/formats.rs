@@ -2,7 +2,7 @@
 
 use pessimist_learn::{
     Contribution, CriticEvaluation, Error, GlobalModel, MergeInput, MergeState, Method, RoundPosition, Settings,
-    SiteLearner, adapt_policy, evaluate_upload, get_upload_layout, merge_contributions, validate_upload,
+    SiteLearner, adapt_policy, evaluate_upload, merge_contributions,
 };
 use pessimist_nn::TensorMap;
 use pessimist_task::LogBuilder;
@@ -20,25 +20,6 @@ fn start_fleet() -> Fleet {
 
 fn train_upload(fleet: &mut Fleet) -> TensorMap<'static> {
     fleet.learners[0].train_round(&fleet.model, POSITION, &|| false).unwrap()
-}
-
-#[test]
-fn validation_accepts_an_upload_and_names_each_defect() {
-    let (upload, layout) = (train_upload(&mut start_fleet()), get_upload_layout(&create_task(), &create_settings()));
-    let bytes = upload.to_bytes();
-    assert!(validate_upload(&bytes, &layout).is_ok() && bytes.len() <= layout.get_max_byte_count());
-    assert!(matches!(validate_upload(&bytes[..bytes.len() - 1], &layout), Err(Error::Malformed(_))));
-    let validate_changed = |change: &dyn Fn(&mut TensorMap)| {
-        let mut upload = upload.clone();
-        change(&mut upload);
-        validate_upload(&upload.to_bytes(), &layout).unwrap_err()
-    };
-    let error = validate_changed(&|upload| change_tensor(upload, "critic", |_| f32::NAN));
-    assert!(matches!(error, Error::NonFinite(message) if message.contains("critic")));
-    for name in ["policy", "rows"] {
-        let error = validate_changed(&|upload| upload.insert_vector(name, vec![0.0]));
-        assert!(matches!(error, Error::Malformed(message) if message.contains(name)));
-    }
 }
 
 #[test]
@@ -60,23 +41,6 @@ fn scoring_refuses_a_first_policy_whose_actions_overflow() {
     change_tensor(&mut upload, "policy", |value| value * 1e30);
     let error = evaluate_upload(&upload, "a", &fleet.create_states(1)).err();
     assert!(matches!(&error, Some(Error::NonFinite(message)) if message.contains("output of")), "{error:?}");
-}
-
-#[test]
-fn rejection_quotes_a_bounded_part_of_a_tensor_name() {
-    let (mut upload, layout) =
-        (train_upload(&mut start_fleet()), get_upload_layout(&create_task(), &create_settings()));
-    upload.insert_vector("\x7f".repeat(50_000), vec![0.0]);
-    let message = validate_upload(&upload.to_bytes(), &layout).unwrap_err().to_string();
-    assert!(message.contains("is not part of the upload layout") && message.len() < 2000, "{}", message.len());
-}
-
-#[test]
-fn a_round_that_stops_at_once_gives_a_valid_upload() {
-    let mut fleet = start_fleet();
-    let bytes = fleet.learners[0].train_round(&fleet.model, POSITION, &|| true).unwrap().to_bytes();
-    validate_upload(&bytes, &get_upload_layout(&create_task(), &create_settings())).unwrap();
-    evaluate_upload(&TensorMap::from_bytes(&bytes).unwrap(), "a", &fleet.create_states(3)).unwrap();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_ledger::{LedgerState, Round, RunSpec, SiteProgress, SiteStatus, UploadHeader};
+use pessimist_ledger::{LedgerState, Round, RunSpec, SiteProgress, SiteStatus};
 use pessimist_types::{Hash, Lease, Release, SiteHealth, SiteHold, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -201,42 +201,6 @@ pub struct ManifestList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NextTask {
     pub task_text: String,
-}
-
-const UPLOAD_FORMAT_VERSION: &str = "1";
-/// The metadata key under which an upload states the version of the learner that trained it.
-pub const LEARNER_VERSION_KEY: &str = "learner_version";
-
-/// Returns the safetensors metadata that identifies an upload.
-pub fn encode_upload_header(header: &UploadHeader) -> BTreeMap<String, String> {
-    [
-        ("format_version", UPLOAD_FORMAT_VERSION.to_owned()),
-        ("site", header.site.to_string()),
-        ("round", header.round.to_string()),
-        ("base_version", header.base_version.to_string()),
-        ("base_hash", header.base_hash.to_string()),
-        ("task_hash", header.task_hash.to_string()),
-    ]
-    .map(|(key, value)| (key.to_owned(), value))
-    .into()
-}
-
-/// The inverse of [`encode_upload_header`]. The error names the key that is missing or invalid.
-pub fn decode_upload_header(metadata: &BTreeMap<String, String>) -> Result<UploadHeader, String> {
-    fn parse_field<T: std::str::FromStr>(metadata: &BTreeMap<String, String>, key: &str) -> Result<T, String> {
-        let text = metadata.get(key).ok_or_else(|| format!("the metadata has no {key}"))?;
-        text.parse().map_err(|_| format!("the metadata has an invalid {key}"))
-    }
-    if parse_field::<String>(metadata, "format_version")? != UPLOAD_FORMAT_VERSION {
-        return Err(format!("the metadata's format_version is not {UPLOAD_FORMAT_VERSION}"));
-    }
-    Ok(UploadHeader {
-        site: parse_field(metadata, "site")?,
-        round: parse_field(metadata, "round")?,
-        base_version: parse_field(metadata, "base_version")?,
-        base_hash: parse_field(metadata, "base_hash")?,
-        task_hash: parse_field(metadata, "task_hash")?,
-    })
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ use self::guard::{Guard, estimate_limited_gain};
 use self::region::TrustRegion;
 use self::sample::Sample;
 pub use self::variation::{Variation, measure_variation};
-use crate::fleet::Evaluator;
+use crate::gain_model::Evaluator;
 use crate::policy::{Parameters, SitePolicy, Verdict, VerdictKind, compute_baseline};
 use crate::statistics::compute_mean;
 use crate::{Error, check_shape};

@@ -6,7 +6,7 @@ use super::conditions::{Condition, SIGNS};
 use super::estimate::estimate_action_gain;
 use super::sample::Sample;
 use crate::affine::CLUSTER_COUNT;
-use crate::fleet::Evaluator;
+use crate::gain_model::Evaluator;
 use crate::statistics::invert_scale;
 
 /// A supervisor is expected to go beyond the logged offsets by this fraction of the action's range.

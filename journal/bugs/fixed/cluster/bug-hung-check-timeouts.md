@@ -10,7 +10,7 @@ Case: `hung-check-exceeds-two-timeouts`. **Found by** a tester of release 0.2.0.
 one timeout and the other replicas' trial a second. Each round starts the ranking at another candidate, so a check that hangs on only
 one of them does not refuse every round.
 
-**Tests.** `crates/round/tests/hung_check.rs` injects the timeouts. `timeout_ends_a_hanging_command` shows that a real command gives that
+**Tests.** `crates/round/tests/round/hung_check.rs` injects the timeouts. `timeout_ends_a_hanging_command` shows that a real command gives that
 error, and `driver_does_not_repeat_a_failed_check` that the driver adds no call. They replace one cluster test, whose healthy calls
 had to finish within its 3 s timeout.
 

@@ -35,7 +35,7 @@ The limit stayed in 0.3.0.
 **Fix of the second part.** [One trimmed score](../../../decisions/learner/one-fleet-score.md) gives up the promise that no minority can block a candidate.
 `false_quarter_cannot_hide_a_large_loss_of_most_honest_sites` passes.
 
-**Tests.** `crates/round/tests/false_evaluators.rs`, `comparisons_with_a_later_candidate_do_not_release_a_version_that_was_worse`. They use
+**Tests.** `crates/round/tests/round/false_evaluators.rs`, `comparisons_with_a_later_candidate_do_not_release_a_version_that_was_worse`. They use
 synthetic gains. False critics together with false evaluators have not been run for ten nights.
 
 **Cost.** A new release needs a gain at about five in eight judges, and more rounds are refused in small fleets. `Submission` has one more field, from format 3.

@@ -13,4 +13,4 @@ tolerance of 16 `f32` epsilons of its standardized size, since the policy multip
 **Cost.** The policy file accepts a violation of a few millionths of a standard deviation. `advise` and `control` still test the
 constraint exactly.
 
-**Test.** `a_usual_reading_on_a_constraints_bound_is_valid` in `crates/site-policy/tests/safety/limits.rs`.
+**Test.** `a_usual_reading_on_a_constraints_bound_is_valid` in `crates/site-policy/tests/site_policy/limits.rs`.

@@ -1,11 +1,14 @@
 //! The fleet check: the judges of a round, and their estimated gains under a policy.
 
+mod scale;
+
+use anyhow::ensure;
 use pessimist_learn::GlobalModel;
 use pessimist_nn::Policy;
+use pessimist_site_policy::Evaluator;
 use rayon::prelude::*;
 
-use super::{Evaluator, FleetScale, SiteGains};
-use crate::Error;
+pub use self::scale::{FleetScale, SiteGains};
 
 /// Scores policies by what the sites would run under supervision, from their evaluators alone.
 pub struct FleetCheck {
@@ -17,10 +20,8 @@ pub struct FleetCheck {
 
 impl FleetCheck {
     /// The evaluators must belong to one task.
-    pub fn new(evaluators: Vec<Evaluator>) -> Result<Self, Error> {
-        if evaluators.is_empty() {
-            return Err(Error::Invalid("the fleet check needs the evaluator of at least 1 site, and has 0".into()));
-        }
+    pub fn new(evaluators: Vec<Evaluator>) -> anyhow::Result<Self> {
+        ensure!(!evaluators.is_empty(), "the fleet check needs the evaluator of at least 1 site, and has 0");
         // A site without evidence reports no difference, and enough of those would hide any loss from the median.
         // Some remain where most lack evidence, so that the suspected sites are a minority of the judges.
         let max_false_count = evaluators.len() / 4;

@@ -71,7 +71,7 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 
 #[test]
 fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clearance() {
-    let sites: Vec<_> = list_evaluators().iter().map(|site| site.list_effect_votes()).collect();
+    let sites: Vec<_> = MODELS.iter().map(|site| site.get_evaluator().list_effect_votes()).collect();
     let signs = find_effect_signs(&Vec::from_iter(sites.iter().map(|effects| (&effects[..], false))));
     let reversed = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
     for (model, margin, signs, expected) in [

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use pessimist_nn::{Architecture, Matrix, Mlp, Policy};
-use pessimist_site_policy::{Evaluator, SiteModel, SitePolicy};
+use pessimist_site_policy::{SiteModel, SitePolicy};
 use pessimist_task::{Log, LogBuilder, LoggedConstraint, Task};
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -93,10 +93,6 @@ pub fn create_policy(margin: f32) -> Policy {
     let parameters = vec![-0.02, 0.0, 0.0, 0.0, 0.0, (margin - 10.0) / 50.0];
     let network = Mlp::from_parameters(Architecture::new(5, &[], 1), parameters).unwrap();
     Policy::new(network, vec![0.0; 5], vec![1.0; 5], vec![40.0], vec![140.0]).unwrap()
-}
-
-pub fn list_evaluators() -> Vec<Evaluator> {
-    MODELS.iter().map(|model| model.get_evaluator().clone()).collect()
 }
 
 pub fn derive_policy(model: &SiteModel, margin: f32) -> SitePolicy {

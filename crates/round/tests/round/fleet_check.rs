@@ -1,12 +1,17 @@
 //! The fleet check's scores, with honest and with lying sites.
 
 use pessimist_nn::TensorMap;
-use pessimist_site_policy::{Evaluator, FleetCheck, FleetScale, SiteGains, SiteModel};
+use pessimist_round::{FleetCheck, FleetScale, SiteGains};
+use pessimist_site_policy::{Evaluator, SiteModel};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::fixture::*;
+use crate::plant_fixture::{MODELS, Plant, TASK, add_constraint, create_policy};
+
+fn list_evaluators() -> Vec<Evaluator> {
+    MODELS.iter().map(|model| model.get_evaluator().clone()).collect()
+}
 
 fn score_margin(check: &FleetCheck, margin: f32) -> f64 {
     check.create_scale(None).compute_score(&check.estimate_gains(|_| create_policy(margin)))

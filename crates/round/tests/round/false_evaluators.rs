@@ -1,13 +1,10 @@
 //! Ten nights of the fleet check and the ledger together, while 30 of 120 sites report false gains.
 
-#[expect(dead_code, reason = "the ledger's own tests use the rest")]
-#[path = "../../ledger/tests/ledger/harness.rs"]
-mod harness;
-
-use harness::Harness;
 use pessimist_ledger::{Command, Run, RunStatus};
-use pessimist_site_policy::{FleetScale, SiteGains};
+use pessimist_round::{FleetScale, SiteGains};
 use pessimist_types::Hash;
+
+use crate::harness::Harness;
 
 const HONEST_COUNT: usize = 90;
 const FALSE_COUNT: usize = 30;

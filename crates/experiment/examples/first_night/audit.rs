@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use pessimist_heating_sim::{Evaluation, Evaluator};
 use pessimist_nn::{Matrix, Policy};
-use pessimist_site_policy::FleetCheck;
+use pessimist_round::FleetCheck;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};

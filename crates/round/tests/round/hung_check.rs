@@ -1,19 +1,16 @@
 //! A check that times out while the merge ranks the candidates for a task's first policy.
 
-#[expect(dead_code, reason = "the ledger's own tests use the rest")]
-#[path = "../../ledger/tests/ledger/harness.rs"]
-mod harness;
-
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use harness::Harness;
 use pessimist_learn::{EvaluationStates, GlobalModel, MergeState, Settings};
 use pessimist_ledger::{Command, Queries};
 use pessimist_nn::{Policy, TensorMap};
-use pessimist_round::{Check, RoundInput, decide_round, get_upload_layout, score_upload};
+use pessimist_round::{Check, RoundInput, UploadLayout, decide_round, score_upload};
 use pessimist_task::Task;
+
+use crate::harness::Harness;
 
 const SITE_COUNT: usize = 6;
 const TASK_TEXT: &str = r#"
@@ -37,7 +34,7 @@ fn merge_first_policy(is_hung: impl Fn(usize) -> bool + Sync) -> (usize, Option<
         let probes = &EvaluationStates::new(model, state, None, &settings, sealed.round.round).unwrap();
         let uploads = sealed.receipts.iter().enumerate().map(|(site_index, receipt)| {
             let (mut tensors, seed) = (TensorMap::default(), site_index + 7 * receipt.round as usize);
-            for (name, shape) in get_upload_layout(&task, &settings).shapes {
+            for (name, shape) in UploadLayout::new(&task, &settings).shapes {
                 let compute_value = |index: usize| 0.01 + 0.001 * ((index * 31 + seed) % 97) as f32;
                 tensors.insert_tensor(name, &shape, (0..shape.iter().product()).map(compute_value).collect::<Vec<_>>());
             }

@@ -70,7 +70,7 @@ impl Evaluator {
         Self { context: Some(context), ..self }
     }
 
-    pub(super) fn get_context(&self) -> SiteContext {
+    pub fn get_context(&self) -> SiteContext {
         self.context
             .clone()
             .unwrap_or_else(|| SiteContext::from_profile(SiteProfile::from_values(self.profile.as_slice())))
@@ -154,12 +154,12 @@ impl Evaluator {
     }
 
     /// Returns whether the site's log shows the effect of any action.
-    pub(super) fn has_evidence(&self) -> bool {
+    pub fn has_evidence(&self) -> bool {
         self.gradients.as_slice().iter().any(|&gradient| gradient != 0.0)
     }
 
     /// Returns a value between 0 and 1, whatever an untrusted evaluator holds. A supervisor stops a policy that loses.
-    pub(super) fn estimate_gain(&self, policy: &Policy) -> f32 {
+    pub fn estimate_gain(&self, policy: &Policy) -> f32 {
         let action_count = self.baselines.get_column_count();
         let clip_offset = |offset: f32, [min, max]: &[Matrix; 2], cell| offset.max(min[cell]).min(max[cell]);
         let offsets = self.find_steady_offsets(|states| {

@@ -1,6 +1,6 @@
 //! Turns the judges' gains into one score that a quarter of them cannot set.
 
-use crate::statistics::{compute_mean, compute_quantile};
+use pessimist_stats::{compute_mean, compute_quantile};
 
 /// A judge's value is an outlier from this many median absolute deviations from the median. Where most judges agree
 /// exactly, even a minority of over a quarter then has no effect.
