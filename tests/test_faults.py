@@ -6,16 +6,16 @@ import os
 import socket
 from concurrent.futures import ProcessPoolExecutor
 
-import planted_violations
 import pytest
-from planted_violations import SITE_COUNT
 
+from tools.fault_test import planted_violations
 from tools.fault_test.campaign import HISTORY_NAME, SCENARIOS, Campaign, run_campaign
 from tools.fault_test.checker import check_history
 from tools.fault_test.clocks import set_wrong_clocks
 from tools.fault_test.health import lose_unsynced_writes
 from tools.fault_test.history import read_history
 from tools.fault_test.plant_checker import find_installation_errors
+from tools.fault_test.planted_violations import SITE_COUNT
 from tools.fault_test.plants import expect_release_installed, release_new_version
 from tools.fault_test.relay import find_socket_inode
 from tools.fault_test.scenarios import kill_processes

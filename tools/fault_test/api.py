@@ -6,7 +6,7 @@ import random
 import re
 import ssl
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -41,8 +41,22 @@ class Reply:
         return self.body.get("code") if isinstance(self.body, dict) else None
 
 
+@dataclass
+class Request:
+    method: str
+    path: str
+    query: Json
+    json: Json | None
+    data: bytes | AsyncIterator[bytes] | None
+    headers: dict[str, str] | None
+
+
 class Client:
-    def __init__(self, name: str, tls_context: ssl.SSLContext, addresses: dict[str, str], recorder: Recorder) -> None:
+    request_timeout_seconds = REQUEST_TIMEOUT_SECONDS
+
+    def __init__(
+        self, name: str, tls_context: ssl.SSLContext, addresses: Mapping[str, str], recorder: Recorder
+    ) -> None:
         """`addresses` maps node names to API addresses. Its owner updates it when the membership changes."""
         self.name = name
         self.addresses = addresses
@@ -77,6 +91,18 @@ class Client:
             if key not in self._probes or self._probes[key].done():
                 self._probes[key] = asyncio.create_task(self.call_node(node, method, path, query, request, data))
 
+    async def _send_request(self, node: str, request: Request) -> Reply:
+        async with self._session.request(
+            request.method,
+            f"https://{self.addresses[node]}{request.path}",
+            params=request.query,
+            json=request.json,
+            data=request.data,
+            headers=request.headers,
+            server_hostname=SERVER_NAME,
+        ) as response:
+            return parse_reply(response.status, response.content_type, await response.read())
+
     async def call_node(
         self,
         node: str,
@@ -85,7 +111,7 @@ class Client:
         query: Json | None = None,
         request: Json | None = None,
         data: bytes | AsyncIterator[bytes] | None = None,
-        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
         headers: dict[str, str] | None = None,
     ) -> Reply:
         """Sends one request. A transport failure or a timeout returns a reply with status 0."""
@@ -93,26 +119,14 @@ class Client:
         if node not in self.addresses:
             return reply
         started = time.monotonic()
-        error = None
+        error, timeout_seconds = None, timeout_seconds or self.request_timeout_seconds
+        parameters = (query or {}) | ({"task": self.task} if self.task else {})
         try:
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._session.request(
-                    method,
-                    f"https://{self.addresses[node]}{path}",
-                    params=(query or {}) | ({"task": self.task} if self.task else {}),
-                    json=request,
-                    data=data,
-                    headers=headers,
-                    server_hostname=SERVER_NAME,
-                ) as response,
-            ):
-                content = await response.read()
-                is_json = response.content_type == "application/json"
-                reply = Reply(response.status, parse_json(content) if is_json else None, content)
+            async with asyncio.timeout(timeout_seconds):
+                reply = await self._send_request(node, Request(method, path, parameters, request, data, headers))
             self._hung_nodes.discard(node)
         except (aiohttp.ClientError, OSError) as exception:
-            if isinstance(exception, TimeoutError) and timeout_seconds >= REQUEST_TIMEOUT_SECONDS:
+            if isinstance(exception, TimeoutError) and timeout_seconds >= self.request_timeout_seconds:
                 self._hung_nodes.add(node)
             error = repr(exception)[:200]
         finally:
@@ -149,6 +163,10 @@ class Client:
         ).is_final:
             await asyncio.sleep(self._random.uniform(0.05, 0.4))
         return reply
+
+
+def parse_reply(status: int, content_type: str, content: bytes) -> Reply:
+    return Reply(status, parse_json(content) if content_type == "application/json" else None, content)
 
 
 def parse_json(content: bytes) -> Any:

@@ -5,7 +5,7 @@ import contextlib
 import random
 import signal
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from .archive import ARCHIVE_SCENARIOS
@@ -89,6 +89,12 @@ class Campaign:
     has_archive: bool = False
     # Without sites there is no second task.
     second_task_site_count: int = 0
+    shard_count: int = 0
+    # The upload records of older rounds move to history files.
+    recent_round_count: int | None = None
+    scenarios: dict[str, Scenario] = field(default_factory=lambda: SCENARIOS)
+    # Of the first and the second task.
+    workload_classes: tuple[type[Workload], type[Workload]] = (Workload, Workload)
 
 
 def draw_faults(seed: int, names: list[str], fault_count: int) -> list[str]:
@@ -108,8 +114,7 @@ def run_campaign(campaign: Campaign) -> Verdict:
     verdict.counts += counts
     if campaign.second_task_site_count:
         second = check_history(read_history(campaign.directory / SECOND_DIRECTORY_NAME / HISTORY_NAME))
-        verdict.violations |= {f"second task: {promise}": messages for promise, messages in second.violations.items()}
-        verdict.counts.update({f"second task: {name}": count for name, count in second.counts.items()})
+        verdict.add_task("second task", second)
     return verdict
 
 
@@ -123,10 +128,15 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         deployment.power_loss_probability = campaign.power_loss_probability
         deployment.power_loss_seed = campaign.seed
         deployment.has_archive = campaign.has_archive
+        deployment.recent_round_count = campaign.recent_round_count
         await deployment.start_cluster(campaign.replica_count, campaign.score_sign, campaign.has_fleet_check)
-        workload = Workload(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
+        workload_class = campaign.workload_classes[0]
+        workload = workload_class(campaign.directory, deployment.addresses, recorder, campaign.site_count, AGENT_NAMES)
+        workload.site_addresses = deployment.site_addresses
         stack.push_async_callback(workload.close_clients)
         await asyncio.wait_for(workload.wait_until_ready(), 60)
+        for _ in range(campaign.shard_count):
+            await deployment.add_shard()
         site_names = list_site_names(campaign.site_count - len(AGENT_NAMES))
         await enrol_sites(campaign.binary, campaign.directory, site_names + AGENT_NAMES)
         workload.foreign_task = SECOND_TASK_NAME if campaign.second_task_site_count else None
@@ -140,8 +150,13 @@ async def record_campaign(campaign: Campaign) -> Counter[str]:
         workload.learner_settings["critic_widths"] = [campaign.critic_width] * 2
         if campaign.second_task_site_count:
             injector.workloads.append(await start_second_task(campaign, injector, stack))
-        runs = [asyncio.create_task(each.repeat_runs()) for each in injector.workloads]
+        runs: list[asyncio.Task[None]] = []
         with contextlib.suppress(UnmetExpectation):
+            injector.fault_name = "start"
+            for each in injector.workloads:
+                async with injector.expect_completion("liveness", "the preparation of the runs", 120):
+                    await each.prepare_runs()
+                runs.append(asyncio.create_task(each.repeat_runs()))
             await inject_faults(injector, campaign, counts)
         for run in runs:
             run.cancel()
@@ -159,7 +174,9 @@ async def start_second_task(campaign: Campaign, injector: Injector, stack: conte
     injector.workload.recorder.further_recorders.append(recorder)
     stack.callback(injector.workload.recorder.further_recorders.clear)
     # With the opposite sign, a score from the other task's check cannot pass for this one's.
-    workload = create_second_workload(injector.deployment, recorder, site_count, -campaign.score_sign)
+    workload = create_second_workload(
+        injector.deployment, recorder, site_count, -campaign.score_sign, campaign.workload_classes[1]
+    )
     stack.push_async_callback(workload.close_clients)
     # A recovery refuses the start of any run.
     workload.run_lock = injector.workload.run_lock
@@ -169,7 +186,6 @@ async def start_second_task(campaign: Campaign, injector: Injector, stack: conte
 
 
 async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[str]) -> None:
-    injector.fault_name = "start"
     await injector.wait_for_repair()
     for index, name in enumerate(campaign.fault_names):
         if requirement := find_missing_requirement(name, injector):
@@ -177,7 +193,7 @@ async def inject_faults(injector: Injector, campaign: Campaign, counts: Counter[
             continue
         # Each fault has its own generator, since the number of draws in a scenario depends on timing.
         injector.fault_name, injector.random = name, random.Random(f"{campaign.seed}/{index}")
-        await SCENARIOS[name](injector)
+        await campaign.scenarios[name](injector)
         await injector.confirm_recovery()
     await injector.wait_for_repair()
 
@@ -186,7 +202,7 @@ async def audit_cluster(injector: Injector) -> None:
     deployment, workload = injector.deployment, injector.workload
     injector.fault_name = "audit"
     # A scenario that ended with an unmet expectation may have left its partition or pause in force.
-    for replica in injector.replicas:
+    for replica in [*injector.replicas, *deployment.shards.values()]:
         replica.send_signal(signal.SIGCONT)
     deployment.network.heal_partition(drops_held_bytes=True)
     deployment.network.set_delay(0)

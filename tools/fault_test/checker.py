@@ -37,9 +37,13 @@ class Verdict:
     faults_by_phase: Counter[str] = field(default_factory=Counter)
     recovery_seconds: list[tuple[float, str]] = field(default_factory=list)
 
+    def add_task(self, name: str, other: "Verdict") -> None:
+        self.violations |= {f"{name}: {promise}": messages for promise, messages in other.violations.items()}
+        self.counts.update({f"{name}: {subject}": count for subject, count in other.counts.items()})
 
-def check_history(events: Iterable[Json]) -> Verdict:
-    checker = Checker()
+
+def check_history(events: Iterable[Json], checker_class: "type[Checker] | None" = None) -> Verdict:
+    checker = (checker_class or Checker)()
     for event in events:
         checker.process_event(event)
     checker.check_final_state()

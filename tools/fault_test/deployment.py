@@ -7,7 +7,7 @@ import os
 import re
 import shutil
 import time
-from collections import Counter
+from collections import ChainMap, Counter
 from collections.abc import Awaitable
 from pathlib import Path
 
@@ -31,21 +31,23 @@ def allocate_host() -> str:
     return f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}.{1 + next(_host_indices) % 254}"
 
 
-async def enrol_with_new_token(binary: Path, directory: Path, name: str, *options: str) -> None:
-    token = await run_command(binary, directory, "sites", "invite", name, *options)
+async def enrol_with_new_token(binary: Path, directory: Path, name: str) -> None:
+    token = await run_command(binary, directory, "sites", "invite", name)
     await run_command(binary, directory / "sites" / name, "enrol", "--config", "site.toml", input_text=token)
 
 
 async def enrol_sites(binary: Path, directory: Path, names: list[str], *options: str) -> None:
     """Writes `sites/NAME/credentials` under `directory`, which holds the directory `cluster`."""
     semaphore = asyncio.Semaphore(8)
+    await run_command(binary, directory, "sites", "invite", *names, "--output", "tokens", *options)
 
     async def enrol_site(name: str) -> None:
         site_directory = directory / "sites" / name
         site_directory.mkdir(parents=True)
         (site_directory / "site.toml").write_text(SITE_CONFIG)
         async with semaphore:
-            await enrol_with_new_token(binary, directory, name, *options)
+            token = (directory / "tokens" / f"{name}.token").read_text()
+            await run_command(binary, site_directory, "enrol", "--config", "site.toml", input_text=token)
 
     await asyncio.gather(*map(enrol_site, names))
 
@@ -64,11 +66,15 @@ class Deployment:
         self.replicas: dict[str, Replica] = {}
         # Nodes that run, but that the operator has not added or has removed.
         self.excluded_nodes: dict[str, Replica] = {}
+        self.shards: dict[str, Replica] = {}
+        self.recent_round_count: int | None = None
         # The number of each site's enrolments after its first.
         self.key_indices: Counter[str] = Counter()
         self.agents: dict[str, Process] = {}
         # The recording clients bypass the relays, so that they still reach a replica that is cut off from its peers.
         self.addresses: dict[str, str] = {}
+        self.shard_addresses: dict[str, str] = {}
+        self.site_addresses = ChainMap(self.addresses, self.shard_addresses)
         self._hosts: dict[str, str] = {}
         self._recorder = recorder
         self.cluster = Cluster(binary, directory)
@@ -119,7 +125,13 @@ class Deployment:
 
     def announce_node(self, name: str) -> None:
         """Makes the recording clients call the node."""
-        self.addresses[name] = f"{self._hosts[name]}:{LISTEN_PORT}"
+        self.addresses[name] = self._get_direct_address(name)
+
+    def _get_direct_address(self, name: str) -> str:
+        return f"{self._hosts[name]}:{LISTEN_PORT}"
+
+    def list_processes(self) -> list[Process]:
+        return [*(self.replicas | self.shards | self.excluded_nodes).values(), *self.agents.values()]
 
     async def admit_node(self, name: str, *options: str) -> None:
         self.replicas[name] = self.excluded_nodes.pop(name)
@@ -132,6 +144,21 @@ class Deployment:
         node = await self.start_node(*options)
         await self.admit_node(node.name, *options)
         return node
+
+    async def add_shard(self) -> None:
+        name = (await self.start_node("--shard")).name
+        command = self.run_operator_command("nodes", "add", f"{name}={self._hosts[name]}:{RELAY_PORT}", "--shard")
+        await self.record_command(command, {f"/v1/nodes/{name}": "worker"})
+        self.shards[name], self.shard_addresses[name] = self.excluded_nodes.pop(name), self._get_direct_address(name)
+
+    async def remove_shard(self, name: str) -> None:
+        """Destroys the shard as soon as its removal is acknowledged."""
+        await self.record_command(self.run_operator_command("nodes", "remove", name), {f"/v1/nodes/{name}": None})
+        self.discard_shard(name)
+
+    def discard_shard(self, name: str) -> None:
+        del self.shard_addresses[name]
+        self.shards.pop(name).kill_and_unmount()
 
     async def remove_node(self, name: str, keeps_running: bool = False) -> None:
         await self.record_command(self.run_operator_command("nodes", "remove", name), {f"/v1/nodes/{name}": None})
@@ -185,6 +212,7 @@ class Deployment:
         ]:
             config = re.sub(f"(?m)^{key} = .*$", f'{key} = "{value}"', config)
         config += f"\n[storage]\nupload_retention_bytes = {UPLOAD_RETENTION_BYTES}\n"
+        config += f"recent_round_count = {self.recent_round_count}\n" if self.recent_round_count else ""
         (directory / "coordinator.toml").write_text(config)
         for port_offset in (0, 1):
             self.network.add_relay(name, host, RELAY_PORT + port_offset, LISTEN_PORT + port_offset)
@@ -205,6 +233,6 @@ class Deployment:
     def stop_processes(self) -> None:
         for agent in self.agents.values():
             agent.kill_process()
-        for replica in (self.replicas | self.excluded_nodes).values():
+        for replica in (self.replicas | self.shards | self.excluded_nodes).values():
             replica.kill_and_unmount()
         self._network_manager.shutdown()

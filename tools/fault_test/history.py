@@ -5,6 +5,7 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 | Type | Fields |
 |---|---|
 | `setup` | `format_version`, `site_count`, `agents`, `score_sign`, `replicas` (absent on other machines) |
+| `staging` | `pilots`: the operator is about to stage releases at these sites |
 | `file` | `site`, `round`, `hash`, `base_version`, `defect`: a file that a site is about to send |
 | `call` | `client`, `key_index`, `node`, `method`, `path`, `query`, `request`, `started`, `status`, `body`, ... |
 | `command` | `changes`, `started`, `is_acknowledged`: a command of the CLI, and the value that it gives each setting |
@@ -22,6 +23,7 @@ Every event has a `type` and a `time` in seconds on one monotonic clock.
 """
 
 import gzip
+import heapq
 import json
 import time
 from collections.abc import Iterator
@@ -53,3 +55,8 @@ class Recorder:
 def read_history(path: Path) -> Iterator[Json]:
     with gzip.open(path, "rt") as file:
         yield from map(json.loads, file)
+
+
+def merge_histories(paths: list[Path]) -> Iterator[Json]:
+    """The processes that wrote `paths` must have run on one machine, where they share the monotonic clock."""
+    return heapq.merge(*map(read_history, paths), key=lambda event: event["time"])

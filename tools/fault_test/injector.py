@@ -158,7 +158,7 @@ class Injector:
             await asyncio.sleep(0.5)
             if (lag_seconds := time.monotonic() - deadline) > 1:
                 self.workload.recorder.record_event("lag", seconds=lag_seconds)
-            for process in [*self.replicas, *self.deployment.excluded_nodes.values(), *self.deployment.agents.values()]:
+            for process in self.deployment.list_processes():
                 if process.is_supervised and process.child and process.has_exited():
                     message = f"{self.fault_name}: {process.name} exited with {process.child.returncode}"
                     self.workload.recorder.record_event("unmet", promise="liveness", message=message)

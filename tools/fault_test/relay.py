@@ -5,6 +5,7 @@ import contextlib
 import os
 import socket
 import struct
+import sys
 from collections.abc import Callable, Iterable
 from multiprocessing.managers import BaseManager
 from pathlib import Path
@@ -118,13 +119,16 @@ NetworkManager.register("Network", Network)
 
 
 def find_descriptor_owners(parent_pid: int) -> dict[str, str]:
-    """Maps the open files of the children of `parent_pid` to the name of the child's working directory."""
+    """Maps the open files of the nodes and agents under `parent_pid` to the name of their working directory."""
     owners, pids = {}, []
     for path in Path(f"/proc/{parent_pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             pids += (path / "children").read_text().split()
-    for pid in set(pids) - {str(os.getpid())}:
+    for pid in set(pids):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            # The relays and the recording sites have most of the sockets.
+            if os.path.samefile(f"/proc/{pid}/exe", sys.executable):
+                continue
             name = Path(f"/proc/{pid}/cwd").readlink().name
             for descriptor in os.listdir(f"/proc/{pid}/fd"):
                 with contextlib.suppress(FileNotFoundError):

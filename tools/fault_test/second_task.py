@@ -21,12 +21,15 @@ def get_control_directory(deployment: Deployment) -> Path:
     return deployment.control_directory / SECOND_DIRECTORY_NAME
 
 
-def create_second_workload(deployment: Deployment, recorder: Recorder, site_count: int, score_sign: int) -> Workload:
+def create_second_workload(
+    deployment: Deployment, recorder: Recorder, site_count: int, score_sign: int, workload_class: type[Workload]
+) -> Workload:
     directory = deployment.directory / SECOND_DIRECTORY_NAME
     (directory / "cluster").symlink_to(deployment.directory / "cluster")
     get_control_directory(deployment).mkdir()
     write_task(directory / "task", get_control_directory(deployment), score_sign, False, SECOND_TASK_NAME)
-    workload = Workload(directory, deployment.addresses, recorder, site_count, agents=[])
+    workload = workload_class(directory, deployment.addresses, recorder, site_count, agents=[])
+    workload.site_addresses = deployment.site_addresses
     workload.operator.task, workload.foreign_task, workload.site_prefix = SECOND_TASK_NAME, TASK_NAME, SITE_PREFIX
     return workload
 

@@ -18,6 +18,9 @@ async def stream_with_delay(data: bytes, offset: int, delay_seconds: float) -> A
 
 
 class Site:
+    poll_wait_ms = 2000
+    max_training_seconds = 0.3
+
     def __init__(self, client: Client, recorder: Recorder, history: SiteHistory, seed: int, is_reliable: bool) -> None:
         """A site with `is_reliable` sends a valid upload in every round, so that such sites make a quorum."""
         self.client = client
@@ -65,7 +68,7 @@ class Site:
                 self._sent_files = [*self._sent_files[-20:], self._outbox]
                 self._outbox = None
                 await self._revisit_upload(*self._random.choice(self._sent_files))
-            request: Json = {"revision": revision, "wait_ms": 2000, "decisions": self._decisions.cursor}
+            request: Json = {"revision": revision, "wait_ms": self.poll_wait_ms, "decisions": self._decisions.cursor}
             # Without `highest_seen`, P4 depends on the replica's linearizable read alone.
             if self._highest_seen and self._random.random() < 0.5:
                 request["highest_seen"] = self._highest_seen
@@ -97,7 +100,7 @@ class Site:
         if (reply := await self.client.call_cluster("GET", f"/v1/versions/{version}/model")).status == 200:
             self._history.record_model(version, reply.data)
         is_late = self.is_slow or (not self._is_reliable and self._draw_fault("late_upload"))
-        await asyncio.sleep(self._random.uniform(0, 6.0 if is_late else 0.3))
+        await asyncio.sleep(self._random.uniform(0, (20 if is_late else 1) * self.max_training_seconds))
         defect = self._random.choice(DEFECTS) if not self._is_reliable and self._draw_fault("invalid_upload") else None
         self._outbox = self._create_file(round_record, defect)
         self._trained_round = round_record["round"]

@@ -7,7 +7,7 @@ import math
 import time
 import uuid
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
 
 from tools.harness.https import create_tls_context
@@ -35,6 +35,8 @@ class Workload:
         self.recorder = recorder
         self.operator = Client("operator", create_tls_context(directory / "cluster/operator"), addresses, recorder)
         self.sites: list[Site] = []
+        self.site_addresses: Mapping[str, str] = addresses
+        self.round_timing: Json = ROUND_TIMING
         self.site_prefix = "site"
         # Another task, which the sites name in their requests. That must have no effect.
         self.foreign_task: str | None = None
@@ -57,15 +59,19 @@ class Workload:
         """Without the names of the first `replicas`, the membership is not checked."""
         setup = {"site_count": self._site_count, "agents": self._agents, "score_sign": score_sign}
         self.recorder.record_event("setup", format_version=FORMAT_VERSION, replicas=replicas, **setup)
-        for index, name in enumerate(list_site_names(self._site_count - len(self._agents), self.site_prefix)):
-            self._start_site(name, seed, is_reliable=index < self.quorum_size)
+        names = list_site_names(self._site_count - len(self._agents), self.site_prefix)
+        self._start_named_sites({name: index < self.quorum_size for index, name in enumerate(names)}, seed)
+
+    def _start_named_sites(self, is_reliable_by_name: dict[str, bool], seed: int) -> None:
+        for name, is_reliable in is_reliable_by_name.items():
+            self._start_site(name, seed, is_reliable)
 
     def _get_credentials_directory(self, name: str) -> Path:
         return self._directory / ("cluster/operator" if name == "operator" else f"sites/{name}/credentials")
 
     def _start_site(self, name: str, seed: int, is_reliable: bool) -> None:
         tls_context = create_tls_context(self._get_credentials_directory(name))
-        client = Client(name, tls_context, self.operator.addresses, self.recorder)
+        client = Client(name, tls_context, self.site_addresses, self.recorder)
         client.task = self.foreign_task
         self.sites.append(Site(client, self.recorder, self.site_history, seed, is_reliable))
         # Random critics would lead the policy to the gate's limit, where the fleet check rightly refuses most rounds.
@@ -145,10 +151,10 @@ class Workload:
             "task_text": self.task_text,
             "round_count": round_count,
             "learner_settings": settings,
-            "timing": ROUND_TIMING,
+            "timing": self.round_timing,
         }
 
-    async def start_run(self, round_count: int = ROUNDS_PER_RUN, **options: int) -> None:
+    async def start_run(self, round_count: int = ROUNDS_PER_RUN, **options: int | str) -> None:
         request = {"request_id": str(uuid.uuid4()), "parameters": self.create_run_parameters(round_count)}
         await self.operator.call_cluster("POST", "/v1/runs", request=request | options)
 
@@ -156,6 +162,9 @@ class Workload:
         while (status := await self.get_status())["state"].get("active_run") is not None:
             await asyncio.sleep(0.3)
         return status
+
+    async def prepare_runs(self) -> None:
+        """Precedes `repeat_runs` and the first fault."""
 
     async def repeat_runs(self) -> None:
         while True:
