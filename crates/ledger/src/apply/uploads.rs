@@ -176,9 +176,12 @@ impl Ledger<'_> {
                 upload.status = UploadStatus::Merged;
                 upload.version = Some(version);
                 statistics.merged_count += 1;
-                statistics.flagged_count += u64::from(evidence.flagged);
                 statistics.last_merged_version = Some(version);
-                statistics.last_evidence = Some(evidence);
+                // An experiment's settings must neither flag nor clear a site. Its version still lists the evidence.
+                if self.state.production.is_none() {
+                    statistics.flagged_count += u64::from(evidence.flagged);
+                    statistics.last_evidence = Some(evidence);
+                }
             }
             Resolution::MergedBeforeRestore { version } => {
                 upload.status = UploadStatus::Merged;

@@ -56,6 +56,30 @@ fn production_continues_with_its_own_parent_gate_and_merge_state() {
 }
 
 #[test]
+fn experiment_neither_flags_a_site_nor_ends_its_flag() {
+    let complete_run = |ledger: &mut Harness, is_flagged| {
+        ledger.open_round();
+        ledger.record_uploads([0]);
+        ledger.seal_round();
+        let mut submission = ledger.create_submission(110.0);
+        submission.used[0].evidence.flagged = is_flagged;
+        ledger.apply_valid(Command::SubmitCandidate(submission));
+        ledger.finish_run(RunStatus::Completed);
+        let statistics = ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().statistics;
+        (statistics.flagged_count, statistics.last_evidence.unwrap().flagged)
+    };
+    for is_flagged in [false, true] {
+        let mut ledger = create_production();
+        ledger.start_run("task", 1);
+        let expected = complete_run(&mut ledger, is_flagged);
+        assert_eq!(expected, (u64::from(is_flagged), is_flagged));
+        ledger.apply_valid(create_start(&ledger, 1));
+        ledger.prepare_run();
+        assert_eq!(complete_run(&mut ledger, !is_flagged), expected);
+    }
+}
+
+#[test]
 fn experiment_needs_a_release() {
     let mut ledger = Harness::with_sites(1);
     assert!(ledger.apply_invalid(create_start(&ledger, 1)).to_string().contains("there is none"));
