@@ -123,6 +123,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night
 - [open-items-of-0-3-0](measurements/open-items-of-0-3-0.md): Faults, misses and unread changes of the 0.3.0 work
+- [promise-check-at-2000-sites](measurements/promise-check-at-2000-sites.md): The promises, checked at 2,000 sites
 - [promise-check-of-tasks-and-shards](measurements/promise-check-of-tasks-and-shards.md): The promises, checked on tasks, shards, history files and staged releases
 - [promise-check-of-the-archive](measurements/promise-check-of-the-archive.md): The promises, checked on the archive, standbys and segments
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
@@ -199,6 +200,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [exclusion-test-under-load](bugs/fixed/cluster/bug-exclusion-test-under-load.md): An exclusion test assumed that a restart takes under a second
 - [exhausted-descriptors-final-error](bugs/fixed/cluster/bug-exhausted-descriptors-final-error.md): A node without free file descriptors refused a run with a final error
 - [existing-page-mode](bugs/fixed/cluster/bug-existing-page-mode.md): An existing plant page stayed readable (existing-plant-page-stays-readable)
+- [experiment-flags-sites](bugs/fixed/cluster/bug-experiment-flags-sites.md): An experiment flagged and cleared sites
 - [fail-on-skip](bugs/fixed/cluster/bug-fail-on-skip.md): An expected failure failed CI
 - [failed-call-keeps-outdated-check](bugs/fixed/cluster/bug-failed-call-keeps-outdated-check.md): One failed call let a leader keep an outdated check
 - [failed-renewal-hides-expiry](bugs/fixed/cluster/bug-failed-renewal-hides-expiry.md): A renewal that the site cannot store hides the certificate's expiry
