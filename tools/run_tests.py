@@ -16,7 +16,16 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[1]
 CORE_COUNT = len(os.sched_getaffinity(0))
 # The tests of these crates have deadlines in real time. All others get only the CPU time that would be idle.
-REAL_TIME_CRATES = {"agent", "consensus", "control", "coordinator", "protocol", "reference-check", "round"}
+REAL_TIME_CRATES = {
+    "agent",
+    "consensus",
+    "control",
+    "coordinator",
+    "protocol",
+    "reference-check",
+    "round",
+    "site-store",
+}
 IDLE_PRIORITY_COMMAND = ["chrt", "--idle", "0"]
 
 

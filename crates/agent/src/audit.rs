@@ -8,12 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pessimist_ledger::{Baselines, MergedUpload, NodeRole, Version, VersionKind, check_gate, decompress_upload_list};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_site_store::{Record, read_history};
 use pessimist_types::{Hash, Receipt, SiteId, Upload, UploadStatus};
 use serde::Serialize;
 
+use crate::agent::create_history_header;
 use crate::decisions::show_last_decision;
-use crate::history::read_history;
-use crate::state::Record;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Bounds the entries of the upload lists in flight, so that each site of a large fleet audits over one connection.
@@ -103,7 +103,7 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
     // The order of the reads makes the audit safe while the agent runs: each is at least as new as the one before.
     let mut own_versions = Vec::new();
     let mut own_uploads = BTreeMap::new();
-    read_history(data_directory, client.get_credentials(), |record| {
+    read_history(data_directory, &create_history_header(client.get_credentials()), |record| {
         match record {
             Record::Manifest(text) => own_versions.push(Version::parse_manifest(text.as_bytes())?),
             Record::Upload(upload) => _ = own_uploads.insert(upload.receipt.round, upload),

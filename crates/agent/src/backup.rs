@@ -8,21 +8,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use pessimist_files::{PRIVATE_MODE, copy_atomically, inherit_owner, read_if_present, sync_directory};
+use pessimist_files::{PRIVATE_MODE, copy_atomically, inherit_owner, read_if_present, remove_durably, sync_directory};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_site_store::{HISTORY_FILE, POLICY_FILE, PolicyStore, STATE_FILE, SiteConfig, StateStore, TASK_FILE};
 use pessimist_supervisor::{SupervisorState, TrialState};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 use zip::write::SimpleFileOptions;
 use zip::{ZipArchive, ZipWriter};
-
-use crate::SiteConfig;
-use crate::history::HISTORY_FILE;
-use crate::policy_directory::{POLICY_FILE, TASK_FILE};
-use crate::policy_store::PolicyStore;
-use crate::site_state::{STATE_FILE, StateStore};
-use crate::storage::remove_durably;
 
 const ARCHIVE_FILE: &str = "site.zip";
 const FORMAT_VERSION: u32 = 1;

@@ -10,16 +10,15 @@ use pessimist_files::PUBLIC_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
+use pessimist_site_store::{
+    BootTime, HealthRecord, PolicyStore, SENT_HEALTH_FILE, Storage, WarningLimiter, write_record,
+};
 use pessimist_types::SiteHealth;
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
 use crate::decisions::DecisionKeeper;
-use crate::lease::BootTime;
-use crate::policy_store::PolicyStore;
-use crate::records::{HealthRecord, SENT_HEALTH_FILE, write_record};
 use crate::report::Report;
-use crate::storage::Storage;
 
 /// One heartbeat reports all changes of the health within this time.
 const HEALTH_CHANGE_DELAY: Duration = Duration::from_millis(100);
@@ -28,7 +27,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// The check is local. It also notices a rotation of the authority.
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_RENEWAL_BACKOFF: Duration = Duration::from_secs(60);
-const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The site is revoked, or was enrolled again with another key. A restart cannot help.
 #[derive(Debug, thiserror::Error)]
@@ -40,19 +38,6 @@ pub(crate) fn compute_retry_delay(error: Option<&ClientError>, previous_delay: D
     match error {
         Some(ClientError::Misconfigured(_)) => (2 * previous_delay).clamp(RETRY_DELAY, MAX_RETRY_DELAY),
         _ => RETRY_DELAY,
-    }
-}
-
-/// Logs a recurring failure once a minute.
-#[derive(Default)]
-pub(crate) struct WarningLimiter(Option<Instant>);
-
-impl WarningLimiter {
-    pub(crate) fn log_warning(&mut self, error: impl std::fmt::Display) {
-        if self.0.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
-            tracing::warn!("{error:#}");
-            self.0 = Some(Instant::now());
-        }
     }
 }
 
@@ -157,7 +142,7 @@ pub(crate) async fn run_heartbeat(
         retry_delay = Duration::ZERO;
         let result =
             (view.lease.clone().context("the cluster grants no lease, so no policy acts; upgrade the cluster"))
-                .and_then(|lease| store.states.record_lease(lease, requested_at, &view));
+                .and_then(|lease| store.states.record_lease(lease, requested_at, view.release, view.is_restoring));
         report.borrow_mut().lease_problem = result.as_ref().err().map(ToString::to_string);
         result.unwrap_or_else(|error| warnings.log_warning(error));
         if request.revision.is_none() {

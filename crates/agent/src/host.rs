@@ -10,10 +10,10 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use pessimist_site_store::WarningLimiter;
 use tokio::sync::Semaphore;
 
 use crate::background::{Hosting, SiteContext};
-use crate::heartbeat::WarningLimiter;
 use crate::{RestartRequired, SiteRevoked, run_agent_from_file};
 
 const RESTART_DELAY: Duration = Duration::from_secs(5);

@@ -10,15 +10,15 @@ use pessimist_import::{WarningKind, import_log, list_log_files};
 use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_policy::{Evaluator, SiteModel};
+use pessimist_site_store::{
+    IMPORT_FILE, ImportRecord, POLICY_FILE, SiteConfig, TrialLog, record_upload_columns, write_record,
+};
 use pessimist_supervisor::{SupervisorState, TrialState};
 use pessimist_task::{Columns, Log, Task};
 use pessimist_types::{SavingsReport, SiteId, ViolationRise};
 
 use crate::background::Problem;
-use crate::records::{IMPORT_FILE, ImportRecord, write_record};
-use crate::sharing::{record_upload_columns, restrict_plant_config};
-use crate::trial_log::TrialLog;
-use crate::{POLICY_FILE, SiteConfig};
+use crate::training_config::restrict_plant_config;
 
 const DAY_MS: i64 = 86_400_000;
 

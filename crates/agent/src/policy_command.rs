@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use pessimist_protocol::wire::PollRequest;
+use pessimist_site_store::{PolicyCommand, PolicyStore, SiteConfig};
 use pessimist_types::SiteHold;
 
-use crate::{PolicyCommand, PolicyStore, SiteConfig, create_client};
+use crate::create_client;
 
 /// The command has taken effect at the plant by then, and the agent repeats the request.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);

@@ -7,13 +7,13 @@ use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::RoundTiming;
 use pessimist_protocol::wire::VersionMark;
 use pessimist_site_policy::VerdictKind;
+use pessimist_site_store::PolicyStatus;
 use pessimist_types::{
     Adoption, CandidateUsage, Hash, PlantMode, QuantityTotals, SavingsReport, SiteHealth, TaskCheck,
 };
 use tokio::sync::Notify;
 
 use crate::background::Problem;
-use crate::policy_store::PolicyStatus;
 use crate::progress::ProgressTracker;
 
 #[derive(Default)]
@@ -114,35 +114,33 @@ impl Report {
     }
 }
 
-impl PolicyStatus {
-    /// Returns the health that an agent with this status would report after `previous`.
-    pub fn update_health(self, previous: Option<SiteHealth>) -> SiteHealth {
-        let previous = previous.unwrap_or_default();
-        let SiteHealth { transition_count, problem: step_problem, live_problem, task_checks, .. } = previous;
-        Report {
-            share_costs: self.share_costs,
-            policy: Some(self),
-            is_derivation_current: true,
-            transition_count,
-            log_age_days: previous.log_age_days,
-            source_problem: previous.source_problem,
-            step_problem,
-            live_problem,
-            mode: previous.mode,
-            spent_budget: previous.spent_budget,
-            task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),
-            ..Report::default()
-        }
-        .create_health()
+/// Returns the health that an agent with `status` would report after `previous`.
+pub fn predict_health(status: PolicyStatus, previous: Option<SiteHealth>) -> SiteHealth {
+    let previous = previous.unwrap_or_default();
+    let SiteHealth { transition_count, problem: step_problem, live_problem, task_checks, .. } = previous;
+    Report {
+        share_costs: status.share_costs,
+        policy: Some(status),
+        is_derivation_current: true,
+        transition_count,
+        log_age_days: previous.log_age_days,
+        source_problem: previous.source_problem,
+        step_problem,
+        live_problem,
+        mode: previous.mode,
+        spent_budget: previous.spent_budget,
+        task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),
+        ..Report::default()
     }
+    .create_health()
 }
 
 #[cfg(test)]
 mod tests {
+    use pessimist_site_store::PolicyRecord;
     use pessimist_types::GainInterval;
 
     use super::*;
-    use crate::records::PolicyRecord;
 
     #[test]
     fn policy_whose_removal_is_pending_is_not_reported_as_adopted() {
@@ -159,7 +157,7 @@ mod tests {
             let (installed, latest) = (Some(record.clone()), Some(record.clone()));
             let status =
                 PolicyStatus { share_costs: true, has_policy: true, installed, latest, ..PolicyStatus::default() };
-            let health = PolicyStatus { is_removal_pending, ..status }.update_health(None);
+            let health = predict_health(PolicyStatus { is_removal_pending, ..status }, None);
             assert_eq!(health.adoption, Some(adoption));
             assert_eq!([health.estimated_gain, health.estimated_gain_percent], [expected_gain; 2]);
         }

@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_import::strip_log_extensions;
+use pessimist_site_store::SiteConfig;
 use pessimist_types::SiteId;
-
-use crate::SiteConfig;
 
 #[derive(Debug)]
 pub struct SiteLog {

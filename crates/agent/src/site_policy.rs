@@ -5,16 +5,15 @@ use bytes::Bytes;
 use pessimist_import::{ImportError, ImportErrorKind};
 use pessimist_learn::GlobalModel;
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_site_store::{
+    Clearance, METER_VERIFIED_KEY, PolicyDirectory, PolicyFiles, PolicyRecord, PolicyStore, Storage,
+    find_later_revision, record_task,
+};
 use pessimist_task::{Columns, Task};
 use pessimist_types::{GainInterval, Release};
 
 use crate::background::Problem;
-use crate::clearance::{Clearance, METER_VERIFIED_KEY};
-use crate::known_tasks::{find_later_revision, record_task};
 use crate::log_source::LogSource;
-use crate::policy_directory::{PolicyDirectory, PolicyFiles};
-use crate::policy_store::PolicyStore;
-use crate::records::PolicyRecord;
 use crate::trainer::{TrainedPolicies, train_policy_from_log, train_site_policy};
 
 /// A release with what the site has of it.
@@ -54,6 +53,15 @@ fn is_only_series_renamed(source: &LogSource, task: &Task, later_task: &Task) ->
 }
 
 impl ReleaseContents {
+    /// Returns `None` if the release must be downloaded again.
+    pub(crate) fn read_stored(storage: &Storage, release: Release) -> anyhow::Result<Option<Self>> {
+        if release.is_withdrawal {
+            return Ok(Some(Self { release, model: None, task_text: None }));
+        }
+        let stored = storage.read_release(release.version)?;
+        Ok(stored.map(|(model, task_text)| Self { release, model: Some(model), task_text: Some(task_text) }))
+    }
+
     pub(crate) fn derive_policy(&self, source: &LogSource, clearance: &Clearance) -> Derivation {
         if self.release.is_withdrawal {
             return Derivation::Withdrawn;

@@ -8,22 +8,8 @@ use std::collections::BTreeSet;
 
 use pessimist_ledger::{ManifestError, Round, SiteHistory, SiteStatus, Version, is_stale, should_train};
 use pessimist_protocol::wire::{SiteView, VersionMark};
+use pessimist_site_store::Record;
 use pessimist_types::{Receipt, Release, Upload, UploadStatus};
-use serde::{Deserialize, Serialize};
-
-/// An entry of the site's history.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Record {
-    /// The exact text of a verified manifest. It must be durable before the version is used (P4).
-    Manifest(String),
-    /// A receipt, and again with its outcome.
-    Upload(Upload),
-    /// The cluster no longer knows this round's acknowledged upload, as after a restore.
-    UploadLost { round: u64 },
-    /// The model of this release is stored.
-    Release { release: Release, epoch: u64 },
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {

@@ -9,14 +9,13 @@ use pessimist_files::PUBLIC_MODE;
 use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_round::UploadFile;
+use pessimist_site_store::{SENT_UPLOAD_FILE, Slot, Storage, UploadRecord, write_record};
 use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
 use crate::allocator::release_freed_memory;
 use crate::background::{Problem, run_in_background};
 use crate::log_source::{LogAnalysis, LogSource};
-use crate::records::{SENT_UPLOAD_FILE, UploadRecord, write_record};
-use crate::storage::{Slot, Storage};
 
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;

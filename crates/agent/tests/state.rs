@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use pessimist_agent::progress::{ProgressTracker, compute_training_budget};
-use pessimist_agent::state::{AgentState, Record, Step};
+use pessimist_agent::state::{AgentState, Step};
 use pessimist_ledger::{Manifest, Round, RoundStatus, RoundTiming, SiteStatus, Version, VersionKind};
 use pessimist_protocol::wire::SiteView;
+use pessimist_site_store::Record;
 use pessimist_types::{Hash, Receipt, Release, Upload, UploadStatus};
 
 fn create_manifest(version: u64, parent: Option<&String>, epoch: u64) -> String {

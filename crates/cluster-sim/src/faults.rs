@@ -8,11 +8,11 @@ use std::panic::catch_unwind;
 use std::rc::Rc;
 
 use futures::executor::LocalPool;
-use pessimist_agent::state::Record;
 use pessimist_ledger::{
     Command, MemoryStore, Queries, RoundStatus, RoundTiming, RunSpec, RunStatus, RunTrigger, Schedule, SiteStatus,
     StoreResult, export_ledger,
 };
+use pessimist_site_store::Record;
 use pessimist_types::{Hash, UploadStatus};
 
 use crate::checker::{self, Export, Promise, Violation, verify};

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use pessimist_agent::progress::{ProgressTracker, TrainingTimer};
-use pessimist_agent::state::{AgentState, Record, Step, is_work_obsolete};
+use pessimist_agent::state::{AgentState, Step, is_work_obsolete};
 use pessimist_ledger::{Queries, Round, RoundTiming, UploadHeader};
 use pessimist_protocol::wire::{PollRequest, SiteView};
+use pessimist_site_store::Record;
 use pessimist_types::{Hash, SiteId, Upload};
 
 use crate::scheduler::{Signal, Task};

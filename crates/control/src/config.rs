@@ -333,7 +333,7 @@ mod tests {
     #[test]
     fn a_point_that_only_another_known_task_reads_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
-        let mut site: pessimist_agent::SiteConfig =
+        let mut site: pessimist_site_store::SiteConfig =
             toml::from_str(&SITE.replace("read = {", "read = { wind = 'i=9',")).unwrap();
         site.data_directory = directory.path().into();
         let task = &Task::parse_toml(TASK).unwrap();
@@ -342,7 +342,7 @@ mod tests {
             || ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(|config| config.read.len()).ok();
         assert_eq!(count_points(), None);
         let next_text = TASK.replace("max = 40 }", "max = 40 }, { name = 'wind', min = 0, max = 40 }");
-        pessimist_agent::record_task(directory.path(), &next_text, None);
+        pessimist_site_store::record_task(directory.path(), &next_text, None);
         assert_eq!(count_points(), Some(4));
     }
 

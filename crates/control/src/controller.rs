@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_agent::{SiteConfig, UsageRecorder};
 use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, Row, RowReader};
+use pessimist_site_store::{SiteConfig, UsageRecorder};
 use pessimist_supervisor::{Decision, LiveAdvisor};
 use pessimist_task::Task;
 
@@ -473,7 +473,7 @@ mod tests {
         let mount_point = directory.path().join("data");
         let site = create_modbus_site(&mount_point, &listener);
         mount_disk(&mount_point, "disk");
-        pessimist_agent::PolicyStore::new(&site).initialize_site().unwrap();
+        pessimist_site_store::PolicyStore::new(&site).initialize_site().unwrap();
         drop(send_polls(&mount_point, &[(0, 1.0), (300, 1.0), (400, 1.5)]));
         // The agent has started in the mount point.
         mount_disk(&mount_point, "root");

@@ -8,6 +8,7 @@ mod config;
 mod connection;
 mod controller;
 mod inputs;
+mod limits_watcher;
 mod modbus;
 mod number;
 mod opc_ua;
@@ -22,7 +23,8 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
-use pessimist_agent::{PolicyStore, SiteConfig};
+pub use limits_watcher::LimitsWatcher;
+use pessimist_site_store::{PolicyStore, SiteConfig};
 use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;
 

@@ -5,11 +5,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use pessimist_agent::{LimitsWatcher, ModeLock};
+use pessimist_site_store::ModeLock;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::LimitsWatcher;
 use crate::config::{ControlConfig, Mode};
 use crate::connection::{Connection, ConnectionContext, SessionError};
 use crate::controller::{ControlInputs, Controller, Update};

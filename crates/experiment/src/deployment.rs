@@ -4,10 +4,10 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
-use pessimist_agent::SHARED_POLICY_FILE;
 use pessimist_heating_sim::{Evaluation, Evaluator, PlantResult, Rates, SiteTruth};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_site_policy::{GainEstimate, SitePolicy};
+use pessimist_site_store::SHARED_POLICY_FILE;
 use serde::Serialize;
 
 use crate::site::SiteOutcome;

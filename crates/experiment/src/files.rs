@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_agent::SHARED_POLICY_FILE;
 use pessimist_ledger::export_ledger;
+use pessimist_site_store::SHARED_POLICY_FILE;
 
 use crate::cluster::{Cluster, NightOutcome};
 

@@ -44,3 +44,16 @@ pub fn read_if_present(path: &Path) -> io::Result<Option<Vec<u8>>> {
 pub(crate) fn describe_read_error(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
 }
+
+/// Removes the file at `path` so that it stays absent after a power loss. An absent file is no error.
+pub fn remove_durably(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_directory(path.parent().expect("a file has a parent"))),
+    }
+}
+
+/// Like [`write_atomically`], but leaves a file that already has `contents`.
+pub fn write_if_changed(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, mode) }
+}

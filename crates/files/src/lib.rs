@@ -9,7 +9,10 @@ mod page_cache;
 mod versioned;
 
 pub use append::AppendFile;
-pub use atomic::{PRIVATE_MODE, PUBLIC_MODE, copy_atomically, read_if_present, sync_directory, write_atomically};
+pub use atomic::{
+    PRIVATE_MODE, PUBLIC_MODE, copy_atomically, read_if_present, remove_durably, sync_directory, write_atomically,
+    write_if_changed,
+};
 pub use config_path::{LOCAL_CONFIG_HEADER, resolve_config_path};
 pub use directory::{copy_directory, inherit_owner};
 pub use lock::FileLock;

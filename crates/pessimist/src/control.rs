@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_control::{ControlInputs, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
+use pessimist_site_store::{POLICY_FILE, SiteConfig};
 use pessimist_task::Task;
 use tokio_util::sync::CancellationToken;
 

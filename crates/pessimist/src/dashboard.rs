@@ -7,9 +7,9 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use pessimist_agent::SiteConfig;
 use pessimist_files::PRIVATE_MODE;
 use pessimist_report::{create_dashboard_router, create_plant_router, render_plant_page};
+use pessimist_site_store::SiteConfig;
 use tokio::net::TcpListener;
 
 use crate::operator::{Connection, run_to_completion};

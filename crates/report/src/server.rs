@@ -10,9 +10,9 @@ use axum::http::StatusCode;
 use axum::response::{Html, Redirect};
 use axum::routing::{MethodRouter, get};
 use maud::html;
-use pessimist_agent::SiteConfig;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::PageQuery;
+use pessimist_site_store::SiteConfig;
 
 use crate::cluster::{Listing, TaskDashboards};
 use crate::page::{render_page, render_sentence};

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteView;
+use pessimist_site_store::record_task;
 use pessimist_task::Task;
 use pessimist_types::Hash;
 use tokio::sync::watch;
 
 use crate::background::{Problem, run_log_job};
-use crate::known_tasks::record_task;
 use crate::log_source::LogSource;
 use crate::report::Report;
 

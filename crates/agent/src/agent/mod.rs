@@ -26,6 +26,10 @@ use pessimist_protocol::pki::{Credentials, Role};
 use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::wire::{PageQuery, SiteView};
 use pessimist_protocol::{Client, ClientError, ClientOptions};
+use pessimist_site_store::{
+    HistoryHeader, HistoryWriter, PolicyStore, Record, SiteConfig, Slot, Storage, WarningLimiter, is_consent_narrowed,
+    record_task, upgrade_shared_columns,
+};
 use pessimist_types::{Hash, RejectionReason, UploadStatus};
 use tokio::sync::watch;
 
@@ -36,19 +40,14 @@ use self::policy_updates::PolicyUpdater;
 use self::preparation::Preparation;
 use self::restart::OpenHistory;
 pub use self::restart::{RestartRequired, lock_credentials};
+use crate::SiteRevoked;
 use crate::decisions::DecisionKeeper;
-use crate::heartbeat::{WarningLimiter, compute_retry_delay, run_heartbeat, run_renewal, watch_health};
-use crate::history::HistoryWriter;
-use crate::known_tasks::record_task;
+use crate::heartbeat::{compute_retry_delay, run_heartbeat, run_renewal, watch_health};
 use crate::log_source::LogSource;
-use crate::policy_store::PolicyStore;
 use crate::report::Report;
-use crate::sharing::{is_consent_narrowed, upgrade_shared_columns};
 use crate::site_policy::ReleaseContents;
-use crate::state::{AgentState, Record, Step};
-use crate::storage::{Slot, Storage};
+use crate::state::{AgentState, Step};
 use crate::trainer::BusyTrainer;
-use crate::{SiteConfig, SiteRevoked};
 
 /// After this long a failing call returns to the main loop, which logs the cause and decides again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,8 +73,9 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let credentials = client.get_credentials();
     let storage = Storage::open_directory(&config.data_directory)?;
     let mut state = AgentState::default();
-    let history =
-        HistoryWriter::open_file(&config.data_directory, credentials, |record| Ok(state.apply_record(&record)?))?;
+    let history = HistoryWriter::open_file(&config.data_directory, &create_history_header(credentials), |record| {
+        Ok(state.apply_record(&record)?)
+    })?;
     // Without consent the file still stays, because the cluster may already have this upload.
     if let Some((round, _)) = storage.read_slot(Slot::Outbox)?.filter(|_| !is_consent_narrowed(&config)) {
         state.fill_outbox(round);
@@ -90,7 +90,7 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     // A power loss can drop the history's record of a withdrawal or rollback, whose predecessor must not return.
     let latest_release = policy.as_ref().and_then(|policy| policy.latest.as_ref()).map(|record| record.release.release);
     let release = state.get_release().filter(|release| Some(release.release) >= latest_release);
-    let release = release.map(|release| storage.read_release(release)).transpose()?.flatten();
+    let release = release.map(|release| ReleaseContents::read_stored(&storage, release)).transpose()?.flatten();
     if release.is_none() {
         state.forget_release();
     }
@@ -157,6 +157,10 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         }
         result => result,
     }
+}
+
+pub(crate) fn create_history_header(credentials: &Credentials) -> HistoryHeader {
+    HistoryHeader::new(credentials.compute_cluster_id(), credentials.get_identity().name)
 }
 
 /// Returns a client with the site's credentials, proxy and addresses.

@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use pessimist_ledger::Version;
 use pessimist_protocol::wire::SiteView;
+use pessimist_site_store::Slot;
 use pessimist_types::Hash;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Agent;
-use crate::storage::Slot;
 
 /// In a round that takes longer, the saved round trip does not matter.
 const PREFETCH_TIMEOUT: Duration = Duration::from_millis(2500);

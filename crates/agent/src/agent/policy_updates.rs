@@ -6,19 +6,16 @@ use std::time::{Duration, Instant};
 
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
+use pessimist_site_store::{
+    Clearance, POLICY_FILE, PolicyStore, WarningLimiter, compute_task_hash, find_plant_mode, read_candidate_usage,
+};
 use pessimist_supervisor::{read_live_problem, read_pause_reason};
 use pessimist_types::Release;
 use tokio::sync::watch;
 
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
-use crate::candidate_usage::read_candidate_usage;
-use crate::clearance::Clearance;
-use crate::heartbeat::WarningLimiter;
 use crate::log_source::LogSource;
-use crate::plant_mode::find_plant_mode;
-use crate::policy_directory::{POLICY_FILE, compute_task_hash};
-use crate::policy_store::PolicyStore;
 use crate::report::Report;
 use crate::site_policy::{Derivation, ReleaseContents};
 use crate::state::get_current_release;

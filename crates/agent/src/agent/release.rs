@@ -8,16 +8,14 @@ use pessimist_ledger::Version;
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::{ErrorCode, PageQuery, RunDescription, SiteView};
+use pessimist_site_store::{PolicyStore, Record, Storage, WarningLimiter};
 use pessimist_task::Task;
 use pessimist_types::Release;
 use tokio::sync::watch;
 
 use super::Agent;
-use crate::heartbeat::WarningLimiter;
-use crate::policy_store::PolicyStore;
 use crate::site_policy::ReleaseContents;
-use crate::state::{Record, get_current_release};
-use crate::storage::Storage;
+use crate::state::get_current_release;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 

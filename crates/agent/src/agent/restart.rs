@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::run_blocking;
-
-use crate::history::HISTORY_FILE;
+use pessimist_site_store::HISTORY_FILE;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A restart begins a new history, so it waits for a disk to return or a removal to end. Meanwhile the agent

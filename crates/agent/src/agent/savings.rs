@@ -6,10 +6,10 @@ use std::time::Duration;
 use pessimist_ledger::SiteSavings;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteView;
+use pessimist_site_store::WarningLimiter;
 use pessimist_types::SiteId;
 use tokio::sync::watch;
 
-use crate::heartbeat::WarningLimiter;
 use crate::report::Report;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

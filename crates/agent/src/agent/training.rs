@@ -4,16 +4,14 @@ use std::time::{Duration, Instant};
 
 use pessimist_ledger::Round;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_site_store::{Slot, read_cost_columns, record_cost_columns, record_outbox_consent, record_task};
 use pessimist_task::Task;
 
 use super::release::fetch_task_text;
 use super::{Agent, get_first_round};
 use crate::background::{Problem, run_cpu_job};
-use crate::known_tasks::record_task;
 use crate::progress::{TrainingTimer, compute_training_budget};
-use crate::sharing::{read_cost_columns, record_cost_columns, record_outbox_consent};
 use crate::state::is_work_obsolete;
-use crate::storage::Slot;
 use crate::trainer::Trainer;
 
 const MIN_ROUND_RETRY_DELAY: Duration = Duration::from_secs(1);

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use pessimist_protocol::ClientError;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_site_store::{Record, Slot};
 use pessimist_types::{Hash, Receipt};
 
 use super::Agent;
-use crate::state::{Record, get_current_release, is_work_obsolete};
-use crate::storage::Slot;
+use crate::state::{get_current_release, is_work_obsolete};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 

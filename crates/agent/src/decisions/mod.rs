@@ -13,12 +13,11 @@ use pessimist_protocol::wire::{
     SignedRecords, SiteView, StatementBody, VersionMark,
 };
 use pessimist_protocol::{Client, ClientError};
+use pessimist_site_store::{Record, Slot, Storage, read_history};
 use pessimist_types::UploadStatus;
 
 use self::log::{DecisionLog, StoredChain};
-use crate::history::read_history;
-use crate::state::Record;
-use crate::storage::{Slot, Storage};
+use crate::agent::create_history_header;
 
 /// Each search for the last record that the cluster shares goes back this many times as far as the one before.
 const SEARCH_FACTOR: u64 = 8;
@@ -179,7 +178,7 @@ impl DecisionKeeper {
             client.discard_connections();
             let (mut manifests, mut outcomes) = (Vec::new(), Vec::new());
             let has_chain = self.lock_log().chain.latest.is_some();
-            read_history(&self.data_directory, client.get_credentials(), |record| {
+            read_history(&self.data_directory, &create_history_header(client.get_credentials()), |record| {
                 match record {
                     Record::Manifest(text)
                         if !has_chain

@@ -12,9 +12,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use futures::future::try_join_all;
-use pessimist_agent::{SiteConfig, create_client};
+use pessimist_agent::create_client;
 use pessimist_protocol::pki::{Authority, Credentials, Identity, Role};
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_site_store::SiteConfig;
 use rayon::prelude::*;
 
 use crate::site::{Profile, Site};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use pessimist_agent::progress::{ProgressTracker, TrainingTimer};
-use pessimist_agent::state::{AgentState, Record, Step};
+use pessimist_agent::state::{AgentState, Step};
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{ChainHead, LedgerState, Round, RunSpec, UploadHeader};
 use pessimist_protocol::runtime::get_now_ms;
@@ -13,6 +13,7 @@ use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, PageQuery, PollRequest, RecoveryReport, SiteView, StatementBody,
 };
 use pessimist_protocol::{Client, ClientError};
+use pessimist_site_store::Record;
 use pessimist_types::{Hash, Receipt, SiteHealth, SiteId, UploadStatus};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -3,8 +3,8 @@
 use std::io;
 
 use anyhow::{bail, ensure};
-use pessimist_agent::LeaseCheck;
 use pessimist_import::RowReader;
+use pessimist_site_store::LeaseCheck;
 use pessimist_supervisor::{AdvicePolicy, Advisor, FALLBACK_STEP_COUNT};
 use rayon::prelude::*;
 

@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{bail, ensure};
 use jiff::Timestamp;
-use pessimist_agent::{LimitsWatcher, ModeLock, SiteConfig, UsageRecorder};
+use pessimist_control::LimitsWatcher;
 use pessimist_import::{Row, RowReader};
 use pessimist_protocol::runtime::listen_for_termination;
+use pessimist_site_store::{ModeLock, SiteConfig, UsageRecorder};
 use pessimist_supervisor::{Decision, LiveAdvisor};
 use pessimist_types::PlantMode;
 

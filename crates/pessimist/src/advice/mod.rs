@@ -9,8 +9,8 @@ mod savings;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pessimist_agent::SiteConfig;
 use pessimist_import::RowReader;
+use pessimist_site_store::SiteConfig;
 use pessimist_task::Task;
 
 use crate::logs::load_site_config;

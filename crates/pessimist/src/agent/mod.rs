@@ -9,12 +9,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pessimist_agent::{
-    PolicyStore, RestartRequired, SiteConfig, SiteRevoked, create_client, host_sites, list_task_columns,
-    lock_credentials, run_agent_from_file, upgrade_shared_columns, write_shared_columns,
-};
+use pessimist_agent::{RestartRequired, SiteRevoked, create_client, host_sites, lock_credentials, run_agent_from_file};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
+use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, upgrade_shared_columns, write_shared_columns};
 use pessimist_task::Task;
 pub use policy::format_percent_interval;
 use serde_json::json;

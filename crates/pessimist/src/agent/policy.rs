@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use pessimist_agent::records::PolicyRecord;
-use pessimist_agent::{PolicyCommand, PolicyStatus, PolicyStore, SiteConfig, run_policy_command};
+use pessimist_agent::run_policy_command;
+use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, PolicyStore, SiteConfig};
 use pessimist_types::GainInterval;
 
 use crate::local::find_unlinked_output_directory;

@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_agent::POLICY_FILE;
 use pessimist_experiment::{evaluate_shared_policies, evaluate_site_policies};
 use pessimist_heating_sim::{Evaluation, Evaluator, Fleet, ReferenceSimulator, SiteTruth};
 use pessimist_nn::Policy;
 use pessimist_report::Benchmarks;
 use pessimist_site_policy::SitePolicy;
+use pessimist_site_store::POLICY_FILE;
 
 use super::task_directory::TaskDirectory;
 

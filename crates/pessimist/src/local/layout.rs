@@ -10,11 +10,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_agent::{PolicyStore, SiteConfig, SiteLog, list_task_columns, record_cost_columns};
+use pessimist_agent::SiteLog;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig};
 use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, record_cost_columns};
 use pessimist_types::SiteId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

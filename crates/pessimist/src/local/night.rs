@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use pessimist_agent::PolicyDirectory;
 use pessimist_ledger::{LedgerState, ReleaseOutcome, RoundTiming, Run, RunStatus, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_report::{PLANT_PAGE_FILE, format_score};
+use pessimist_site_store::PolicyDirectory;
 use pessimist_types::{Release, SiteId};
 use tokio::signal::unix::{SignalKind, signal};
 

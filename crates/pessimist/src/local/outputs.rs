@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
-use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Manifest, Round, Run, RunStatus};
 use pessimist_protocol::Client;
 use pessimist_report::{
     Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
 };
+use pessimist_site_store::{POLICY_FILE, SiteConfig};
 use pessimist_types::{Adoption, RejectionReason, SiteId};
 use rayon::prelude::*;
 

@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use pessimist_agent::PolicyStatus;
-use pessimist_agent::records::PolicyRecord;
+use pessimist_agent::predict_health;
 use pessimist_ledger::{HoldReason, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteReport;
+use pessimist_site_store::{PolicyRecord, PolicyStatus};
 use pessimist_types::{GainInterval, Release, SavingsReport, SiteHealth, SiteId};
 use serde::Serialize;
 
@@ -81,7 +81,7 @@ pub async fn wait_for_site_policies(
 }
 
 fn is_reported(status: PolicyStatus, health: Option<SiteHealth>) -> bool {
-    let mut expected = status.update_health(health.clone());
+    let mut expected = predict_health(status, health.clone());
     expected.truncate_texts();
     health == Some(expected)
 }

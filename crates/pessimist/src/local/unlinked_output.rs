@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use pessimist_agent::SiteConfig;
+use pessimist_site_store::SiteConfig;
 
 /// Returns OUT/sites/<site> if `config` belongs to OUT/state/sites/<site>, and its `released/` is no link.
 pub fn find_unlinked_output_directory(config: &SiteConfig) -> Option<PathBuf> {

@@ -3,9 +3,9 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use pessimist_agent::SiteConfig;
 use pessimist_import::{ImportReport, import_log, insert_signals};
 use pessimist_site_policy::{Variation, measure_variation};
+use pessimist_site_store::SiteConfig;
 use pessimist_source::{FetchSummary, fetch_history};
 use pessimist_task::{SignalKind, Signals, Task};
 use serde::Serialize;
@@ -91,7 +91,11 @@ fn check_files(
     let site = load_site_config(arguments.config.as_deref())?;
     // The config's entries for this task must not make it invalid for the installed one.
     if site.get_released_directory().is_dir() && !site.data_directory.as_os_str().is_empty() {
-        pessimist_agent::record_task(&site.data_directory, &pessimist_task::read_text_file(&arguments.task)?, None);
+        pessimist_site_store::record_task(
+            &site.data_directory,
+            &pessimist_task::read_text_file(&arguments.task)?,
+            None,
+        );
     }
     // An enrolled site's agent would refuse a column that the site does not share.
     let plant =

@@ -7,9 +7,9 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pessimist_agent::SiteConfig;
 use pessimist_files::write_atomically;
 use pessimist_import::{import_log, insert_constants};
+use pessimist_site_store::SiteConfig;
 use pessimist_task::{Task, read_text_file};
 
 #[derive(clap::Subcommand)]

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use pessimist_agent::audit::{AuditReport, audit_cluster, audit_site};
-use pessimist_agent::{SiteConfig, create_client};
+use pessimist_agent::create_client;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::TaskSummary;
+use pessimist_site_store::SiteConfig;
 
 use super::Session;
 

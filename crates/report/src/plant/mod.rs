@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use maud::{Markup, html};
-use pessimist_agent::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
 use pessimist_import::{ImportReport, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
+use pessimist_site_store::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
 use pessimist_supervisor::{RecentPeriod, ViolationRates, read_live_problem, read_pause_reason};
 use pessimist_task::{Log, Task};
 

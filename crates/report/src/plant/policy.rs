@@ -2,9 +2,8 @@
 
 use anyhow::{Context, Result};
 use maud::{Markup, html};
-use pessimist_agent::records::PolicyRecord;
-use pessimist_agent::{POLICY_FILE, PolicyStatus, SiteConfig};
 use pessimist_site_policy::{SitePolicy, VerdictKind};
+use pessimist_site_store::{POLICY_FILE, PolicyRecord, PolicyStatus, SiteConfig};
 
 use crate::diagnosis::find_verdict_problem;
 use crate::format::describe_estimate;

@@ -2,9 +2,9 @@
 
 use jiff::Timestamp;
 use maud::{Markup, html};
-use pessimist_agent::{POLICY_FILE, SiteConfig};
 use pessimist_import::RowReader;
 use pessimist_site_policy::Verdict;
+use pessimist_site_store::{POLICY_FILE, SiteConfig};
 use pessimist_supervisor::{Interval, MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialState};
 use pessimist_task::Task;
 use pessimist_types::GainInterval;

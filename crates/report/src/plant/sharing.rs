@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use maud::{Markup, html};
-use pessimist_agent::records::{HealthRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE, UploadRecord, read_record};
-use pessimist_agent::state::Record;
-use pessimist_agent::{SiteConfig, list_shared_columns, read_history};
 use pessimist_protocol::pki::Credentials;
+use pessimist_site_store::{
+    HealthRecord, HistoryHeader, Record, SENT_HEALTH_FILE, SENT_UPLOAD_FILE, SiteConfig, UploadRecord,
+    list_shared_columns, read_history, read_record,
+};
 use pessimist_types::{SiteHealth, UploadStatus};
 
 use crate::diagnosis::describe_violation_rise;
@@ -24,7 +25,8 @@ pub fn render_sharing(config: &SiteConfig, credentials: &Credentials) -> Result<
     let columns = list_shared_columns(config);
     // An upload is recorded with its receipt, and again with its outcome.
     let mut uploads = BTreeMap::new();
-    read_history(directory, credentials, |record| {
+    let header = HistoryHeader::new(credentials.compute_cluster_id(), credentials.get_identity().name);
+    read_history(directory, &header, |record| {
         if let Record::Upload(upload) = record {
             uploads.insert(upload.receipt.hash, upload);
         }

@@ -51,7 +51,7 @@ fn read_tasks(data_directory: &Path) -> impl Iterator<Item = (Task, TaskRecord)>
     })
 }
 
-pub(crate) fn list_tasks(data_directory: &Path) -> Vec<Task> {
+pub fn list_tasks(data_directory: &Path) -> Vec<Task> {
     read_tasks(data_directory).map(|(task, _)| task).collect()
 }
 
@@ -64,7 +64,7 @@ pub(crate) fn list_recorded_texts(data_directory: &Path) -> Vec<String> {
 
 /// Returns the task and its text from the last run after `version` that had the hash of `task`. It differs only in
 /// what the hash omits, such as `[columns]`.
-pub(crate) fn find_later_revision(data_directory: &Path, task: &Task, version: u64) -> Option<(Task, String)> {
+pub fn find_later_revision(data_directory: &Path, task: &Task, version: u64) -> Option<(Task, String)> {
     let hash = task.compute_hash();
     let later = read_tasks(data_directory)
         .filter(|(other, record)| record.base_version >= Some(version) && other.compute_hash() == hash);

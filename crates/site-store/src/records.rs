@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_files::{Versioned, read_versioned};
+use pessimist_files::{Versioned, read_versioned, write_if_changed};
 use pessimist_site_policy::VerdictKind;
 use pessimist_types::{GainInterval, Release, SavingsReport, SiteHealth, ViolationRise};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::storage::write_if_changed;
 
 /// Holds an [`ImportRecord`].
 pub const IMPORT_FILE: &str = "import.json";
@@ -19,7 +17,7 @@ pub const SENT_UPLOAD_FILE: &str = "sent-upload.json";
 /// Holds a [`HealthRecord`].
 pub const SENT_HEALTH_FILE: &str = "sent-health.json";
 /// Holds [`CostColumns`].
-pub(crate) const COST_COLUMNS_FILE: &str = "cost-columns.json";
+pub const COST_COLUMNS_FILE: &str = "cost-columns.json";
 const FORMAT_VERSION: u32 = 1;
 
 /// `release.json`: a release, and what this plant made of it.
@@ -81,11 +79,11 @@ pub struct UploadRecord {
 /// What the first task that the site trained on used as a cost.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub(crate) struct CostColumns {
+pub struct CostColumns {
     /// The names and all known tags of the columns and constants that only the reward used.
-    pub(crate) cost_columns: Vec<String>,
+    pub cost_columns: Vec<String>,
     /// The exact tags that the site has consented to use outside the reward, even if a cost has the same name.
-    pub(crate) exposed_tags: std::collections::BTreeSet<String>,
+    pub exposed_tags: std::collections::BTreeSet<String>,
 }
 
 /// Returns `None` if there is no file at `path`.
@@ -94,7 +92,7 @@ pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     Ok(read_versioned(path, 0..=FORMAT_VERSION)?)
 }
 
-pub(crate) fn write_record(path: &Path, record: &impl Serialize, mode: u32) -> Result<()> {
+pub fn write_record(path: &Path, record: &impl Serialize, mode: u32) -> Result<()> {
     let bytes = serde_json::to_vec_pretty(&Versioned { format_version: FORMAT_VERSION, contents: record })?;
     Ok(write_if_changed(path, &bytes, mode)?)
 }

@@ -4,13 +4,12 @@ use std::path::Path;
 use PolicyCommand::{Approve, Hold, Resume, Withdraw};
 use VerdictKind::{Adopted, InsufficientEvidence, Uncleared, Vetoed};
 use pessimist_files::copy_directory;
-use pessimist_protocol::wire::SiteView;
 use pessimist_types::{Judgement, Lease};
 use tempfile::TempDir;
 
 use super::*;
 use crate::LeaseCheck;
-use crate::lease::BootTime;
+use crate::clock::BootTime;
 use crate::policy_directory::RECORD_FILE;
 
 /// An enrolled site. Release n has version 10 n, unless a test says otherwise.
@@ -66,7 +65,7 @@ impl TestSite {
     }
 
     fn receive_lease(&self, lease: Lease) {
-        self.store.states.record_lease(lease, BootTime::read_now(), &SiteView::default()).unwrap();
+        self.store.states.record_lease(lease, BootTime::read_now(), None, false).unwrap();
     }
 
     fn store_record(&self, record: PolicyRecord) -> Result<()> {
@@ -158,21 +157,14 @@ fn policy_acts_only_under_a_lease_of_this_boot_that_has_not_expired() {
         let without_config = LeaseCheck::new(&SiteConfig::default(), &path);
         assert!(without_config.find_problem().unwrap().contains("has no lease"), "{path:?}");
     }
-    site.store
-        .states
-        .record_lease(
-            create_lease(&[1], None),
-            BootTime::read_now(),
-            &SiteView { is_restoring: true, ..SiteView::default() },
-        )
-        .unwrap();
+    site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), None, true).unwrap();
     assert!(site.find_problem().contains("has no lease"), "a cluster that is being restored grants none");
     for (time, expected) in [
         (BootTime::read_now().subtract_hours(71), ""),
         (BootTime::read_now().subtract_hours(73), "the site's lease has expired"),
         (BootTime::read_now().with_other_boot(), "the site has no lease"),
     ] {
-        site.store.states.record_lease(create_lease(&[1], None), time, &SiteView::default()).unwrap();
+        site.store.states.record_lease(create_lease(&[1], None), time, None, false).unwrap();
         assert_eq!(site.find_problem().split(':').next(), Some(expected));
     }
     assert_eq!(site.read_installed_release(), Some(1));
@@ -357,8 +349,7 @@ fn rolled_back_policy_stops_acting_at_once_and_its_file_awaits_the_replacement_u
         site.store_release(2);
         is_held.then(|| site.run_command(Hold).unwrap());
         let release = Release { release: 3, restored_release: is_rollback.then_some(1), ..create_record(1).release };
-        let view = SiteView { release: Some(release), ..SiteView::default() };
-        site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), &view).unwrap();
+        site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), Some(release), false).unwrap();
         assert!(site.find_problem().contains("rolled back"));
         // The agent has restarted, and has no view yet.
         PolicyStore::new(&site.config).enforce_state(true).unwrap();

@@ -49,7 +49,7 @@ impl<'a> TrialLog<'a> {
     }
 
     /// A metric takes another import, so only a site that shares its totals measures them.
-    pub(crate) fn report_savings(&self, config: &SiteConfig, site_id: &str, task: &Task) -> Option<SavingsReport> {
+    pub fn report_savings(&self, config: &SiteConfig, site_id: &str, task: &Task) -> Option<SavingsReport> {
         let estimator = self.fit_estimator().ok()?;
         let (savings, mut quantities) = (estimator.measure_trial()?, Vec::new());
         if config.share_costs {

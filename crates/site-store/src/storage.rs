@@ -1,26 +1,26 @@
 //! The files of the data directory, other than the history.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytes::Bytes;
 use pessimist_files::{
-    PRIVATE_MODE, PUBLIC_MODE, read_if_present, reload_path, sync_directory, sync_file, write_atomically,
+    PRIVATE_MODE, PUBLIC_MODE, read_if_present, reload_path, remove_durably, sync_directory, sync_file,
+    write_if_changed,
 };
-use pessimist_types::{Hash, Release};
+use pessimist_types::Hash;
 
 use crate::policy_directory::TASK_FILE;
-use crate::site_policy::ReleaseContents;
 
 const MAGIC: &[u8; 8] = b"PSMSITE1";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 
 /// A file of numbered bytes with a checksum, so that a torn write reads as no file.
 #[derive(Clone, Copy)]
-pub(crate) enum Slot {
+pub enum Slot {
     /// The last upload, numbered by its round.
     Outbox,
     /// The learner's state, numbered by the first round of its run.
@@ -36,17 +36,17 @@ pub(crate) enum Slot {
 }
 
 #[derive(Clone)]
-pub(crate) struct Storage {
+pub struct Storage {
     directory: PathBuf,
 }
 
 impl Storage {
     /// Creates nothing, since a missing directory may return.
-    pub(crate) fn new(directory: &Path) -> Self {
+    pub fn new(directory: &Path) -> Self {
         Self { directory: directory.to_owned() }
     }
 
-    pub(crate) fn open_directory(directory: &Path) -> anyhow::Result<Self> {
+    pub fn open_directory(directory: &Path) -> anyhow::Result<Self> {
         fs::create_dir_all(directory.join("released"))
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let storage = Self::new(directory);
@@ -67,7 +67,7 @@ impl Storage {
         })
     }
 
-    pub(crate) fn read_slot(&self, slot: Slot) -> anyhow::Result<Option<(u64, Bytes)>> {
+    pub fn read_slot(&self, slot: Slot) -> anyhow::Result<Option<(u64, Bytes)>> {
         let path = self.get_path(slot);
         let Some(file) = read_if_present(&path)?.map(Bytes::from) else { return Ok(None) };
         let number = file.split_at_checked(HEADER_BYTES).and_then(|(header, contents)| {
@@ -81,7 +81,7 @@ impl Storage {
     }
 
     /// Survives a power loss, except for the latest model, which each round waits for and can download again.
-    pub(crate) fn write_slot(&self, slot: Slot, number: u64, contents: &[u8]) -> anyhow::Result<()> {
+    pub fn write_slot(&self, slot: Slot, number: u64, contents: &[u8]) -> anyhow::Result<()> {
         let path = self.get_path(slot);
         let write_file = |path: &Path| -> io::Result<File> {
             let mut options = OpenOptions::new();
@@ -114,58 +114,44 @@ impl Storage {
         result.with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub(crate) fn remove_slot(&self, slot: Slot) -> io::Result<()> {
+    pub fn remove_slot(&self, slot: Slot) -> io::Result<()> {
         remove_durably(&self.get_path(slot))
     }
 
     /// Keeps the task of the latest run, for `pessimist check-log`.
-    pub(crate) fn write_task(&self, task_text: &str) -> io::Result<()> {
+    pub fn write_task(&self, task_text: &str) -> io::Result<()> {
         write_if_changed(&self.directory.join(TASK_FILE), task_text.as_bytes(), PUBLIC_MODE)
     }
 
     /// Returns the texts of the released task, the latest run's and the earlier ones, as far as they are stored.
-    pub(crate) fn list_task_texts(&self) -> anyhow::Result<Vec<String>> {
+    pub fn list_task_texts(&self) -> anyhow::Result<Vec<String>> {
         let released = self.read_slot(Slot::ReleasedTask)?.map(|(_, text)| text.into());
         let texts = released.into_iter().chain(read_if_present(&self.directory.join(TASK_FILE))?);
         let texts = texts.filter_map(|text| String::from_utf8(text).ok());
         Ok(texts.chain(crate::known_tasks::list_recorded_texts(&self.directory)).collect())
     }
 
-    pub(crate) fn write_release(&self, version: u64, model: &[u8], task_text: &[u8]) -> anyhow::Result<()> {
+    pub fn write_release(&self, version: u64, model: &[u8], task_text: &[u8]) -> anyhow::Result<()> {
         self.write_slot(Slot::ReleasedTask, version, task_text)?;
         self.write_slot(Slot::ReleasedModel, version, model)
     }
 
-    /// Returns `None` if the release must be downloaded again.
-    pub(crate) fn read_release(&self, release: Release) -> anyhow::Result<Option<ReleaseContents>> {
-        if release.is_withdrawal {
-            return Ok(Some(ReleaseContents { release, model: None, task_text: None }));
-        }
-        let select_release = |(version, contents)| (version == release.version).then_some(contents);
-        let model = self.read_slot(Slot::ReleasedModel)?.and_then(select_release);
+    /// Returns the model and the task text of `version`, or `None` if either must be downloaded again.
+    pub fn read_release(&self, version: u64) -> anyhow::Result<Option<(Bytes, Bytes)>> {
+        let select_version = |(stored_version, contents)| (stored_version == version).then_some(contents);
+        let model = self.read_slot(Slot::ReleasedModel)?.and_then(select_version);
         let task_text = match self.read_slot(Slot::ReleasedTask)? {
-            Some(slot) => select_release(slot),
+            Some(slot) => select_version(slot),
             // Version 0.1 kept the task only beside the policy.
             None => read_if_present(&self.directory.join("released").join(TASK_FILE))?.map(Bytes::from),
         };
-        Ok((model.is_some() && task_text.is_some()).then_some(ReleaseContents { release, model, task_text }))
+        Ok(model.zip(task_text))
     }
 }
 
 /// Returns the last upload of the agent that uses `data_directory`. The agent may be running.
 pub fn read_outbox(data_directory: &Path) -> anyhow::Result<Option<Bytes>> {
     Ok(Storage::new(data_directory).read_slot(Slot::Outbox)?.map(|(_, upload)| upload))
-}
-
-pub(crate) fn remove_durably(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.and_then(|()| sync_directory(path.parent().expect("a file has a parent"))),
-    }
-}
-
-pub(crate) fn write_if_changed(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    if fs::read(path).is_ok_and(|old| old == contents) { Ok(()) } else { write_atomically(path, contents, mode) }
 }
 
 fn decode_number(header: &[u8]) -> Option<u64> {

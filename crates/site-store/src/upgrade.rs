@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use pessimist_files::PUBLIC_MODE;
+use pessimist_files::{PUBLIC_MODE, remove_durably};
 use pessimist_import::normalize_name;
 use pessimist_nn::TensorMap;
 use pessimist_task::Task;
@@ -17,7 +17,7 @@ use crate::policy_directory::{PolicyDirectory, RECORD_FILE, TASK_FILE};
 use crate::records::{CostColumns, read_record, write_record};
 use crate::sharing::{list_task_columns, read_cost_columns, record_cost_columns, write_cost_columns};
 use crate::site_state::{LocalHold, SiteState};
-use crate::storage::{Slot, Storage, remove_durably};
+use crate::storage::{Slot, Storage};
 
 const DIRECTORY_ID_FILE: &str = "data-directory-id.txt";
 const HOLD_FILES: [&str; 3] = ["hold.json", "hold-copy.json", "withdrawal-copy.json"];

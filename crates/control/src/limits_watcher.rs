@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use pessimist_import::{LimitEntry, Limits};
 use pessimist_task::read_text_file;
 
-use crate::SiteConfig;
+use pessimist_site_store::SiteConfig;
 
 pub struct LimitsWatcher {
     /// `None` without a config, and for a pipe, which can be read only once.

@@ -8,28 +8,40 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use pessimist_files::{AppendFile, PRIVATE_MODE, copy_atomically, reload_file, sync_directory};
-use pessimist_protocol::pki::Credentials;
-use pessimist_protocol::runtime::get_now_ms;
+use pessimist_types::{Release, Upload};
 use serde::{Deserialize, Serialize};
 
-use crate::state::Record;
+use crate::clock::read_unix_time_ms;
 
-pub(crate) const HISTORY_FILE: &str = "history.jsonl";
+pub const HISTORY_FILE: &str = "history.jsonl";
 const FORMAT_VERSION: u32 = 1;
 
-/// The first line.
+/// The history's first line, which names its owner.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Header {
+pub struct HistoryHeader {
     format_version: u32,
     cluster: String,
     site: String,
 }
 
-impl Header {
-    fn new(credentials: &Credentials) -> Self {
-        let site = credentials.get_identity().name;
-        Self { format_version: FORMAT_VERSION, cluster: credentials.compute_cluster_id(), site }
+impl HistoryHeader {
+    pub fn new(cluster_id: String, site_name: String) -> Self {
+        Self { format_version: FORMAT_VERSION, cluster: cluster_id, site: site_name }
     }
+}
+
+/// An entry of the site's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// The exact text of a verified manifest. It must be durable before the version is used (P4).
+    Manifest(String),
+    /// A receipt, and again with its outcome.
+    Upload(Upload),
+    /// The cluster no longer knows this round's acknowledged upload, as after a restore.
+    UploadLost { round: u64 },
+    /// The model of this release is stored.
+    Release { release: Release, epoch: u64 },
 }
 
 /// Passes each record to `visit`, oldest first, and returns the length of the intact part of the file.
@@ -38,7 +50,7 @@ impl Header {
 /// Zeros after the last fsync, which a power loss can leave, also end the intact part. Other damage is an error.
 pub fn read_history(
     data_directory: &Path,
-    credentials: &Credentials,
+    header: &HistoryHeader,
     mut visit: impl FnMut(Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<u64> {
     let path = data_directory.join(HISTORY_FILE);
@@ -59,11 +71,10 @@ pub fn read_history(
             break;
         }
         if line_number == 1 {
-            let (actual, expected): (Header, _) =
-                (serde_json::from_slice(&line).with_context(describe_damage)?, Header::new(credentials));
+            let actual: HistoryHeader = serde_json::from_slice(&line).with_context(describe_damage)?;
             ensure!(
-                actual == expected,
-                "{} belongs to {actual:?}, but the credentials to {expected:?}; use another data_directory",
+                actual == *header,
+                "{} belongs to {actual:?}, but the credentials to {header:?}; use another data_directory",
                 path.display()
             );
         } else {
@@ -87,7 +98,7 @@ fn contains_manifest(reader: impl BufRead) -> io::Result<bool> {
 fn save_remainder(path: &Path, offset: u64) -> io::Result<()> {
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(offset))?;
-    let remainder_path = path.with_extension(format!("incomplete-{}", get_now_ms()));
+    let remainder_path = path.with_extension(format!("incomplete-{}", read_unix_time_ms()));
     if let Err(error) = copy_atomically(&remainder_path, &file, PRIVATE_MODE) {
         // A partial line holds no record, and must not keep the agent from applying a withdrawal on a full disk.
         file.seek(SeekFrom::Start(offset))?;
@@ -99,16 +110,16 @@ fn save_remainder(path: &Path, offset: u64) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) struct HistoryWriter {
+pub struct HistoryWriter {
     file: Arc<Mutex<AppendFile>>,
     length: Arc<AtomicU64>,
 }
 
 impl HistoryWriter {
     /// Locks the data directory for this process, and replays the history.
-    pub(crate) fn open_file(
+    pub fn open_file(
         data_directory: &Path,
-        credentials: &Credentials,
+        header: &HistoryHeader,
         visit: impl FnMut(Record) -> anyhow::Result<()>,
     ) -> anyhow::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
@@ -118,26 +129,26 @@ impl HistoryWriter {
             bail!("cannot lock {} ({error}); another agent uses this data_directory", path.display());
         }
         reload_file(&file)?;
-        let length = read_history(data_directory, credentials, visit)?;
+        let length = read_history(data_directory, header, visit)?;
         if file.metadata()?.len() > length {
             save_remainder(&path, length)?;
             file.set_len(length)?;
         }
         let mut file = AppendFile::new(file, length);
         if length == 0 {
-            file.append_bytes(&encode_lines(&[Header::new(credentials)])?).context("cannot append to the history")?;
+            file.append_bytes(&encode_lines(&[header])?).context("cannot append to the history")?;
             sync_directory(data_directory)?;
         }
         Ok(Self { length: Arc::new(file.get_length().into()), file: Arc::new(file.into()) })
     }
 
     /// The file is shorter than this only if another program has overwritten it.
-    pub(crate) fn share_length(&self) -> Arc<AtomicU64> {
+    pub fn share_length(&self) -> Arc<AtomicU64> {
         self.length.clone()
     }
 
     /// Only manifests are fsynced. The cluster repeats a lost receipt, and the next manifest makes it durable.
-    pub(crate) async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
+    pub async fn append_records(&mut self, records: &[Record]) -> anyhow::Result<()> {
         let (file, length, lines) = (self.file.clone(), self.length.clone(), encode_lines(records)?);
         let has_manifest = records.iter().any(|record| matches!(record, Record::Manifest(_)));
         let append_lines = move || {
@@ -163,20 +174,16 @@ fn encode_lines(values: &[impl Serialize]) -> serde_json::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
-    use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
-
     use super::*;
 
-    fn create_credentials(directory: &Path) -> Credentials {
-        let identity = Identity::new(Role::Site, "north");
-        let authority = Authority::generate_self_signed().unwrap();
-        authority.issue_credentials(directory, &identity, &[], DEFAULT_CERTIFICATE_LIFETIME).unwrap()
+    fn create_header(cluster_id: &str) -> HistoryHeader {
+        HistoryHeader::new(cluster_id.into(), "north".into())
     }
 
     #[tokio::test]
     async fn interrupted_append_is_discarded() {
         let directory = tempfile::tempdir().unwrap();
-        let credentials = create_credentials(directory.path());
+        let header = create_header("first");
         let mut expected = Vec::new();
         for (round, remainder) in [&b"{\"upload_lo"[..], b"\0\0\0und\":9}}\n", b""].into_iter().enumerate() {
             let mut records = Vec::new();
@@ -184,7 +191,7 @@ mod tests {
                 records.push(record);
                 Ok(())
             };
-            let mut writer = HistoryWriter::open_file(directory.path(), &credentials, collect_record).unwrap();
+            let mut writer = HistoryWriter::open_file(directory.path(), &header, collect_record).unwrap();
             assert_eq!(records, expected);
             expected.push(Record::UploadLost { round: round as u64 });
             writer.append_records(&expected[round..]).await.unwrap();
@@ -196,8 +203,8 @@ mod tests {
     #[tokio::test]
     async fn zeroed_bytes_never_erase_later_records() {
         let directory = tempfile::tempdir().unwrap();
-        let (credentials, path) = (create_credentials(directory.path()), directory.path().join(HISTORY_FILE));
-        let open_history = || HistoryWriter::open_file(directory.path(), &credentials, |_| Ok(()));
+        let (header, path) = (create_header("first"), directory.path().join(HISTORY_FILE));
+        let open_history = || HistoryWriter::open_file(directory.path(), &header, |_| Ok(()));
         let lost = |round| Record::UploadLost { round };
         let records = [lost(1), Record::Manifest("text".into()), lost(2), lost(3)];
         open_history().unwrap().append_records(&records).await.unwrap();
@@ -238,11 +245,11 @@ mod tests {
     #[test]
     fn second_agent_and_other_cluster_are_refused() {
         let directory = tempfile::tempdir().unwrap();
-        let open_history = |credentials| HistoryWriter::open_file(directory.path(), credentials, |_| Ok(()));
-        let [credentials, other_credentials] = [(); 2].map(|()| create_credentials(directory.path()));
-        let writer = open_history(&credentials).unwrap();
-        assert!(open_history(&credentials).err().unwrap().to_string().contains("another agent"));
+        let open_history = |header| HistoryWriter::open_file(directory.path(), header, |_| Ok(()));
+        let [header, other_header] = ["first", "second"].map(create_header);
+        let writer = open_history(&header).unwrap();
+        assert!(open_history(&header).err().unwrap().to_string().contains("another agent"));
         drop(writer);
-        assert!(open_history(&other_credentials).err().unwrap().to_string().contains("use another data_directory"));
+        assert!(open_history(&other_header).err().unwrap().to_string().contains("use another data_directory"));
     }
 }

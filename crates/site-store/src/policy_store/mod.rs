@@ -9,10 +9,10 @@ mod tests;
 use std::fs::File;
 use std::path::PathBuf;
 
+use crate::clock::read_unix_time_ms;
 use anyhow::{Context, Result, ensure};
 use pessimist_files::inherit_owner;
 use pessimist_import::LocalTime;
-use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_policy::{SitePolicy, VerdictKind};
 use pessimist_supervisor::{TrialConfig, record_resumption, supplement_calibration};
 use pessimist_types::{Hash, Release, SiteHold};
@@ -100,7 +100,7 @@ pub struct PolicyStore {
     data_directory: PathBuf,
     latest_directory: PolicyDirectory,
     released_directory: PolicyDirectory,
-    pub(crate) states: StateStore,
+    pub states: StateStore,
 }
 
 impl PolicyStore {
@@ -148,7 +148,7 @@ impl PolicyStore {
         self.create_state_file()
     }
 
-    pub(crate) fn create_state_file(&self) -> Result<()> {
+    pub fn create_state_file(&self) -> Result<()> {
         let _lock = self.lock_directory()?;
         let has_file = self.data_directory.join(STATE_FILE).try_exists()?;
         if has_file { Ok(()) } else { self.states.save_state(&self.states.create_first_state()) }
@@ -201,12 +201,12 @@ impl PolicyStore {
         }
     }
 
-    pub(crate) fn find_clearance(&self, state: &SiteState, task_hash: Option<Hash>) -> Clearance {
+    pub fn find_clearance(&self, state: &SiteState, task_hash: Option<Hash>) -> Clearance {
         Clearance::new(&state.judgements, task_hash, self.is_meter_verified)
     }
 
     /// Returns the releases that the next lease must decide on.
-    pub(crate) fn list_stored_releases(&self) -> Vec<Release> {
+    pub fn list_stored_releases(&self) -> Vec<Release> {
         let records = [&self.released_directory, &self.latest_directory].map(PolicyDirectory::read_valid_record);
         let mut releases: Vec<_> = records.into_iter().flatten().map(|record| record.release).collect();
         releases.dedup();
@@ -214,7 +214,7 @@ impl PolicyStore {
     }
 
     /// Whether `latest/` lacks the result of a derivation from `release`. An unmounted disk may still have it.
-    pub(crate) fn is_derivation_missing(&self, release: &Release) -> bool {
+    pub fn is_derivation_missing(&self, release: &Release) -> bool {
         let is_result = |record: PolicyRecord| {
             record.release == *release && ![UNDONE_REASON, REVOKED_REASON].contains(&record.reason.as_str())
         };
@@ -228,7 +228,7 @@ impl PolicyStore {
         let SiteHold { is_held, withdrawn_at_ms, .. } = state.hold.hold;
         let (is_held, withdrawn_at_ms) = match command {
             PolicyCommand::Hold => (true, withdrawn_at_ms),
-            PolicyCommand::Withdraw => (true, withdrawn_at_ms.or(Some(get_now_ms()))),
+            PolicyCommand::Withdraw => (true, withdrawn_at_ms.or(Some(read_unix_time_ms()))),
             PolicyCommand::Approve(_) => (is_held || state.is_missing, None),
             PolicyCommand::Resume => (false, None),
         };
@@ -267,7 +267,7 @@ impl PolicyStore {
     }
 
     /// Records that the ledger has `confirmed`, and applies it if it is later than the site's own hold.
-    pub(crate) fn record_confirmed_hold(&self, confirmed: SiteHold) -> Result<()> {
+    pub fn record_confirmed_hold(&self, confirmed: SiteHold) -> Result<()> {
         let _lock = self.lock_directory();
         let state = SiteState { hold: self.states.merge_confirmed_hold(confirmed), ..self.states.read_state() };
         self.states.publish_hold(state.hold).and(self.apply_corrections(&state, false))
@@ -276,7 +276,7 @@ impl PolicyStore {
     /// Makes the files follow the site's state, also after earlier ones have returned with a disk or a copy.
     ///
     /// `may_await` keeps a rolled-back policy's file for a while, so that the agent can replace it atomically.
-    pub(crate) fn enforce_state(&self, may_await: bool) -> Result<()> {
+    pub fn enforce_state(&self, may_await: bool) -> Result<()> {
         // Both results must come from one lease, which the heartbeat can replace at any time.
         let read_state = || {
             let lease = self.states.read_lease();
@@ -348,7 +348,7 @@ impl PolicyStore {
 
     /// Stores the result of a derivation, and installs it unless releases are held. It is discarded if its release
     /// was undone in the meantime.
-    pub(crate) fn store_latest(&self, record: PolicyRecord, files: Option<PolicyFiles>) -> Result<()> {
+    pub fn store_latest(&self, record: PolicyRecord, files: Option<PolicyFiles>) -> Result<()> {
         let _lock = self.lock_directory()?;
         let record = PolicyRecord { equipment_changed: self.equipment_changed.clone(), ..record };
         self.write_latest(&self.states.read_state(), record, files)
@@ -356,7 +356,7 @@ impl PolicyStore {
 
     /// Like [`Self::store_latest`] without files, but keeps a policy that an earlier log gave for the same release
     /// and the same equipment.
-    pub(crate) fn store_log_problem(&self, failure: PolicyRecord) -> Result<()> {
+    pub fn store_log_problem(&self, failure: PolicyRecord) -> Result<()> {
         let _lock = self.lock_directory()?;
         let state = self.states.read_state();
         for directory in [&self.latest_directory, &self.released_directory] {

@@ -7,24 +7,24 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use pessimist_files::{PUBLIC_MODE, inherit_owner};
-use pessimist_protocol::wire::SiteView;
 use pessimist_types::{Hash, Judgement, Lease, Release, SiteHold};
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
 use crate::clearance::end_disproved_flags;
+use crate::clock::BootTime;
 use crate::known_tasks::list_tasks;
-use crate::lease::{BootTime, LeaseDirectory, StoredLease};
+use crate::lease::{LeaseDirectory, StoredLease};
 use crate::records::{read_record, write_record};
 use crate::upgrade::{has_earlier_format, import_earlier_state, remove_earlier_state};
 
-pub(crate) const STATE_FILE: &str = "state.json";
+pub const STATE_FILE: &str = "state.json";
 
 /// A hold as the site knows it. All changes between two confirmations share one sequence number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LocalHold {
     #[serde(flatten)]
-    pub(crate) hold: SiteHold,
+    pub hold: SiteHold,
     /// The ledger has stored `hold`.
     pub(crate) is_confirmed: bool,
 }
@@ -51,20 +51,20 @@ impl LocalHold {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SiteState {
+pub struct SiteState {
     pub(crate) hold: LocalHold,
     /// The manifest hashes of the versions that the last lease named. Absent before the first lease.
     pub(crate) permitted_versions: Option<Vec<Hash>>,
     /// One for each task, oldest first.
     pub(crate) judgements: Vec<Judgement>,
-    pub(crate) is_revoked: bool,
+    pub is_revoked: bool,
     /// `data_directory` has no readable state file: it was lost, or its disk is unmounted.
     #[serde(skip)]
-    pub(crate) is_missing: bool,
+    pub is_missing: bool,
 }
 
 impl SiteState {
-    pub(crate) fn is_held(&self) -> bool {
+    pub fn is_held(&self) -> bool {
         self.hold.hold.is_held || self.is_missing
     }
 
@@ -73,7 +73,7 @@ impl SiteState {
         self.hold.hold.withdrawn_at_ms.is_some() || self.is_missing
     }
 
-    pub(crate) fn is_version_refused(&self, hash: Hash) -> bool {
+    pub fn is_version_refused(&self, hash: Hash) -> bool {
         self.permitted_versions.as_ref().is_some_and(|versions| !versions.contains(&hash))
     }
 
@@ -99,7 +99,7 @@ impl SiteState {
 
 /// Combines the state file with what was learned since boot, which applies even if no disk can store it.
 #[derive(Clone)]
-pub(crate) struct StateStore {
+pub struct StateStore {
     config: Arc<SiteConfig>,
     /// Absent in the output of `local`.
     lease_directory: Option<LeaseDirectory>,
@@ -108,13 +108,13 @@ pub(crate) struct StateStore {
 }
 
 impl StateStore {
-    pub(crate) fn new(config: &SiteConfig) -> Self {
+    pub fn new(config: &SiteConfig) -> Self {
         let directory = &config.data_directory;
         let lease_directory = (!is_output_of_local(directory)).then(|| LeaseDirectory::new(directory));
         Self { config: config.clone().into(), lease_directory, received_lease: Arc::default() }
     }
 
-    pub(crate) fn needs_lease(&self) -> bool {
+    pub fn needs_lease(&self) -> bool {
         self.lease_directory.is_some()
     }
 
@@ -127,7 +127,7 @@ impl StateStore {
         received.or_else(|| self.lease_directory.as_ref()?.read_lease())
     }
 
-    pub(crate) fn read_state(&self) -> SiteState {
+    pub fn read_state(&self) -> SiteState {
         self.read_state_with(self.read_lease())
     }
 
@@ -156,7 +156,7 @@ impl StateStore {
     }
 
     /// The caller must exclude other writers.
-    pub(crate) fn save_state(&self, state: &SiteState) -> Result<()> {
+    pub fn save_state(&self, state: &SiteState) -> Result<()> {
         let is_new = !self.get_path().exists();
         write_record(&self.get_path(), state, PUBLIC_MODE)?;
         // Root may run the command, and the service account must read the result.
@@ -177,7 +177,7 @@ impl StateStore {
         self.lease_directory.iter().try_for_each(LeaseDirectory::remove_files)
     }
 
-    pub(crate) fn end_lease(&self) {
+    pub fn end_lease(&self) {
         self.lease_directory.iter().for_each(LeaseDirectory::remove_lease);
     }
 
@@ -187,7 +187,7 @@ impl StateStore {
     }
 
     /// Returns the hold for the next poll. The ledger ignores one that it has, and regains one that a restore lost.
-    pub(crate) fn select_reported_hold(&self) -> Option<SiteHold> {
+    pub fn select_reported_hold(&self) -> Option<SiteHold> {
         Some(self.read_state().hold.hold).filter(|hold| self.needs_lease() && hold.sequence > 0)
     }
 
@@ -196,9 +196,15 @@ impl StateStore {
         self.read_state().hold.merge_hold(LocalHold { hold: confirmed, is_confirmed: true })
     }
 
-    /// Stores the answer to a poll that was sent at `requested_at`. A cluster that is being restored may lack a
-    /// withdrawal, so it can only narrow the lease.
-    pub(crate) fn record_lease(&self, lease: Lease, requested_at: BootTime, view: &SiteView) -> Result<()> {
+    /// Stores the answer to a poll that was sent at `requested_at`. `release` is the cluster's current one.
+    /// A cluster that `is_restoring` may lack a withdrawal, so it can only narrow the lease.
+    pub fn record_lease(
+        &self,
+        lease: Lease,
+        requested_at: BootTime,
+        release: Option<Release>,
+        is_restoring: bool,
+    ) -> Result<()> {
         let (known, Lease { mut versions, hold, mut judgements, lost_judgement }) = (self.read_state(), lease);
         let (earlier_time, earlier_rollback) =
             self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
@@ -206,7 +212,7 @@ impl StateStore {
         let last_round = known.judgements.iter().chain(&judgements).map(|judgement| judgement.round).max();
         let is_unknown = |lost: &Judgement| earlier_time.is_none() && last_round.is_some_and(|last| last < lost.round);
         judgements.extend(lost_judgement.filter(|lost| self.needs_lease() && is_unknown(lost)));
-        versions.retain(|hash| !(view.is_restoring && known.is_version_refused(*hash)));
+        versions.retain(|hash| !(is_restoring && known.is_version_refused(*hash)));
         let reported = SiteState {
             hold: LocalHold { hold, is_confirmed: true },
             permitted_versions: Some(versions),
@@ -216,9 +222,9 @@ impl StateStore {
         // The lease keeps the ledger's own hold, so that a later command can still replace an unconfirmed one.
         let mut state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
         end_disproved_flags(&mut state.judgements, || list_tasks(&self.config.data_directory));
-        let obtained_at = if view.is_restoring { earlier_time } else { Some(requested_at) };
+        let obtained_at = if is_restoring { earlier_time } else { Some(requested_at) };
         let rollback =
-            view.release.filter(|release| release.restored_release.is_some()).map(|Release { release, .. }| {
+            release.filter(|release| release.restored_release.is_some()).map(|Release { release, .. }| {
                 earlier_rollback
                     .filter(|(number, _)| *number == release)
                     .unwrap_or_else(|| (release, BootTime::read_now()))
@@ -226,7 +232,7 @@ impl StateStore {
         self.write_lease(StoredLease { obtained_at, rollback, state })
     }
 
-    pub(crate) fn record_revocation(&self) -> Result<()> {
+    pub fn record_revocation(&self) -> Result<()> {
         let (hold, permitted_versions) = (LocalHold::default(), Some(Vec::new()));
         let state = SiteState { hold, permitted_versions, is_revoked: true, ..self.read_state() };
         self.write_lease(StoredLease { obtained_at: None, rollback: None, state })

@@ -6,25 +6,24 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present};
+use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, inherit_owner, read_if_present, remove_durably, write_if_changed};
 use pessimist_task::Task;
 use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::records::{PolicyRecord, read_record, write_record};
-use crate::storage::{remove_durably, write_if_changed};
 
 pub const POLICY_FILE: &str = "policy.onnx";
 /// The shared policy of the latest derived release with the site's context. It has no safeguards, so no plant runs it.
 pub const SHARED_POLICY_FILE: &str = "shared.onnx";
-pub(crate) const TASK_FILE: &str = "task.toml";
+pub const TASK_FILE: &str = "task.toml";
 pub(crate) const RECORD_FILE: &str = "release.json";
 const PENDING_RECORD_FILE: &str = "pending-release.json";
 
 /// A site policy and the task that it belongs to.
-pub(crate) struct PolicyFiles {
-    pub(crate) onnx: Vec<u8>,
-    pub(crate) task_text: Option<Vec<u8>>,
+pub struct PolicyFiles {
+    pub onnx: Vec<u8>,
+    pub task_text: Option<Vec<u8>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +32,7 @@ struct PendingRecord {
     record: PolicyRecord,
 }
 
-pub(crate) fn compute_task_hash(text: &[u8]) -> Option<Hash> {
+pub fn compute_task_hash(text: &[u8]) -> Option<Hash> {
     Task::parse_toml(str::from_utf8(text).ok()?).ok()?.compute_hash().parse().ok()
 }
 
@@ -42,7 +41,7 @@ pub(crate) fn compute_task_hash(text: &[u8]) -> Option<Hash> {
 pub struct PolicyDirectory(pub PathBuf);
 
 impl PolicyDirectory {
-    pub(crate) fn has_policy(&self) -> Result<bool> {
+    pub fn has_policy(&self) -> Result<bool> {
         Ok(self.0.join(POLICY_FILE).try_exists()?)
     }
 
@@ -68,7 +67,7 @@ impl PolicyDirectory {
         Ok(onnx.filter(|onnx| Hash::digest_bytes(onnx) == policy_hash).map(|_| record))
     }
 
-    pub(crate) fn read_files(&self) -> Result<Option<PolicyFiles>> {
+    pub fn read_files(&self) -> Result<Option<PolicyFiles>> {
         let task_text = read_if_present(&self.0.join(TASK_FILE))?;
         Ok(read_if_present(&self.0.join(POLICY_FILE))?.map(|onnx| PolicyFiles { onnx, task_text }))
     }
@@ -103,7 +102,7 @@ impl PolicyDirectory {
         self.commit_record(record)
     }
 
-    pub(crate) fn write_shared_policy(&self, onnx: &[u8]) -> Result<()> {
+    pub fn write_shared_policy(&self, onnx: &[u8]) -> Result<()> {
         self.create_directory()?;
         let path = self.0.join(SHARED_POLICY_FILE);
         write_if_changed(&path, onnx, PRIVATE_MODE).with_context(|| format!("cannot write {}", path.display()))

@@ -9,9 +9,9 @@ use pessimist_supervisor::LiveAdvisor;
 use pessimist_types::{CandidateUsage, PlantMode, Release, ViolationRise};
 use serde::{Deserialize, Serialize};
 
-use crate::heartbeat::WarningLimiter;
 use crate::policy_directory::PolicyDirectory;
 use crate::records::{PolicyRecord, read_record, write_record};
+use crate::warning_limiter::WarningLimiter;
 
 /// In shadow mode no setpoint reaches the plant.
 const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
@@ -101,7 +101,7 @@ impl UsageRecorder {
 }
 
 /// Returns the evidence on `latest`, if that is a candidate.
-pub(crate) fn read_candidate_usage(policy_path: &Path, latest: &PolicyRecord) -> Result<Option<CandidateUsage>> {
+pub fn read_candidate_usage(policy_path: &Path, latest: &PolicyRecord) -> Result<Option<CandidateUsage>> {
     let Some(release) = Some(latest.release).filter(|release| release.is_staged) else { return Ok(None) };
     let mut usage =
         CandidateUsage { release: release.release, version_hash: release.hash, ..CandidateUsage::default() };

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use pessimist_files::{PUBLIC_MODE, write_atomically};
-use pessimist_import::{PlantConfig, RowReader, normalize_column_name, normalize_name};
+use pessimist_import::{PlantConfig, RowReader};
 use pessimist_task::{Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
-use crate::background::Problem;
 use crate::records::{COST_COLUMNS_FILE, CostColumns, read_record, write_record};
 use crate::upgrade::{import_cost_columns, import_shared_columns, remove_earlier_columns};
 
@@ -82,13 +81,13 @@ struct OutboxConsent {
 }
 
 /// Call it after the outbox is written, so that an earlier upload never counts as made under a narrower consent.
-pub(crate) fn record_outbox_consent(config: &SiteConfig) -> anyhow::Result<()> {
+pub fn record_outbox_consent(config: &SiteConfig) -> anyhow::Result<()> {
     let consent = OutboxConsent { shared_columns: list_shared_columns(config), share_costs: config.share_costs };
     write_record(&config.data_directory.join(OUTBOX_CONSENT_FILE), &consent, PUBLIC_MODE)
 }
 
 /// Whether `config` may share less than the outbox holds. Earlier builds left no record, so that is unknown.
-pub(crate) fn is_consent_narrowed(config: &SiteConfig) -> bool {
+pub fn is_consent_narrowed(config: &SiteConfig) -> bool {
     let Ok(Some(earlier)) = read_record::<OutboxConsent>(&config.data_directory.join(OUTBOX_CONSENT_FILE)) else {
         return true;
     };
@@ -96,7 +95,7 @@ pub(crate) fn is_consent_narrowed(config: &SiteConfig) -> bool {
     !earlier.shared_columns.iter().all(|name| names.contains(name)) || earlier.share_costs && !config.share_costs
 }
 
-pub(crate) fn read_cost_columns(config: &SiteConfig) -> anyhow::Result<Option<CostColumns>> {
+pub fn read_cost_columns(config: &SiteConfig) -> anyhow::Result<Option<CostColumns>> {
     read_record(&config.data_directory.join(COST_COLUMNS_FILE))
 }
 
@@ -118,7 +117,7 @@ pub fn record_cost_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<(
 
 /// Records the first task's cost columns, or adds the tags that they have gained since. A later site.toml no longer
 /// maps a column that its task has dropped.
-pub(crate) fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+pub fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
     let Some(mut record) = read_cost_columns(config)? else { return record_cost_columns(config, task) };
     // The records of version 0.2 lack them.
     let reader = RowReader::new(task, &config.get_plant())?;
@@ -148,56 +147,10 @@ fn add_cost_defaults(record: &mut CostColumns, task: &Task, reader: &RowReader) 
 }
 
 /// Returns the recorded cost columns, and each tag that the site.toml gives them.
-fn list_cost_names(config: &SiteConfig, record: &CostColumns) -> Vec<String> {
+pub fn list_cost_names(config: &SiteConfig, record: &CostColumns) -> Vec<String> {
     let tags = record.cost_columns.iter().flat_map(|name| config.format.list_tag_names(name));
     let names: BTreeSet<_> = tags.chain(record.cost_columns.iter().cloned()).collect();
     names.into_iter().collect()
-}
-
-/// Returns the settings with which the agent of `config` would import `task`, or its reason to refuse that task.
-pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Result<PlantConfig> {
-    restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
-}
-
-pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<PlantConfig, Problem> {
-    let plant = PlantConfig { shared_columns: Some(list_shared_columns(config)), ..config.get_plant() };
-    let record = read_cost_columns(config).map_err(Problem::from_storage_error)?;
-    let Some(record) = record else { return Ok(plant) };
-    let cost_names = list_cost_names(config, &record);
-    if config.share_costs {
-        return Ok(plant);
-    }
-    let exposed_tags: BTreeSet<_> = record.exposed_tags.iter().map(|tag| normalize_name(tag)).collect();
-    // An upload holds the mean and range of each observation and action.
-    let reader = RowReader::new(task, &plant).map_err(|error| Problem::new(error.get_safe_summary(), error))?;
-    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
-    for column in tags.into_iter().filter(|tag| !tag.is_reward_only).map(|tag| tag.column) {
-        let mut names = config.format.list_tag_names(&column);
-        // A constant's value comes from no tag.
-        let exposed_count = if config.constants.contains_key(&column) {
-            0
-        } else {
-            names.extract_if(.., |name| exposed_tags.contains(&normalize_name(name))).count()
-        };
-        if exposed_count == 0 {
-            names.push(column.clone());
-        }
-        // Consent is for a tag with its unit, whereas a cost's tag is a cost with any unit.
-        let names: Vec<_> = names.iter().map(|name| normalize_column_name(name)).collect();
-        let matches: Vec<_> = cost_names.iter().filter(|name| names.contains(&normalize_column_name(name))).collect();
-        if !matches.is_empty() {
-            return Err(Problem::new(
-                format!(
-                    "the task uses a cost column ({column}) outside its reward, and the site does not set share_costs"
-                ),
-                anyhow!(
-                    "to allow that, set share_costs = true or remove {matches:?} from cost_columns in \
-                     {COST_COLUMNS_FILE}"
-                ),
-            ));
-        }
-    }
-    Ok(plant)
 }
 
 #[cfg(test)]
@@ -228,26 +181,5 @@ mod tests {
         std::fs::write(&path, text).unwrap();
         upgrade_shared_columns(&path, &mut load_config()).unwrap();
         assert_eq!(list_shared_columns(&load_config()), [""; 0]);
-    }
-
-    #[test]
-    fn consent_covers_another_case_of_a_tag_but_not_another_unit() {
-        let text = "name = 'tank'
-            step_seconds = 300
-            discount = 0.9
-            inputs = [{ name = 'price', min = 0, max = 9 }]
-            observations = [{ name = 'outflow', min = 0, max = 100 }]
-            actions = [{ name = 'inflow', min = 0, max = 100 }]
-            reward.expression = '-price * inflow'";
-        let (task, directory) = (Task::parse_toml(text).unwrap(), tempfile::tempdir().unwrap());
-        let create_config = |sensor_tag: &str, price_tag: &str| {
-            let text = format!("format.columns = {{ outflow = '{sensor_tag}', price = '{price_tag}' }}");
-            let text = format!("shared_columns = ['outflow', 'inflow', 'price']\n{text}");
-            SiteConfig { data_directory: directory.path().into(), ..toml::from_str(&text).unwrap() }
-        };
-        record_cost_columns(&create_config("Gas (flow)", "Gas (price)"), &task).unwrap();
-        restrict_plant_config(&create_config("Gas (Flow)", "Gas (price)"), &task).unwrap();
-        let problem = restrict_plant_config(&create_config("Gas (Price)", "Tariff"), &task).unwrap_err();
-        assert!(problem.summary.contains("cost column (outflow)"), "{problem:?}");
     }
 }

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pessimist_files::resolve_config_path;
 use pessimist_import::{Limits, LocalTime, LogFormat, PlantConfig};
-use pessimist_protocol::pki::Credentials;
 use pessimist_site_policy::SiteModel;
 use pessimist_source::SourceConfig;
 use pessimist_supervisor::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, fit_site_model};
@@ -144,7 +143,7 @@ impl SiteConfig {
         let [data, credentials] = [&self.data_directory, &self.credentials_directory];
         let has_file = |name| data.join(name).try_exists().unwrap_or(true);
         !data.as_os_str().is_empty() && (has_file(STATE_FILE) || has_file(HISTORY_FILE))
-            || !credentials.as_os_str().is_empty() && Credentials::read_identity(credentials).is_ok()
+            || !credentials.as_os_str().is_empty() && has_certificate(credentials)
     }
 
     /// Holds the CSV files that `pessimist control` records.
@@ -212,6 +211,11 @@ impl SiteConfig {
         }
         Ok(config)
     }
+}
+
+fn has_certificate(credentials_directory: &Path) -> bool {
+    let text = std::fs::read(credentials_directory.join("certificate.pem")).unwrap_or_default();
+    x509_parser::pem::parse_x509_pem(&text).is_ok_and(|(_, pem)| pem.parse_x509().is_ok())
 }
 
 fn has_csv_file(directory: &Path) -> bool {

@@ -12,12 +12,11 @@ use pessimist_files::PUBLIC_MODE;
 use pessimist_site_policy::{SitePolicy, VerdictKind};
 use pessimist_types::Hash;
 use rustix::process::geteuid;
-use rustix::time::ClockId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::background::read_clock;
 use crate::clearance::{Clearance, METER_VERIFIED_KEY};
+use crate::clock::BootTime;
 use crate::records::{read_record, write_record};
 use crate::site_state::{LocalHold, SiteState, StateStore};
 use crate::{POLICY_FILE, SiteConfig};
@@ -30,48 +29,14 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const LEASE_FILE: &str = "lease.json";
 /// The plant's last command. It has its own file, so that the agent and the command need no common lock.
 const HOLD_FILE: &str = "hold.json";
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-
-/// A time on `CLOCK_BOOTTIME`, which nobody can set, and which also advances during a suspension.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct BootTime {
-    /// Without it, a `/dev/shm` that is on a disk would keep a lease.
-    boot_id: String,
-    uptime_ms: i64,
-}
-
-impl BootTime {
-    pub(crate) fn read_now() -> Self {
-        let boot_id = fs::read_to_string(BOOT_ID_PATH).unwrap_or_default();
-        Self { boot_id, uptime_ms: read_clock(ClockId::Boottime).as_millis() as i64 }
-    }
-
-    /// Returns `None` for a time of another boot.
-    fn measure_age(&self) -> Option<Duration> {
-        let now = Self::read_now();
-        let age_ms = u64::try_from(now.uptime_ms.saturating_sub(self.uptime_ms)).ok();
-        age_ms.filter(|_| now.boot_id == self.boot_id).map(Duration::from_millis)
-    }
-}
-
-#[cfg(test)]
-impl BootTime {
-    pub(crate) fn subtract_hours(self, hours: i64) -> Self {
-        Self { uptime_ms: self.uptime_ms - hours * 3_600_000, ..self }
-    }
-
-    pub(crate) fn with_other_boot(self) -> Self {
-        Self { boot_id: "other".into(), ..self }
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StoredLease {
     /// Absent if the cluster's answer only restricts.
     pub(crate) obtained_at: Option<BootTime>,
     /// The number of the current release if it is a rollback, and when the site first heard of it.
-    pub(crate) rollback: Option<(u64, BootTime)>,
-    pub(crate) state: SiteState,
+    pub rollback: Option<(u64, BootTime)>,
+    pub state: SiteState,
 }
 
 impl StoredLease {
@@ -92,7 +57,7 @@ pub(crate) struct LeaseDirectory {
 impl LeaseDirectory {
     /// The path depends only on that of `data_directory`, and not on the disk or the link's target that is found there.
     /// It also has the owner, since an account that takes over the site cannot write to its predecessor's directory.
-    pub(crate) fn new(data_directory: &Path) -> Self {
+    pub fn new(data_directory: &Path) -> Self {
         let absolute = std::path::absolute(data_directory).unwrap_or_default();
         let resolve_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
         let data_directory = resolve_parent().or_else(|| absolute.canonicalize().ok()).unwrap_or(absolute);
@@ -167,9 +132,9 @@ impl LeaseDirectory {
 /// What the lease must know about a policy file.
 #[derive(Clone)]
 pub(crate) struct PolicyOrigin {
-    pub(crate) version_hash: Hash,
-    pub(crate) task_hash: Option<Hash>,
-    pub(crate) verdict: VerdictKind,
+    pub version_hash: Hash,
+    pub task_hash: Option<Hash>,
+    pub verdict: VerdictKind,
     pub(crate) is_meter_verified: bool,
 }
 

@@ -7,12 +7,12 @@ use pessimist_task::{Task, Variable};
 use pessimist_types::{Hash, Judgement};
 
 /// The policy file's metadata has this key if the plant's own statement replaced a clearance.
-pub(crate) const METER_VERIFIED_KEY: &str = "meter_verified";
+pub const METER_VERIFIED_KEY: &str = "meter_verified";
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Clearance {
+pub struct Clearance {
     /// Such as `wrong_unit`.
-    pub(crate) finding: Option<String>,
+    pub finding: Option<String>,
     /// Whether a merge under the task has used the site.
     is_judged: bool,
     effect_signs: Option<Vec<i8>>,
@@ -68,7 +68,7 @@ fn create_adopted_verdict() -> Verdict {
 
 impl Clearance {
     /// `judgements` are oldest first. Those of later tasks count too, since tasks may share a faulty column.
-    pub(crate) fn new(judgements: &[Judgement], task_hash: Option<Hash>, is_meter_verified: bool) -> Self {
+    pub fn new(judgements: &[Judgement], task_hash: Option<Hash>, is_meter_verified: bool) -> Self {
         let index = judgements.iter().position(|judgement| Some(judgement.task_hash) == task_hash);
         let findings = judgements[index.unwrap_or(0)..].iter().filter_map(|judgement| judgement.finding.as_deref());
         let rank_finding = |finding: &&str| {
@@ -101,7 +101,7 @@ impl Clearance {
     }
 
     /// Applies the clearance to the verdict on a log whose setpoints have `mean_effects`.
-    pub(crate) fn judge_verdict(&self, verdict: &mut Verdict, mean_effects: &[f32]) {
+    pub fn judge_verdict(&self, verdict: &mut Verdict, mean_effects: &[f32]) {
         if !self.is_meter_verified {
             verdict.apply_clearance(self.effect_signs.as_deref(), mean_effects);
         }

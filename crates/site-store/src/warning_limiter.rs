@@ -1,0 +1,18 @@
+//! Limits the rate of a warning that a loop repeats.
+
+use std::time::{Duration, Instant};
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Logs a recurring failure once a minute.
+#[derive(Default)]
+pub struct WarningLimiter(Option<Instant>);
+
+impl WarningLimiter {
+    pub fn log_warning(&mut self, error: impl std::fmt::Display) {
+        if self.0.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            tracing::warn!("{error:#}");
+            self.0 = Some(Instant::now());
+        }
+    }
+}
