@@ -55,6 +55,9 @@ pub struct CoordinatorConfig {
     /// Set by `pessimist local`, which runs all replicas and can change their ports.
     #[serde(skip)]
     pub has_unique_names: bool,
+    /// Set by `pessimist local`, whose `--method` compares the baselines on a user's own logs.
+    #[serde(skip)]
+    pub allows_research_settings: bool,
     #[serde(default)]
     pub storage: StorageConfig,
     #[serde(default)]

@@ -61,6 +61,25 @@ impl Reference {
     }
 }
 
+/// Refuses the baselines' merge methods and the ablation switches, which exist only to measure the default method.
+///
+/// Only new requests are checked, so that stored runs and schedules stay readable.
+fn refuse_research_settings(settings: &Settings) -> Result<()> {
+    let defaults = Settings::default();
+    let research_settings = [
+        ("method", settings.method.to_string(), defaults.method.to_string()),
+        ("noise_critics", settings.noise_critics.to_string(), defaults.noise_critics.to_string()),
+        ("diagnose_effects", settings.diagnose_effects.to_string(), defaults.diagnose_effects.to_string()),
+    ];
+    match research_settings.into_iter().find(|(_, value, default)| value != default) {
+        None => Ok(()),
+        Some((key, value, _)) => Err(Error::from_invalid_input(format!(
+            "`{key}` = {value} is a research setting, which a cluster refuses; \
+             remove `{key}` from the settings, or measure its effect with `pessimist compare`"
+        ))),
+    }
+}
+
 impl Coordinator {
     /// Validates an operator's parameters. Without a choice of the task, `bundle` is `None`, and the ledger inserts the
     /// task that is active when it applies the command.
@@ -72,6 +91,9 @@ impl Coordinator {
             None => self.require_active_task().await?,
         };
         let settings = learner_settings.as_deref().unwrap_or("{}");
+        if !self.config.allows_research_settings {
+            refuse_research_settings(&Settings::from_json(settings).map_err(Error::from_invalid_input)?)?;
+        }
         let text = task_text.unwrap_or_else(|| revision.task_text.clone());
         let spec =
             pessimist_round::create_run_spec(text, settings, round_count, timing).map_err(Error::from_invalid_input)?;

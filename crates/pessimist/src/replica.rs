@@ -21,15 +21,19 @@ pub enum Command {
         /// Confirm that the caller runs all replicas, and never two under one name
         #[arg(long, hide = true)]
         unique_names: bool,
+        /// Accept runs with a baseline's merge method or an ablation switch
+        #[arg(long, hide = true)]
+        allow_research_settings: bool,
     },
 }
 
 pub fn run_command(
-    Command::Coordinator { config, bootstrap, sole_replica, unique_names }: Command,
+    Command::Coordinator { config, bootstrap, sole_replica, unique_names, allow_research_settings }: Command,
 ) -> anyhow::Result<()> {
     let config = CoordinatorConfig {
         is_sole_replica: sole_replica,
         has_unique_names: unique_names,
+        allows_research_settings: allow_research_settings,
         ..CoordinatorConfig::load_file(&config)?
     };
     configure_allocator();

@@ -139,6 +139,7 @@ impl Cluster {
                 is_sole_replica: false,
                 replacement_delay_seconds: None,
                 has_unique_names: false,
+                allows_research_settings: false,
                 storage: StorageConfig::default(),
                 sandbox: SandboxConfig { allowed_paths: vec![directory.path().join("state")], ..Default::default() },
                 nodes: nodes.clone(),

@@ -6,7 +6,9 @@ use std::time::Duration;
 use pessimist_ledger::{RefusalReason, RoundStatus, RunStatus, Version, VersionKind};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_protocol::wire::{DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, VersionMark};
+use pessimist_protocol::wire::{
+    DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, ScheduleRequest, VersionMark,
+};
 use pessimist_site_policy::Evaluator;
 use pessimist_task::Task;
 use pessimist_types::{RejectionReason, UploadStatus};
@@ -210,6 +212,33 @@ async fn first_version_of_a_task_with_a_narrower_limit_is_within_two_percent_of_
     let parent = cluster.operator.get_version(first.parent_version.unwrap()).await.unwrap().manifest;
     assert_eq!((&parent.check_id, parent.score), (&first.check_id, 200.0));
     assert!(first.score >= 0.98 * parent.score, "the changed task's first version lost over 2%: {}", first.score);
+}
+
+#[tokio::test]
+async fn research_settings_are_refused_in_a_run_and_in_a_schedule() {
+    let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
+    let create_parameters =
+        |settings: &str| RunParameters { learner_settings: Some(settings.into()), ..Cluster::create_run_parameters(1) };
+    for (settings, expected_text) in [
+        (r#"{"method": "fedavg"}"#, "`method` = fedavg is a research setting"),
+        (r#"{"noise_critics": true}"#, "`noise_critics` = true is a research setting"),
+        (r#"{"diagnose_effects": false}"#, "`diagnose_effects` = false is a research setting"),
+    ] {
+        let parameters = create_parameters(settings);
+        let run_error = cluster.operator.start_run(parameters.clone(), None).await.unwrap_err();
+        let request = ScheduleRequest {
+            start_time: "02:00".parse().unwrap(),
+            finish_by_time: None,
+            time_zone: "UTC".into(),
+            parameters,
+        };
+        for error in [run_error, cluster.operator.set_schedule(&request).await.unwrap_err()] {
+            assert_eq!(error.get_code(), Some(ErrorCode::InvalidRequest));
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
+    }
+    let defaults = r#"{"method": "ensemble", "noise_critics": false, "diagnose_effects": true}"#;
+    cluster.operator.start_run(create_parameters(defaults), None).await.unwrap();
 }
 
 #[tokio::test]

@@ -148,6 +148,7 @@ impl LayoutWriter<'_> {
             shard: node.worker,
             replacement_delay_seconds: None,
             has_unique_names: false,
+            allows_research_settings: false,
             storage: StorageConfig::default(),
             // The command is the user's own, so only the keys under OUT/state are closed to it.
             sandbox: SandboxConfig { allowed_paths: vec!["/".into()], denied_paths: vec!["..".into()] },
@@ -173,7 +174,8 @@ impl LayoutWriter<'_> {
         };
         // The number of replicas is fixed, so no disk can predate another replica. The lock on the output directory
         // excludes a second process under a replica's name.
-        let arguments = ["coordinator", "--bootstrap", "--sole-replica", "--unique-names", "--config"];
+        let arguments =
+            ["coordinator", "--bootstrap", "--sole-replica", "--unique-names", "--allow-research-settings", "--config"];
         let arguments = arguments.map(OsString::from).into_iter().chain([config_path.into()]).collect();
         Ok(ProcessSpec { kind, arguments, log_path })
     }
