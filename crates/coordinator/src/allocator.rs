@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use mimalloc::MiMalloc;
 
-use crate::state::{Coordinator, wait_for_change};
+use crate::ledger_reader::wait_for_change;
+use crate::state::Coordinator;
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SMALL_BYTES: usize = 32 << 10;

@@ -6,7 +6,7 @@ use pessimist_consensus::{Contact, Member, Phase, Status};
 use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
 use pessimist_protocol::wire::NodeProblemKind::{self, *};
-use pessimist_protocol::wire::{ArchiveHealth, NodeHealth, NodeProblem};
+use pessimist_protocol::wire::{ArchiveHealth, NodeHealth, NodeProblem, NodeReport};
 
 use crate::blob::DiskFault;
 use crate::peers::{CLOCK_TOLERANCE_MS, Peer};
@@ -49,6 +49,10 @@ pub async fn serve_probes(coordinator: Arc<Coordinator>, listener: ProbeListener
 }
 
 impl Coordinator {
+    pub fn list_node_reports(&self) -> Vec<NodeReport> {
+        self.peers.list_node_reports(|| self.get_health())
+    }
+
     pub fn get_health(&self) -> NodeHealth {
         let (status, contact) = (self.consensus.get_status(), self.consensus.get_contact());
         let clock_offset_ms = get_cluster_time_ms().map(|time_ms| get_system_time_ms() as i64 - time_ms as i64);
@@ -116,9 +120,9 @@ impl Coordinator {
         let (mut usable_count, mut faulty_names) = (0, Vec::new());
         for member in status.members.iter().filter(|member| member.is_voter) {
             let peer = self.peers.get_member_peer(member);
-            let has_disk_problem = if self.is_own_peer(&peer) {
+            let has_disk_problem = if self.peers.is_own_peer(&peer) {
                 has_own_disk_problem
-            } else if self.is_silent(&peer) && self.find_relay(&peer).is_none() {
+            } else if self.peers.is_silent(&peer) && self.peers.find_relay(&peer).is_none() {
                 continue;
             } else {
                 reports_disk_problem(&peer)
@@ -143,7 +147,7 @@ impl Coordinator {
     fn find_link_problem(&self, status: &Status, contact: &Contact) -> Option<NodeProblem> {
         let describe_link = |member: &Member| {
             let (peer, name) = (self.peers.get_member_peer(member), &member.peer.name);
-            match (self.is_silent(&peer), contact.silent_names.contains(name)) {
+            match (self.peers.is_silent(&peer), contact.silent_names.contains(name)) {
                 (true, false) if member.is_voter => Some(format!("{name} on its API port")),
                 (true, _) => Some(name.clone()),
                 (false, true) if !peer.health.is_reachable() => Some(name.clone()),
@@ -163,7 +167,7 @@ impl Coordinator {
         let offsets = match offset_ms {
             Some(offset_ms) => vec![(offset_ms, "the other replicas".to_owned())],
             None => {
-                let readings = self.list_clock_readings().into_iter().filter_map(|(name, reading)| {
+                let readings = self.peers.list_clock_readings().into_iter().filter_map(|(name, reading)| {
                     let reference = format!("that of {name}; schedules follow the earlier one until a majority agrees");
                     Some((get_system_time_ms() as i64 - reading?.system_time_ms as i64, reference))
                 });

@@ -10,7 +10,8 @@ use pessimist_types::{Hash, SiteId, Upload};
 use crate::api::ReadQueue;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, TaskLedger};
+use crate::ledger_reader::TaskLedger;
+use crate::state::Coordinator;
 
 impl Coordinator {
     /// Like [`Self::read_ledger`], but a query that needs a history file runs again in `queue`, since a page can need a
@@ -60,7 +61,7 @@ impl Coordinator {
         let key = BlobKey::for_version(hash);
         match self.blobs.read_blob(key, &self.read_buffers).await {
             Ok(blob) => Ok(blob.bytes),
-            Err(error) => self.fetch_blob(key, error).await,
+            Err(error) => self.replicator.fetch_blob(key, error).await,
         }
     }
 }

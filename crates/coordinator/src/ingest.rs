@@ -107,7 +107,7 @@ impl Coordinator {
             let copy_batch = move |_, uploads| coordinator.clone().copy_uploads(uploads);
             self.ingest_batchers.copies.submit_item(round, (key, loaded.bytes.clone()), copy_batch).await?
         } else {
-            self.store_copies(&BlobCopy::from_blob(key, loaded.bytes.clone()), staged.persist_blob()).await?
+            self.replicator.store_copies(&BlobCopy::from_blob(key, loaded.bytes.clone()), staged.persist_blob()).await?
         };
         drop(loaded);
         let start = self.metrics.record_upload_stage("replicate", start);
@@ -126,7 +126,7 @@ impl Coordinator {
 
     async fn copy_uploads(self: Arc<Self>, uploads: SegmentUploads) -> Result<Vec<Result<Vec<NodeId>>>> {
         let (copy, upload_count) = (BlobCopy::from_uploads(&uploads), uploads.len());
-        Ok(vec![Ok(self.store_copies(&copy, self.blobs.append_to_segment(uploads)).await?); upload_count])
+        Ok(vec![Ok(self.replicator.store_copies(&copy, self.blobs.append_to_segment(uploads)).await?); upload_count])
     }
 
     async fn commit_uploads(self: Arc<Self>, uploads: Vec<ReceivedUpload>) -> Result<Vec<Result<()>>> {

@@ -1,10 +1,12 @@
 //! A coordinator node: blob store, HTTP API, scoring and round driver, around the replicated ledger.
 //!
 //! ```text
-//! site -> api -> ingest -> blob (here and on f peers) -> ledger
-//!                                                          |  on the leader
-//!         publish <- driver (merge, gate) <- scoring <-----+
+//! site -> api -> ingest -> replicator (blob here and on f peers) -> ledger
+//!                                                                     |  on the leader
+//!                    publish <- driver (merge, gate) <- scoring <-----+
 //! ```
+//!
+//! `blob`, `peers`, `replicator` and `scoring` each use only the earlier ones, and none of them uses `Coordinator`.
 //!
 //! A replica and a worker run the same code. A worker never votes or leads, and keeps no versions.
 
@@ -24,11 +26,14 @@ mod health;
 mod heartbeats;
 mod history_reads;
 mod ingest;
+mod ledger_reader;
 mod maintenance;
 mod metrics;
 mod patches;
 mod peers;
+mod replicator;
 mod run_context;
+mod run_inputs;
 mod scoring;
 mod server;
 mod state;

@@ -18,7 +18,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::health::{UNREADY_KINDS, WARNING_KINDS};
-use crate::state::{Coordinator, TaskLedger};
+use crate::ledger_reader::TaskLedger;
+use crate::state::Coordinator;
 
 /// How many of the latest runs are searched for one that succeeded.
 const RECENT_RUN_COUNT: usize = 100;

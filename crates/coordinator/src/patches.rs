@@ -40,7 +40,7 @@ impl Coordinator {
             if !is_in_use || model.len() > MAX_FILE_BYTES {
                 return Err(());
             }
-            let base = self.load_version_blob(base_hash).await.map_err(drop)?;
+            let base = self.replicator.load_version_blob(base_hash).await.map_err(drop)?;
             create_patch(&base, model).map(Bytes::from).map_err(drop)
         };
         let epoch = self.read_ledger(|ledger| ledger.get_state()).ok()?.epoch;

@@ -55,8 +55,9 @@ pub async fn run_coordinator(
     let mut tasks = JoinSet::new();
     tasks.spawn(health::serve_probes(coordinator.clone(), probe_listener));
     tasks.spawn(task_handles::run_task_loops(coordinator.clone()));
-    tasks.spawn(peers::monitor_peers(coordinator.clone()));
-    tasks.spawn(peers::maintain_cluster_time(coordinator.clone()));
+    tasks.spawn(peers::monitor_peers(coordinator.peers.clone(), coordinator.heartbeats.clone()));
+    let (credentials, configured_nodes) = (coordinator.credentials.clone(), coordinator.config.nodes.clone());
+    tasks.spawn(peers::maintain_cluster_time(coordinator.peers.clone(), credentials, configured_nodes));
     tasks.spawn(maintenance::deliver_notifications(coordinator.clone()));
     tasks.spawn(maintenance::report_stale_archive(coordinator.clone()));
     tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));

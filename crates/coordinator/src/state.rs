@@ -2,13 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Deref;
-use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pessimist_consensus::{Consensus, LedgerView};
-use pessimist_ledger::{Command, NodeId, Queries, Response, StoreResult, TaskId, TaskView, Version};
+use pessimist_consensus::Consensus;
+use pessimist_ledger::{Command, NodeId, Queries, Response, StoreResult, TaskId, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_types::Hash;
@@ -21,8 +20,10 @@ use crate::cache::RecentCache;
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeats;
 use crate::ingest::IngestBatchers;
+use crate::ledger_reader::{LedgerReader, TaskLedger, wait_for_change};
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::replicator::BlobReplicator;
 use crate::run_context::{Reference, RunContext};
 use crate::scoring::{Scorer, ScoringPool};
 
@@ -36,10 +37,11 @@ const READ_BUDGET_BYTES: u32 = 64 << 20;
 pub struct Coordinator {
     pub node: Arc<NodeState>,
     pub task: TaskId,
+    ledger: LedgerReader,
+    pub replicator: Arc<BlobReplicator>,
     pub ingest_buffers: BufferPool,
     pub admission: Admission,
     pub ingest_batchers: IngestBatchers,
-    pub version_blobs: RecentCache<Hash, Bytes>,
     /// Keyed by (the base's hash, epoch, version).
     pub model_patches: RecentCache<(Hash, u64, u64), Bytes>,
     /// The models that were served since the last repair pass, which verifies their files.
@@ -50,13 +52,11 @@ pub struct Coordinator {
     pub references: RecentCache<Hash, Arc<Reference>>,
     /// Changes when the sites' long polls may have a new answer.
     pub poll_signal: watch::Sender<()>,
-    pub scorer: Scorer,
+    pub scorer: Arc<Scorer>,
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
     /// The last (run, round) in which this node passed the leadership on, and how often it did.
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
-    /// How often a version blob has got too few copies since the last successful step of this term's driver.
-    pub failed_store_count: AtomicU32,
     /// The numbers of the operators' changes that this process has logged.
     pub logged_changes: Mutex<HashSet<u64>>,
 }
@@ -70,11 +70,9 @@ pub struct NodeState {
     pub consensus: Consensus,
     pub blobs: BlobStore,
     pub partial_uploads: PartialUploads,
-    pub read_buffers: BufferPool,
-    pub peers: Peers,
-    pub heartbeats: Heartbeats,
-    /// Notified whenever a member refuses this node's certificate. A revoked node cannot learn of its removal otherwise.
-    pub refusal_signal: tokio::sync::Notify,
+    pub read_buffers: Arc<BufferPool>,
+    pub peers: Arc<Peers>,
+    pub heartbeats: Arc<Heartbeats>,
     /// Set by `monitor_disk_latency`.
     pub slow_disk_cause: Mutex<Option<String>>,
     /// Held while this node proposes the records that a site has returned.
@@ -92,8 +90,6 @@ impl Deref for Coordinator {
         &self.node
     }
 }
-
-pub type TaskLedger<'a> = TaskView<&'a LedgerView>;
 
 /// Proposes a command and unwraps the `Response` variant that it is documented to return.
 macro_rules! propose_for {
@@ -115,7 +111,8 @@ impl Coordinator {
         blobs: BlobStore,
         consensus: Consensus,
     ) -> anyhow::Result<Arc<Self>> {
-        let (peers, scoring_pool) = (Peers::new(&credentials)?, ScoringPool::new(config.scoring_thread_count)?);
+        let (peers, metrics) = (Arc::new(Peers::new(&config, &credentials, consensus.clone())?), Metrics::default());
+        let scoring_pool = ScoringPool::new(config.scoring_thread_count, metrics.scoring_seconds.clone())?;
         let own_peer = peers.get_peer(&config.name, &config.get_own_node()?.api_address);
         own_peer.set_scoring_thread_count(scoring_pool.get_thread_count());
         let node = NodeState {
@@ -126,12 +123,11 @@ impl Coordinator {
             consensus,
             blobs,
             partial_uploads: PartialUploads::default(),
-            read_buffers: BufferPool::new(READ_BUDGET_BYTES),
-            heartbeats: Heartbeats::default(),
-            refusal_signal: Default::default(),
+            read_buffers: Arc::new(BufferPool::new(READ_BUDGET_BYTES)),
+            heartbeats: Arc::default(),
             slow_disk_cause: Mutex::default(),
             record_offers: Default::default(),
-            metrics: Metrics::default(),
+            metrics,
             scoring_pool: Arc::new(scoring_pool),
             task_handles: Mutex::default(),
         };
@@ -140,14 +136,23 @@ impl Coordinator {
 
     /// Only for `select_task`.
     pub(crate) fn for_task(node: Arc<NodeState>, task: TaskId) -> Self {
+        let ledger = LedgerReader { consensus: node.consensus.clone(), task };
+        let replicator = Arc::new(BlobReplicator::new(
+            ledger.clone(),
+            node.peers.clone(),
+            node.blobs.clone(),
+            node.read_buffers.clone(),
+            node.metrics.fetched_copies.clone(),
+        ));
         Self {
-            scorer: Scorer::new(node.scoring_pool.clone()),
+            scorer: Arc::new(Scorer::new(node.scoring_pool.clone(), replicator.clone())),
+            ledger,
+            replicator,
             node,
             task,
             ingest_buffers: BufferPool::new(INGEST_BUDGET_BYTES),
             admission: Admission::default(),
             ingest_batchers: IngestBatchers::default(),
-            version_blobs: RecentCache::new(6),
             model_patches: RecentCache::new(8),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
@@ -156,14 +161,13 @@ impl Coordinator {
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
             leadership_transfers: Mutex::default(),
-            failed_store_count: AtomicU32::new(0),
             logged_changes: Mutex::default(),
         }
     }
 
-    /// Reads one local snapshot of the ledger. It is linearizable only after `wait_for_read_barrier`.
+    /// See [`LedgerReader::read_snapshot`].
     pub fn read_ledger<T>(&self, query: impl FnOnce(&TaskLedger) -> StoreResult<T>) -> Result<T> {
-        Ok(self.consensus.read_ledger(|store| query(&TaskView { store, task: self.task }))??)
+        self.ledger.read_snapshot(query)
     }
 
     /// Returns once the local ledger holds every entry that was committed before the call, and has this build's version.
@@ -196,16 +200,7 @@ impl Coordinator {
         record.ok_or_else(|| Error::from_missing_item(format!("version {version}")))
     }
 
-    /// Returns the ID under which this node's disk is a member. It changes when the node rejoins.
     pub fn get_node_id(&self) -> Result<NodeId> {
-        let node_id = self.consensus.watch_status().borrow().node_id;
-        node_id.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the node has not joined the cluster yet"))
-    }
-}
-
-/// Waits for the next value. It never returns after the sender is gone, which happens only during shutdown.
-pub async fn wait_for_change<T>(receiver: &mut watch::Receiver<T>) {
-    if receiver.changed().await.is_err() {
-        std::future::pending().await
+        self.ledger.get_node_id()
     }
 }

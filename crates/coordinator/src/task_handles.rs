@@ -7,7 +7,8 @@ use pessimist_ledger::{TaskId, TaskQueries};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::error::Result;
-use crate::state::{Coordinator, wait_for_change};
+use crate::ledger_reader::wait_for_change;
+use crate::state::Coordinator;
 use crate::{api, driver, maintenance};
 
 impl Coordinator {

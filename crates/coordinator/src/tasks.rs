@@ -51,7 +51,7 @@ impl Coordinator {
 
     /// Commits the revision with enough copies of its archive.
     pub async fn commit_task(&self, revision: &TaskRevision, bytes: Bytes) -> Result<()> {
-        let archive = Box::pin(self.store_version_blob(bytes.clone())).await?;
+        let archive = Box::pin(self.replicator.store_version_blob(bytes.clone())).await?;
         self.propose_command(Command::Task(TaskCommand::Store { revision: revision.clone(), archive })).await?;
         // The sweep deletes a blob that the ledger has not named when a round opens. Repair spreads this copy.
         let key = BlobKey::for_version(revision.bundle);
@@ -77,7 +77,7 @@ impl Coordinator {
     }
 
     async fn load_archive(&self, hash: Hash) -> Result<TaskBundle> {
-        let bytes = Box::pin(self.load_version_blob(hash)).await?;
+        let bytes = Box::pin(self.replicator.load_version_blob(hash)).await?;
         run_blocking(move || TaskBundle::from_archive(&bytes).map_err(Error::from_invalid_input)).await
     }
 
@@ -121,13 +121,13 @@ impl Coordinator {
         let voters = self.consensus.get_status().get_voters();
         let requests = voters.iter().map(async |voter| {
             let peer = self.peers.get_member_peer(voter);
-            if self.is_own_peer(&peer) {
+            if self.peers.is_own_peer(&peer) {
                 return self.stage_initial_task().await.map_err(|error| peer.create_error(error.get_code(), error));
             }
             tokio::select! {
                 biased;
                 result = peer.stage_initial_task() => result,
-                () = self.wait_until_silent(&peer) => Err(peer.create_error(ErrorCode::Unavailable, "no answer")),
+                () = self.peers.wait_until_silent(&peer) => Err(peer.create_error(ErrorCode::Unavailable, "no answer")),
             }
         });
         let mut requests: FuturesUnordered<_> = requests.collect();

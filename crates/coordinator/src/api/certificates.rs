@@ -30,7 +30,7 @@ pub fn create_routes() -> Routes {
 }
 
 fn get_authority(coordinator: &Coordinator) -> Result<&Authority> {
-    coordinator.get_confirmed_time_ms()?;
+    coordinator.peers.get_confirmed_time_ms()?;
     let authority = coordinator.authority.as_ref();
     authority
         .ok_or_else(|| Error::new(ErrorCode::Unavailable, "this node has no ca-key.pem, so it issues no certificates"))

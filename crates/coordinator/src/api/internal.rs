@@ -18,11 +18,11 @@ use tokio_util::io::StreamReader;
 use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
-use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
-use crate::maintenance::FileSet;
-use crate::peers::{ClockReading, CopyQuery, CopyReply, PingQuery, PingReply};
-use crate::scoring::{ScoreBatch, ScoreReply, ScoreRequest};
+use crate::peers::{
+    ClockReading, CopyQuery, CopyReply, FileSet, HealthCheckRequest, PingQuery, PingReply, ScoreBatch, ScoreReply,
+    ScoreRequest,
+};
 use crate::state::Coordinator;
 
 pub fn create_routes() -> Router<Arc<Coordinator>> {
@@ -50,7 +50,7 @@ async fn answer_ping(
         heartbeat_cursor: Some(cursor),
         scoring_thread_count: coordinator.scoring_pool.get_thread_count(),
         clock: Some(ClockReading::read_own_clocks()),
-        reachable_names: coordinator.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
+        reachable_names: coordinator.peers.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
         is_shard: coordinator.config.shard,
     })
 }
@@ -67,7 +67,7 @@ async fn store_copy(
     body: Body,
 ) -> Result<Json<CopyReply>> {
     if let Some(name) = query.relay_to {
-        let peer = coordinator.list_reachable_peers().into_iter().find(|peer| peer.name == name);
+        let peer = coordinator.peers.list_reachable_peers().into_iter().find(|peer| peer.name == name);
         let peer = peer.ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("it cannot reach node {name}")))?;
         let body = body.into_data_stream();
         return Ok(Json(CopyReply {
@@ -92,7 +92,7 @@ async fn ensure_copy(
     Query(key): Query<BlobKey>,
 ) -> Result<Json<CopyReply>> {
     let node_id = coordinator.get_node_id()?;
-    coordinator.ensure_own_copy(key).await?;
+    coordinator.replicator.ensure_own_copy(key).await?;
     Ok(Json(CopyReply { node_id }))
 }
 
@@ -121,9 +121,9 @@ async fn compute_scores(
     if coordinator.read_ledger(|ledger| ledger.get_round(key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
-    let round = coordinator.get_round_scores(&key).await?;
+    let round = coordinator.scorer.get_round_scores(&key, coordinator.load_run_inputs(key.run)).await?;
     let compute_reply = async |request: &ScoreRequest| -> ScoreReply {
-        coordinator.compute_scores(&round, request).await.map_err(|error| error.to_string())
+        coordinator.scorer.compute_scores(&round, request).await.map_err(|error| error.to_string())
     };
     Ok(encode_value(&join_all(uploads.iter().map(compute_reply)).await))
 }

@@ -20,7 +20,8 @@ use super::access::{SiteCaller, find_authorized_site};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
-use crate::state::{Coordinator, wait_for_change};
+use crate::ledger_reader::wait_for_change;
+use crate::state::Coordinator;
 
 /// Bounds the cost of a poll. A site stores an installed and a latest release.
 const MAX_STORED_RELEASE_COUNT: usize = 4;
@@ -108,7 +109,7 @@ async fn poll_cluster(
     while is_unchanged && Instant::now() < deadline {
         let is_refused = tokio::select! {
             _ = timeout_at(deadline, wait_for_change(&mut signal)) => false,
-            () = coordinator.refusal_signal.notified() => true,
+            () = coordinator.peers.refusal_signal.notified() => true,
         };
         if is_refused || is_removed(&coordinator) {
             return Err(Error::new(
@@ -119,7 +120,8 @@ async fn poll_cluster(
         is_unchanged = read_wait_key()? == wait_key;
     }
     let mut view = read_site_view(&coordinator, &caller, &stored_releases)?;
-    view.shard_addresses = coordinator.list_shard_addresses()?;
+    view.shard_addresses =
+        coordinator.peers.list_shard_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
     if view.is_restoring {
         (view.latest_version, view.latest_hash) = (None, None);
     }

@@ -235,7 +235,7 @@ async fn return_model(
     let manifest = coordinator.get_version(version)?.manifest;
     // The recovered ledger can name a model whose only copies were on the lost disks.
     if coordinator.read_ledger(|ledger| ledger.get_blob(manifest.model_hash))?.is_some()
-        && coordinator.load_version_blob(manifest.model_hash).await.is_ok()
+        && coordinator.replicator.load_version_blob(manifest.model_hash).await.is_ok()
     {
         return Ok(StatusCode::NO_CONTENT);
     }
@@ -244,7 +244,8 @@ async fn return_model(
     if Hash::digest_bytes(&bytes) != manifest.model_hash {
         return Err(Error::from_invalid_input(format!("the body does not have the model_hash of version {version}")));
     }
-    let command = RecoveryCommand::AdoptModel { version, model: coordinator.store_version_blob(bytes).await? };
+    let command =
+        RecoveryCommand::AdoptModel { version, model: coordinator.replicator.store_version_blob(bytes).await? };
     coordinator.propose_command(Command::Recovery(command)).await.map(|_| StatusCode::NO_CONTENT)
 }
 

@@ -57,7 +57,7 @@ async fn release_version(
 
 /// After a restore, the ledger can name a model that no node has. Manifests of ledger version 1 lack `is_untrained`.
 async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()> {
-    let bytes = coordinator.load_version_blob(coordinator.get_version(version)?.manifest.model_hash).await?;
+    let bytes = coordinator.replicator.load_version_blob(coordinator.get_version(version)?.manifest.model_hash).await?;
     let model = run_blocking(move || GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)).await?;
     let describe_error = || Error::from_invalid_input(format!("version {version} is untrained and cannot be released"));
     model.is_trained().then_some(()).ok_or_else(describe_error)

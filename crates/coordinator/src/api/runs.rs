@@ -35,7 +35,7 @@ async fn start_run(
 ) -> Result<Json<Run>> {
     let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms, experiment } = request;
     let finish_by_ms = match finish_within_ms {
-        Some(duration_ms) => Some(coordinator.get_confirmed_time_ms()?.saturating_add(duration_ms)),
+        Some(duration_ms) => Some(coordinator.peers.get_confirmed_time_ms()?.saturating_add(duration_ms)),
         None => finish_by_ms,
     };
     let spec = coordinator.create_run_spec(parameters).await?;
@@ -127,7 +127,7 @@ async fn set_schedule(
 ) -> Result<Json<Schedule>> {
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
     let spec = coordinator.create_run_spec(parameters).await?;
-    let effective_from_ms = coordinator.get_confirmed_time_ms()?;
+    let effective_from_ms = coordinator.peers.get_confirmed_time_ms()?;
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };
     schedule.validate_fields()?;
     let command = Command::SetSchedule { schedule: Some(schedule.clone()) };

@@ -18,7 +18,8 @@ use utoipa_axum::routes;
 use super::access::{OperatorCaller, ReadCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, TaskLedger};
+use crate::ledger_reader::TaskLedger;
+use crate::state::Coordinator;
 
 /// The only route whose body may exceed axum's default limit.
 pub const TASKS_PATH: &str = "/v1/tasks";

@@ -21,7 +21,8 @@ use super::access::{OperatorCaller, ReadCaller, find_authorized_site};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, TaskLedger, wait_for_change};
+use crate::ledger_reader::{TaskLedger, wait_for_change};
+use crate::state::Coordinator;
 
 /// A page up to this size, such as an agent needs in a run, does not wait behind audits.
 const SMALL_PAGE_SIZE: u64 = 64;
@@ -93,7 +94,7 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
     let model = coordinator.read_ledger(|ledger| ledger.get_blob(hash))?;
     model.ok_or_else(|| Error::from_missing_item(format!("since a restore, the model of version {version}")))?;
     coordinator.served_models.lock().insert(hash);
-    coordinator.load_version_blob(hash).await
+    coordinator.replicator.load_version_blob(hash).await
 }
 
 /// Models of learner version 2 describe single plants. A site that joined later gets one only while it is in use.

@@ -24,7 +24,7 @@ use serde::Serialize;
 
 use self::layout::{AUTHORITY_DIRECTORY, BackupDirectory, BackupHeader, LEDGER_FILE};
 pub use self::source::{RecoverySource, record_cluster_id};
-use crate::peers::Peers;
+use crate::peers::PeerPool;
 use crate::server::create_consensus_config;
 use crate::{BlobKey, CoordinatorConfig};
 
@@ -70,7 +70,7 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
     check_successor(&ledger, &header, &directory).with_context(|| {
         format!("the cluster does not continue {}; recover from it, or back up to another directory", path.display())
     })?;
-    let (peers, mut nodes) = (Peers::new(&credentials)?, ledger.list_nodes()?);
+    let (peers, mut nodes) = (PeerPool::new(&credentials)?, ledger.list_nodes()?);
     let mut absent_hashes = BTreeSet::new();
     let copy_blob = async |hash| {
         if directory.has_blob(hash, recipient.is_some()) {
@@ -214,7 +214,7 @@ enum Download {
 }
 
 /// Moves each node that fails to the end of `nodes`, so that an unreachable one costs one timeout in total.
-async fn download_blob(peers: &Peers, nodes: &mut [Node], key: BlobKey) -> Download {
+async fn download_blob(peers: &PeerPool, nodes: &mut [Node], key: BlobKey) -> Download {
     let mut result = Download::Absent;
     for _ in 0..nodes.len() {
         match peers.get_node_peer(&nodes[0]).download_blob(key).await {

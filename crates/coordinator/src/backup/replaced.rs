@@ -152,7 +152,8 @@ impl Coordinator {
                 )
             };
             if let Some(bytes) = run_blocking(read_model).await? {
-                let command = RecoveryCommand::AdoptModel { version, model: self.store_version_blob(bytes).await? };
+                let command =
+                    RecoveryCommand::AdoptModel { version, model: self.replicator.store_version_blob(bytes).await? };
                 self.propose_command(Command::Recovery(command)).await?;
             }
         }

@@ -37,7 +37,7 @@ impl Driver {
         let inherited = inherited.filter(|model| !needs_new_start(model, &context, &check));
         let (bytes, score) =
             select_first_model(&check, self.coordinator.create_initial_model(run).await?, inherited).await?;
-        let model = self.coordinator.store_version_blob(bytes).await?;
+        let model = self.coordinator.replicator.store_version_blob(bytes).await?;
         if let Some(cause) = self.confirm_first_score(&check, run, model.hash, score).await? {
             return Ok(self.fail_run(run, cause));
         }
@@ -62,7 +62,7 @@ impl Driver {
             .filter(|earlier| !check.is_fleet() || has_same_objective(earlier, task))
             .and_then(|earlier| find_observation_indices(&earlier, task));
         let Some(indices) = indices else { return Ok(None) };
-        let bytes = match self.coordinator.load_version_blob(manifest.model_hash).await {
+        let bytes = match self.coordinator.replicator.load_version_blob(manifest.model_hash).await {
             Err(error) if error.get_code() == ErrorCode::NotFound => {
                 tracing::warn!(version = manifest.version, %error, "the previous task's model is lost");
                 return Ok(None);
@@ -97,10 +97,10 @@ impl Driver {
         let (check_id, manifest) = (check.get_id().to_owned(), coordinator.get_version(previous)?.manifest);
         let context = coordinator.get_run_context(run).await?;
         if manifest.run != run {
-            let bytes = coordinator.load_version_blob(manifest.model_hash).await?;
+            let bytes = coordinator.replicator.load_version_blob(manifest.model_hash).await?;
             let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
             if needs_new_start(&model, &context, &check) {
-                let model = coordinator.store_version_blob(model.reset_policy().to_bytes().into()).await?;
+                let model = coordinator.replicator.store_version_blob(model.reset_policy().to_bytes().into()).await?;
                 let score = FLEET_BASELINE_SCORE;
                 return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
             }
@@ -120,7 +120,7 @@ impl Driver {
                 {
                     return Ok(self.fail_run(run, describe_changed_score(&manifest, score)));
                 }
-                let model = coordinator.store_version_blob(bytes).await?;
+                let model = coordinator.replicator.store_version_blob(bytes).await?;
                 return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
             }
         }
@@ -130,7 +130,10 @@ impl Driver {
         } else if best.check_id == check_id || best.version == previous {
             [manifest.score, best.score]
         } else {
-            [manifest.score, score_with_retries(&check, coordinator.load_version_blob(best.model_hash).await?).await?]
+            [
+                manifest.score,
+                score_with_retries(&check, coordinator.replicator.load_version_blob(best.model_hash).await?).await?,
+            ]
         };
         let forbidden_version = self.find_forbidden_release(&context, &check).await?;
         let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, ..Baselines::default() };
@@ -160,7 +163,7 @@ fn needs_new_start(model: &GlobalModel, context: &RunContext, check: &ReferenceC
 
 impl Coordinator {
     pub(super) async fn create_initial_model(&self, run: u64) -> Result<Bytes> {
-        let (context, reference) = (self.get_run_context(run).await?, self.get_reference(run).await?);
+        let (context, reference) = self.load_run_inputs(run).await?;
         run_blocking(move || {
             let model = GlobalModel::create_initial(&context.task, reference.log.as_ref(), &context.settings);
             Ok(model.map_err(Error::from_invalid_input)?.to_bytes().into())

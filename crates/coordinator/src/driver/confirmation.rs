@@ -11,9 +11,10 @@ use pessimist_protocol::wire::ErrorCode;
 use pessimist_reference_check::ReferenceCheck;
 use pessimist_types::Hash;
 
+use super::Driver;
 use super::baselines::{retry_check, score_with_retries};
-use super::{Driver, HealthCheckRequest};
 use crate::error::{Error, Result};
+use crate::peers::HealthCheckRequest;
 
 /// Different processors round differently, and a simulator amplifies that. This is a tenth of the gate's tolerance.
 const MACHINE_TOLERANCE: f64 = 0.002;
@@ -69,8 +70,9 @@ impl Driver {
         model_hash: Hash,
         score: f64,
     ) -> Result<Objection> {
-        let score_parent =
-            async { score_with_retries(check, self.coordinator.load_version_blob(parent.model_hash).await?).await };
+        let score_parent = async {
+            score_with_retries(check, self.coordinator.replicator.load_version_blob(parent.model_hash).await?).await
+        };
         let (parent_score, dissent) = tokio::join!(score_parent, self.count_votes(run, model_hash, score));
         let cause = match parent_score {
             Ok(parent_score) if is_reproduced(parent.score, parent_score) => {
@@ -95,7 +97,8 @@ impl Driver {
     }
 
     async fn detect_noise(&self, check: &Arc<ReferenceCheck>, model_hash: Hash, score: f64) -> Result<Objection> {
-        let repeated = score_with_retries(check, self.coordinator.load_version_blob(model_hash).await?).await?;
+        let repeated =
+            score_with_retries(check, self.coordinator.replicator.load_version_blob(model_hash).await?).await?;
         Ok((!is_rounding_error(score, repeated)).then(|| {
             format!(
                 "the reference command gave one policy the scores {score} and {repeated}; give it a fixed random seed"

@@ -5,15 +5,14 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::Member;
-use pessimist_ledger::{Queries, TaskId};
+use pessimist_ledger::Queries;
 use pessimist_protocol::wire::ErrorCode;
-use pessimist_types::Hash;
-use serde::{Deserialize, Serialize};
 
 use super::Driver;
 use super::baselines::score_model;
 use super::confirmation::is_reproduced;
 use crate::error::{Error, Result};
+use crate::peers::HealthCheckRequest;
 use crate::state::Coordinator;
 
 /// A check that fails only for a leader, such as one near its timeout, must not pass one round around forever.
@@ -23,21 +22,12 @@ const MIN_HEALTH_CHECK_WAIT: Duration = Duration::from_secs(10);
 /// The driver is cancelled as soon as the transfer succeeds.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Asks a replica to load a run's reference files and to score a model.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct HealthCheckRequest {
-    pub task: TaskId,
-    pub run: u64,
-    /// Without it, the run's untrained model is scored.
-    pub model_hash: Option<Hash>,
-}
-
 impl Coordinator {
     pub async fn run_health_check(&self, request: HealthCheckRequest) -> Result<f64> {
         self.wait_for_read_barrier().await?;
         let check = self.get_reference(request.run).await?.check.create_scope();
         let model = match request.model_hash {
-            Some(hash) => self.load_version_blob(hash).await?,
+            Some(hash) => self.replicator.load_version_blob(hash).await?,
             None => self.create_initial_model(request.run).await?,
         };
         score_model(check.clone(), model).await.map_err(Error::from_invalid_input)

@@ -11,9 +11,10 @@ use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
 use tokio::sync::oneshot;
 
+use super::Driver;
 use super::baselines::use_check;
-use super::{Driver, HealthCheckRequest};
 use crate::error::{Error, Result};
+use crate::peers::HealthCheckRequest;
 use crate::run_context::RunContext;
 
 impl Driver {
@@ -58,7 +59,7 @@ impl Driver {
             let files = blob_receiver.await.unwrap_or_default();
             self.set_phase(DriverPhase::Checking);
             let start = coordinator.metrics.record_phase("merging", start);
-            (start, try_join_all(files.into_iter().map(|bytes| coordinator.store_version_blob(bytes))).await)
+            (start, try_join_all(files.into_iter().map(|bytes| coordinator.replicator.store_version_blob(bytes))).await)
         };
         let (decision, (start, blobs)) = tokio::join!(decide_round, store_blobs);
         let (mut decision, blobs) = (decision?, blobs?);
@@ -105,7 +106,7 @@ impl Driver {
         manifest: &Manifest,
         context: &RunContext,
     ) -> Result<Option<GlobalModel>> {
-        let bytes = self.coordinator.load_version_blob(manifest.model_hash).await?;
+        let bytes = self.coordinator.replicator.load_version_blob(manifest.model_hash).await?;
         let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
         // A restore can have lost the text of its task.
         let is_comparable = manifest.task_hash == context.spec.task_hash

@@ -23,11 +23,12 @@ use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_types::{Receipt, RejectionReason};
 use tracing::{Instrument, Span};
 
-pub use self::leadership_transfer::HealthCheckRequest;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
+use crate::ledger_reader::wait_for_change;
+use crate::peers::HealthCheckRequest;
 use crate::scoring::ScoreCollector;
-use crate::state::{Coordinator, wait_for_change};
+use crate::state::Coordinator;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -50,7 +51,7 @@ pub async fn drive_while_leader(coordinator: Arc<Coordinator>) {
         if is_first {
             tracing::info!(term, "this node is the leader");
         }
-        coordinator.failed_store_count.store(0, Ordering::Relaxed);
+        coordinator.replicator.failed_store_count.store(0, Ordering::Relaxed);
         let driver = Driver { coordinator: coordinator.clone(), collector: RecentCache::new(1) };
         let name = coordinator.read_ledger(|ledger| ledger.get_task_name()).unwrap_or_default();
         let span = if is_first { Span::none() } else { tracing::info_span!("task", name) };
@@ -90,9 +91,9 @@ impl Driver {
             if clock_origin.0.abs_diff(expected_ms) > MAX_CLOCK_STEP_MS {
                 planner = Planner::default();
             }
-            planner.max_clock_lead_ms = self.coordinator.compute_max_clock_lead_ms();
+            planner.max_clock_lead_ms = self.coordinator.peers.compute_max_clock_lead_ms();
             let Err(error) = self.execute_next_action(&mut planner).await else {
-                self.coordinator.failed_store_count.store(0, Ordering::Relaxed);
+                self.coordinator.replicator.failed_store_count.store(0, Ordering::Relaxed);
                 retry_delay = MIN_RETRY_DELAY;
                 continue;
             };
@@ -199,7 +200,10 @@ impl Driver {
     }
 
     async fn get_collector(&self, round: &Round) -> Result<Arc<ScoreCollector>> {
-        let create_collector = async { ScoreCollector::new(self.coordinator.clone(), round).await.map(Arc::new) };
+        let create_collector = async {
+            let (scorer, load_inputs) = (self.coordinator.scorer.clone(), self.coordinator.load_run_inputs(round.run));
+            ScoreCollector::new(scorer, round, load_inputs).await.map(Arc::new)
+        };
         self.collector.get_or_load(round.round, create_collector).await
     }
 

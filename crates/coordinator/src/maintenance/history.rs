@@ -48,7 +48,7 @@ async fn move_oldest_round(coordinator: &Arc<Coordinator>) -> Result<bool> {
     let peers: Vec<_> = voters.iter().map(|node| coordinator.peers.get_node_peer(node)).collect();
     // The ledger's file does not shrink, so a move must not take the space that a round needs.
     let has_space = |peer: &Peer| {
-        let free_bytes = match coordinator.is_own_peer(peer) {
+        let free_bytes = match coordinator.peers.is_own_peer(peer) {
             true => coordinator.blobs.measure_free_bytes().ok(),
             false => peer.last_ping.lock().as_ref().map(|ping| ping.health.free_disk_bytes),
         };
@@ -67,7 +67,7 @@ async fn move_oldest_round(coordinator: &Arc<Coordinator>) -> Result<bool> {
     let Some((file, bytes)) = file.await? else { return Ok(false) };
     let (key, bytes) = (BlobKey::for_version(file.hash), &Bytes::from(bytes));
     let copies = peers.into_iter().map(|peer| async move {
-        if !coordinator.is_own_peer(&peer) {
+        if !coordinator.peers.is_own_peer(&peer) {
             return peer.send_copy(&BlobCopy::from_blob(key, bytes.clone()), None).await;
         }
         let node_id = coordinator.get_node_id()?;

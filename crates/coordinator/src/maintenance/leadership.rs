@@ -68,12 +68,13 @@ impl Coordinator {
         }
         // Pings are small, so they can pass a link that loses every large packet.
         let tasks = self.list_tasks().unwrap_or_default();
-        let failure_count = tasks.iter().map(|task| task.failed_store_count.load(Ordering::Relaxed)).max().unwrap_or(0);
+        let failure_count =
+            tasks.iter().map(|task| task.replicator.failed_store_count.load(Ordering::Relaxed)).max().unwrap_or(0);
         if failure_count > MAX_FAILED_STORE_COUNT {
             return Some(format!("it has failed {failure_count} times to copy a model to a majority of the replicas"));
         }
         let peers = voters.iter().map(|voter| self.peers.get_member_peer(voter));
-        let count = peers.filter(|peer| !self.is_own_peer(peer) && !self.is_silent(peer)).count();
+        let count = peers.filter(|peer| !self.peers.is_own_peer(peer) && !self.peers.is_silent(peer)).count();
         (!is_majority(count, voters)).then(|| format!("it reaches only {count} other replicas on their API ports"))
     }
 
@@ -85,7 +86,7 @@ impl Coordinator {
         let silent_names = self.consensus.get_contact().silent_names;
         let reports_impairment = |voter: &Member| {
             let peer = self.peers.get_member_peer(voter);
-            !self.is_silent(&peer)
+            !self.peers.is_silent(&peer)
                 && peer.last_ping.lock().as_ref().is_some_and(|ping| {
                     let has_problem = ping.health.problems.iter().any(|problem| match problem.kind {
                         // A leader with a full disk stores its blobs on other nodes.
@@ -105,7 +106,7 @@ impl Coordinator {
         });
         successors.sort_by_cached_key(|voter| {
             let name = voter.peer.name.clone();
-            (self.is_silent(&self.peers.get_member_peer(voter)), name < self.config.name, name)
+            (self.peers.is_silent(&self.peers.get_member_peer(voter)), name < self.config.name, name)
         });
         successors
     }

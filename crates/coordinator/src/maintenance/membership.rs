@@ -10,11 +10,11 @@ use pessimist_consensus::{BlobHook, Consensus, Error as ConsensusError, Member, 
 use pessimist_ledger::{Node, NodeRole, Queries, count_required_copies};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::Hash;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::error::{Error, Result};
+use crate::peers::FileSet;
 use crate::peers::Peer;
 use crate::state::Coordinator;
 
@@ -23,16 +23,6 @@ const LEAVING_REPLICA_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The future members, and where the verdict goes.
 type MembershipRequest = (Vec<Member>, oneshot::Sender<Result<()>>);
-
-/// The files that every replica keeps.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FileSet {
-    /// The models and the merge states.
-    Versions,
-    /// Copying a year of them takes minutes, so a new voter may lack them while a majority has them.
-    History,
-}
 
 impl Coordinator {
     /// Repairs this node's copies of `files`, and returns those that it still lacks.
@@ -106,7 +96,7 @@ pub async fn require_no_last_copy(coordinator: &Arc<Coordinator>, name: &str) ->
 
 /// Makes `peer` repair its `files`, and returns those that it still lacks.
 async fn synchronize_replica(coordinator: &Arc<Coordinator>, peer: &Peer, files: FileSet) -> Result<Vec<Hash>> {
-    match coordinator.is_own_peer(peer) {
+    match coordinator.peers.is_own_peer(peer) {
         true => coordinator.synchronize_files(files).await,
         false => peer.synchronize_files(files).await,
     }
@@ -132,13 +122,14 @@ async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node], file
         .iter()
         .map(|peer| synchronize_replica(coordinator, peer, files).map(move |result| (peer, result)))
         .collect();
-    let mut is_own_copy_needed = files == FileSet::Versions && voters.iter().any(|peer| coordinator.is_own_peer(peer));
+    let mut is_own_copy_needed =
+        files == FileSet::Versions && voters.iter().any(|peer| coordinator.peers.is_own_peer(peer));
     let (mut complete_count, mut missing_lists, mut causes) = (0, Vec::new(), Vec::new());
     while let Some((peer, result)) = replies.next().await {
         match result {
             Ok(missing) if missing.is_empty() => {
                 complete_count += 1;
-                is_own_copy_needed &= !coordinator.is_own_peer(peer);
+                is_own_copy_needed &= !coordinator.peers.is_own_peer(peer);
             }
             Ok(missing) => {
                 causes.push(peer.create_error(ErrorCode::Unavailable, format!("it lacks {} blobs", missing.len())));

@@ -86,7 +86,7 @@ impl Coordinator {
         if self.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {
             return Ok(false);
         }
-        match self.load_version_blob(hash).await {
+        match self.replicator.load_version_blob(hash).await {
             Err(error) if error.get_code() == ErrorCode::NotFound => {
                 tracing::error!(%hash, "no node has a model that the recovered ledger names");
                 self.propose_command(Command::Recovery(RecoveryCommand::ForgetModel { hash })).await.map(|_| false)

@@ -16,7 +16,8 @@ use pessimist_types::{Hash, Receipt};
 
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::peers::{collect_successes, compute_hedge_delay};
+use crate::peers::collect_successes;
+use crate::replicator::compute_hedge_delay;
 use crate::state::Coordinator;
 
 const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
@@ -48,8 +49,9 @@ impl Coordinator {
 
     /// Verifies and repairs this node's copies. Returns the sorted hashes of the live blobs that it still lacks.
     pub(super) async fn repair_blobs(&self, keys: Vec<BlobKey>) -> Result<Vec<Hash>> {
-        let repair_blob =
-            |key: BlobKey| async move { self.ensure_own_copy(key).await.err().map(|error| (key.hash, error)) };
+        let repair_blob = |key: BlobKey| async move {
+            self.replicator.ensure_own_copy(key).await.err().map(|error| (key.hash, error))
+        };
         let results = stream::iter(keys).map(repair_blob).buffer_unordered(REPAIR_CONCURRENCY);
         let mut failures: Vec<_> = results.filter_map(std::future::ready).collect().await;
         self.read_ledger(|ledger| {
@@ -80,7 +82,7 @@ impl Coordinator {
 
     /// Gives each of `receipts` f+1 verified copies on the voters and shards among `nodes`, and records the holders.
     pub(super) async fn repair_uploads(&self, receipts: Vec<Receipt>, nodes: &[Node]) -> Result<()> {
-        let holders: Vec<_> = nodes.iter().filter(|node| self.can_hold_uploads(node)).cloned().collect();
+        let holders: Vec<_> = nodes.iter().filter(|node| self.peers.can_hold_uploads(node)).cloned().collect();
         let repairs = stream::iter(receipts).map(|receipt| self.repair_upload(receipt, &holders));
         repairs.buffer_unordered(REPAIR_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }
@@ -89,11 +91,12 @@ impl Coordinator {
         let key = BlobKey::for_upload(self.task, receipt.round, receipt.hash);
         let Some(blob) = self.read_ledger(|ledger| ledger.get_blob(key.hash))? else { return Ok(()) };
         let required_count = count_required_copies(nodes);
-        let peers = self.select_holder_candidates(nodes, key.hash, &blob.holders, required_count);
+        let peers = self.peers.select_holder_candidates(nodes, key.hash, &blob.holders, required_count);
         let attempts = peers.iter().map(|peer| {
             (peer.health.clone(), move || async move {
-                let own_copy = async { self.ensure_own_copy(key).await.and_then(|()| self.get_node_id()) };
-                if self.is_own_peer(peer) { Either::Left(own_copy) } else { Either::Right(peer.ensure_copy(key)) }.await
+                let own_copy = async { self.replicator.ensure_own_copy(key).await.and_then(|()| self.get_node_id()) };
+                if self.peers.is_own_peer(peer) { Either::Left(own_copy) } else { Either::Right(peer.ensure_copy(key)) }
+                    .await
             })
         });
         let hedge_delay = compute_hedge_delay(blob.size_bytes);
@@ -220,7 +223,7 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
         let mut nodes = ledger.list_nodes()?;
-        nodes.retain(|node| coordinator.can_hold_uploads(node));
+        nodes.retain(|node| coordinator.peers.can_hold_uploads(node));
         let reachable: Vec<_> =
             nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
         let mut receipts = Vec::new();

@@ -16,7 +16,8 @@ use pessimist_types::UploadStatus;
 use crate::StorageConfig;
 use crate::blob::{BlobKey, RoundKey, RoundUsage};
 use crate::error::{Error, Result};
-use crate::state::{Coordinator, TaskLedger};
+use crate::ledger_reader::TaskLedger;
+use crate::state::Coordinator;
 
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const VERSION_SWEEP_INTERVAL: Duration = Duration::from_secs(60);

@@ -36,7 +36,7 @@ pub async fn monitor_disk_latency(coordinator: Arc<Coordinator>) {
             let peer = coordinator.peers.get_member_peer(member);
             let ping = peer.last_ping.lock();
             let health = ping.as_ref().filter(|_| peer.health.is_reachable()).map(|ping| &ping.health);
-            let is_slow = match coordinator.is_own_peer(&peer) {
+            let is_slow = match coordinator.peers.is_own_peer(&peer) {
                 true => coordinator.slow_disk_cause.lock().is_some(),
                 false => health.is_some_and(|health| health.has_problem(DiskSlow)),
             };

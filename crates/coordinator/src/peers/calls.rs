@@ -5,19 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use pessimist_ledger::{NodeId, decode_value};
-use pessimist_protocol::wire::{ApiError, ErrorCode, NodeHealth};
+use pessimist_protocol::wire::{ApiError, ErrorCode};
 use pessimist_types::Hash;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use super::{ClockReading, Peer, Progress};
+use super::{
+    CopyQuery, CopyReply, FileSet, HealthCheckRequest, Peer, PingQuery, PingReply, Progress, ScoreBatch, ScoreOutcome,
+    ScoreReply,
+};
 use crate::blob::{BlobKey, SegmentUploads, encode_header};
-use crate::driver::HealthCheckRequest;
 use crate::error::{Error, Result};
-use crate::heartbeats::Heartbeat;
-use crate::scoring::{ScoreBatch, ScoreOutcome, ScoreReply};
 
 /// Hedging bypasses a slow node much sooner. These timeouts only end a request that has no alternative.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,36 +27,6 @@ pub(super) const COPY_PERMIT_COUNT: usize = 2 << 20;
 const MAX_PERMITS_PER_COPY: usize = 256 << 10;
 /// The unit in which a copy shows progress.
 const CHUNK_BYTES: usize = 64 << 10;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PingQuery {
-    /// Older heartbeats are omitted from the reply.
-    pub max_age_ms: u64,
-    /// From the previous reply, whose heartbeats are omitted too.
-    pub heartbeat_cursor: Option<u64>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PingReply {
-    pub health: NodeHealth,
-    pub heartbeats: Vec<Heartbeat>,
-    pub heartbeat_cursor: Option<u64>,
-    pub scoring_thread_count: usize,
-    pub clock: Option<ClockReading>,
-    /// The nodes to which this one can relay a copy.
-    #[serde(default)]
-    pub reachable_names: Vec<String>,
-    pub is_shard: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CopyQuery {
-    pub size_bytes: u64,
-    /// The name of another node that is to store the copy.
-    pub relay_to: Option<String>,
-    #[serde(default)]
-    pub is_segment: bool,
-}
 
 /// What one request copies: a blob, or a segment of small uploads under the key of the first.
 #[derive(Clone)]
@@ -81,12 +50,6 @@ impl BlobCopy {
     pub fn count_bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.len() as u64).sum()
     }
-}
-
-/// Confirms a durable copy.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CopyReply {
-    pub node_id: NodeId,
 }
 
 impl Peer {
@@ -145,7 +108,7 @@ impl Peer {
     }
 
     /// Makes the node repair its `files`, and returns those that it could not get.
-    pub async fn synchronize_files(&self, files: crate::maintenance::FileSet) -> Result<Vec<Hash>> {
+    pub async fn synchronize_files(&self, files: FileSet) -> Result<Vec<Hash>> {
         self.fetch_json(self.build_request(Method::POST, "synchronize", WORK_TIMEOUT).json(&files)).await
     }
 
@@ -264,7 +227,7 @@ mod tests {
     use pessimist_protocol::pki::{Authority, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role};
 
     use super::*;
-    use crate::peers::Peers;
+    use crate::peers::PeerPool;
 
     #[test]
     fn health_check_outlasts_the_timeout_of_the_reference_command() {
@@ -276,7 +239,7 @@ mod tests {
             &addresses,
             DEFAULT_CERTIFICATE_LIFETIME,
         );
-        let peer = Peers::new(&credentials.unwrap()).unwrap().get_peer("a", &addresses[0]);
+        let peer = PeerPool::new(&credentials.unwrap()).unwrap().get_peer("a", &addresses[0]);
         for timeout_seconds in [1.0, 3600.0, 1e19] {
             let request = peer.build_health_check(
                 &HealthCheckRequest { task: Default::default(), run: 1, model_hash: None },

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pessimist_consensus::Member;
+use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::{
     get_cluster_time_ms, get_now_ms, get_system_time_ms, is_clock_confirmed, set_cluster_time, set_provisional_time,
 };
@@ -13,9 +14,9 @@ use pessimist_protocol::tls::create_clock_client_builder;
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 
-use super::{Peer, Peers, PingQuery};
+use super::{Peer, PeerPool, Peers, PingQuery};
+use crate::NodeConfig;
 use crate::error::{Error, Result};
-use crate::state::Coordinator;
 
 /// Clocks agree if they differ by at most this. It exceeds the error of a reading over the slowest supported link.
 pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
@@ -76,13 +77,13 @@ fn list_distinct_voters(mut members: Vec<Member>) -> Vec<Member> {
     members
 }
 
-impl Coordinator {
+impl Peers {
     /// Returns each voter's name and, if it has answered lately, its clocks as of now.
     pub fn list_clock_readings(&self) -> Vec<(String, Option<ClockReading>)> {
         let (own_reading, max_age) = (ClockReading::read_own_clocks(), self.consensus.scale_timeout(MAX_READING_AGE));
         let voters = list_distinct_voters(self.consensus.get_status().members);
         let readings = voters.into_iter().map(|voter| {
-            let peer = self.peers.get_member_peer(&voter);
+            let peer = self.get_member_peer(&voter);
             let ping = peer.last_ping.lock();
             let reading = ping.as_ref().filter(|ping| ping.answered_at.elapsed() < max_age).map(|ping| {
                 // A replica that sends no reading must not stop the schedule during a rolling upgrade.
@@ -118,15 +119,19 @@ impl Coordinator {
     }
 
     /// Asks the stored or else the configured replicas for the time, whatever this clock says of their certificates.
-    async fn fetch_cluster_time(&self) -> reqwest::Result<()> {
-        let peers = Peers::from_builder(create_clock_client_builder(&self.credentials))?;
+    async fn fetch_cluster_time(
+        &self,
+        credentials: &Credentials,
+        configured_nodes: &[NodeConfig],
+    ) -> reqwest::Result<()> {
+        let pool = PeerPool::from_builder(create_clock_client_builder(credentials))?;
         let replicas: Vec<_> = match self.consensus.read_stored_membership() {
             Some((members, _)) => {
-                list_distinct_voters(members).iter().map(|voter| peers.get_member_peer(voter)).collect()
+                list_distinct_voters(members).iter().map(|voter| pool.get_member_peer(voter)).collect()
             }
             None => {
-                let replicas = self.config.nodes.iter().filter(|node| !node.worker);
-                replicas.map(|node| peers.get_peer(&node.name, &node.api_address)).collect()
+                let replicas = configured_nodes.iter().filter(|node| !node.worker);
+                replicas.map(|node| pool.get_peer(&node.name, &node.api_address)).collect()
             }
         };
         let fetch_reading = async |peer: &Arc<Peer>| {
@@ -167,10 +172,10 @@ fn apply_readings(readings: &[ClockReading], voter_count: usize) {
     }
 }
 
-pub async fn maintain_cluster_time(coordinator: Arc<Coordinator>) {
+pub async fn maintain_cluster_time(peers: Arc<Peers>, credentials: Credentials, configured_nodes: Vec<NodeConfig>) {
     let follow_pings = async {
         loop {
-            coordinator.update_cluster_time();
+            peers.update_cluster_time();
             tokio::time::sleep(UPDATE_INTERVAL).await;
         }
     };
@@ -178,7 +183,7 @@ pub async fn maintain_cluster_time(coordinator: Arc<Coordinator>) {
     let obtain_first_time = async {
         tokio::time::sleep(FETCH_INTERVAL).await;
         while !is_clock_confirmed() {
-            if let Err(error) = coordinator.fetch_cluster_time().await {
+            if let Err(error) = peers.fetch_cluster_time(&credentials, &configured_nodes).await {
                 tracing::warn!(%error, "cannot ask the replicas for the time");
             }
             tokio::time::sleep(FETCH_INTERVAL).await;

@@ -1,31 +1,37 @@
-//! The other nodes: their health, the calls to them, and the placement of blobs on them.
+//! The other nodes: their health and clocks, the calls to them, and the choice of a blob's holders among them.
+//!
+//! This module knows the Raft membership, but no task and no ledger.
 
 mod calls;
 mod clock;
 mod health;
+mod messages;
 mod monitor;
 mod placement;
 mod progress;
 mod shards;
 
 use std::collections::HashMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-pub use calls::{BlobCopy, CopyQuery, CopyReply, PingQuery, PingReply};
+pub use calls::BlobCopy;
 pub use clock::{CLOCK_TOLERANCE_MS, ClockReading, maintain_cluster_time};
 pub use health::{Health, collect_successes};
+pub use messages::*;
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
-use pessimist_consensus::Member;
+use pessimist_consensus::{Consensus, Member};
 use pessimist_ledger::{Node, TaskId};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
-pub use placement::compute_hedge_delay;
 use progress::Progress;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::CoordinatorConfig;
 
 /// A connection that delivers nothing for this long is dropped. After a partition heals, a new connection works at once,
 /// whereas an old one waits for its retransmission timer, which has been doubling.
@@ -36,8 +42,19 @@ const SPARE_SCORING_SLOT_COUNT: usize = 2;
 /// A small upload is scored in less than a round trip, so up to this many of them share a slot.
 pub const PERMITS_PER_SCORING_SLOT: usize = 64;
 
-/// Every node that this one has heard of, itself included.
+/// This node's view of the cluster's members, itself included.
 pub struct Peers {
+    pool: PeerPool,
+    consensus: Consensus,
+    own_name: String,
+    own_zone: Option<String>,
+    is_own_node_shard: bool,
+    /// Notified whenever a member refuses this node's certificate. A revoked node cannot learn of its removal otherwise.
+    pub refusal_signal: Notify,
+}
+
+/// One `Peer` for each node that was ever addressed. They share one HTTP client.
+pub struct PeerPool {
     http: reqwest::Client,
     /// Keyed by (name, address). Both stay when a node rejoins under a new ID.
     peers: Mutex<HashMap<(String, String), Arc<Peer>>>,
@@ -89,6 +106,39 @@ impl Peer {
 }
 
 impl Peers {
+    pub fn new(config: &CoordinatorConfig, credentials: &Credentials, consensus: Consensus) -> reqwest::Result<Self> {
+        Ok(Self {
+            pool: PeerPool::new(credentials)?,
+            consensus,
+            own_name: config.name.clone(),
+            own_zone: config.zone.clone(),
+            is_own_node_shard: config.shard,
+            refusal_signal: Notify::new(),
+        })
+    }
+
+    pub fn is_own_peer(&self, peer: &Peer) -> bool {
+        peer.name == self.own_name
+    }
+
+    pub fn is_own_node(&self, node: &Node) -> bool {
+        node.name == self.own_name
+    }
+
+    pub fn is_own_node_shard(&self) -> bool {
+        self.is_own_node_shard
+    }
+}
+
+impl Deref for Peers {
+    type Target = PeerPool;
+
+    fn deref(&self) -> &PeerPool {
+        &self.pool
+    }
+}
+
+impl PeerPool {
     pub fn new(credentials: &Credentials) -> reqwest::Result<Self> {
         Self::from_builder(create_http_client_builder(credentials))
     }

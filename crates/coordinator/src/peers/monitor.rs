@@ -5,28 +5,29 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pessimist_consensus::Status;
-use pessimist_protocol::wire::{ErrorCode, NodeReport};
+use pessimist_protocol::wire::{ErrorCode, NodeHealth, NodeReport};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{AnsweredPing, Peer, PingQuery};
-use crate::state::{Coordinator, wait_for_change};
+use super::{AnsweredPing, Peer, Peers, PingQuery};
+use crate::heartbeats::Heartbeats;
+use crate::ledger_reader::wait_for_change;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that misses pings for a shorter time, as under load or in a restart, is not reported as a problem.
 const REPORTED_SILENCE: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
-    let mut status = coordinator.consensus.watch_status();
+pub async fn monitor_peers(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>) {
+    let mut status = peers.consensus.watch_status();
     let (mut members, mut tasks) = (Vec::new(), HashMap::new());
     loop {
         if status.borrow_and_update().members != members {
             members = status.borrow().members.clone();
-            let others = members.iter().map(|member| &member.peer).filter(|peer| peer.name != coordinator.config.name);
+            let others = members.iter().map(|member| &member.peer).filter(|peer| peer.name != peers.own_name);
             let keys: BTreeSet<_> = others.map(|peer| (peer.name.clone(), peer.api_address.clone())).collect();
             tasks.retain(|key, _| keys.contains(key));
             for key in keys {
-                let task = ping_peer(coordinator.clone(), coordinator.peers.get_peer(&key.0, &key.1));
+                let task = ping_peer(peers.clone(), heartbeats.clone(), peers.get_peer(&key.0, &key.1));
                 tasks.entry(key).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(task)));
             }
         }
@@ -35,30 +36,30 @@ pub async fn monitor_peers(coordinator: Arc<Coordinator>) {
 }
 
 /// Returns once `peer`, which leads now, was replaced during a late ping. Raft notices a silence before the ping's timeout.
-async fn wait_for_replacement(coordinator: &Coordinator, peer: &Peer) {
-    let mut status = coordinator.consensus.watch_status();
+async fn wait_for_replacement(peers: &Peers, peer: &Peer) {
+    let mut status = peers.consensus.watch_status();
     let is_leader = |status: &Status| {
         status.members.iter().any(|member| Some(member.id) == status.leader && member.peer.name == peer.name)
     };
     if !is_leader(&status.borrow()) {
         return std::future::pending().await;
     }
-    tokio::time::sleep(coordinator.consensus.scale_timeout(PING_INTERVAL)).await;
+    tokio::time::sleep(peers.consensus.scale_timeout(PING_INTERVAL)).await;
     status.wait_for(|status| !is_leader(status)).await.ok();
 }
 
-async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
+async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Peer>) {
     let (mut last_answered_start, mut heartbeat_cursor) = (None::<Instant>, None);
     loop {
         let start = Instant::now();
-        let timeout = coordinator.consensus.scale_timeout(PING_TIMEOUT);
+        let timeout = peers.consensus.scale_timeout(PING_TIMEOUT);
         // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
         // A shard never plans a round or answers an operator, and its work must not grow with the other shards' sites.
-        let max_age_ms = if coordinator.config.shard { 0 } else { max_age_ms };
+        let max_age_ms = if peers.is_own_node_shard { 0 } else { max_age_ms };
         let result = tokio::select! {
             result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,
-            () = wait_for_replacement(&coordinator, &peer) => {
+            () = wait_for_replacement(&peers, &peer) => {
                 Err(peer.create_error(ErrorCode::Unavailable, "it fell silent as the leader"))
             }
         };
@@ -72,7 +73,7 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
             (false, _) => {}
         }
         if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Forbidden) {
-            coordinator.refusal_signal.notify_waiters();
+            peers.refusal_signal.notify_waiters();
         }
         if let Ok(reply) = result {
             (last_answered_start, heartbeat_cursor) = (Some(start), reply.heartbeat_cursor);
@@ -86,16 +87,16 @@ async fn ping_peer(coordinator: Arc<Coordinator>, peer: Arc<Peer>) {
                 reachable_names: reply.reachable_names,
                 is_shard: reply.is_shard,
             });
-            coordinator.update_cluster_time();
+            peers.update_cluster_time();
             for heartbeat in reply.heartbeats {
-                coordinator.heartbeats.record_heartbeat(heartbeat, false);
+                heartbeats.record_heartbeat(heartbeat, false);
             }
         }
         tokio::time::sleep(PING_INTERVAL).await;
     }
 }
 
-impl Coordinator {
+impl Peers {
     pub fn is_silent(&self, peer: &Peer) -> bool {
         !peer.health.is_reachable()
             && peer.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() > REPORTED_SILENCE)
@@ -115,7 +116,7 @@ impl Coordinator {
     /// Returns the other members that answered their last ping.
     pub fn list_reachable_peers(&self) -> Vec<Arc<Peer>> {
         let members = self.consensus.get_status().members;
-        let peers = members.iter().map(|member| self.peers.get_member_peer(member));
+        let peers = members.iter().map(|member| self.get_member_peer(member));
         peers.filter(|peer| peer.health.is_reachable() && !self.is_own_peer(peer)).collect()
     }
 
@@ -126,14 +127,14 @@ impl Coordinator {
     }
 
     /// Returns what this node last heard from each member, itself included, sorted by name.
-    pub fn list_node_reports(&self) -> Vec<NodeReport> {
+    pub fn list_node_reports(&self, get_own_health: impl Fn() -> NodeHealth) -> Vec<NodeReport> {
         let members = self.consensus.get_status().members.into_iter();
         let addresses: BTreeMap<_, _> = members.map(|member| (member.peer.name, member.peer.api_address)).collect();
         let silent_names = self.consensus.get_contact().silent_names;
         let create_report = |(name, address): (String, String)| {
-            let peer = self.peers.get_peer(&name, &address);
+            let peer = self.get_peer(&name, &address);
             let health = if self.is_own_peer(&peer) {
-                Some(self.get_health())
+                Some(get_own_health())
             } else {
                 peer.last_ping.lock().as_ref().map(|ping| ping.health.clone())
             };

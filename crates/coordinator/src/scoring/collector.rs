@@ -15,12 +15,14 @@ use pessimist_round::ScoredUpload;
 use pessimist_types::{Hash, Receipt, RejectionReason};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{EvaluationKey, RoundScores, ScoreBatch, ScoreOutcome, ScoreRequest, get_software_version};
+use super::{RoundScores, Scorer, get_software_version};
 use crate::batcher::{Batcher, LONG_PAUSE};
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::peers::{PERMITS_PER_SCORING_SLOT, Peer, collect_successes};
-use crate::state::Coordinator;
+use crate::peers::{
+    EvaluationKey, PERMITS_PER_SCORING_SLOT, Peer, ScoreBatch, ScoreOutcome, ScoreRequest, collect_successes,
+};
+use crate::run_context::RunInputs;
 
 /// A node that answers pings gets this long before another holder is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(20);
@@ -44,7 +46,7 @@ pub struct ScoreCollector {
 
 /// What the driver and the tasks share.
 struct Collection {
-    coordinator: Arc<Coordinator>,
+    scorer: Arc<Scorer>,
     key: EvaluationKey,
     round_scores: Arc<RoundScores>,
     batcher: Batcher<Arc<Peer>, ScoreRequest, ScoreOutcome>,
@@ -55,37 +57,44 @@ struct Collection {
 
 impl ScoreCollector {
     /// Builds the evaluation states of `round`, which must be the active one.
-    pub async fn new(coordinator: Arc<Coordinator>, round: &Round) -> Result<Self> {
-        let (state, parent) =
-            coordinator.read_ledger(|ledger| Ok((ledger.get_state()?, ledger.get_version(round.base_version)?)))?;
+    pub async fn new(
+        scorer: Arc<Scorer>,
+        round: &Round,
+        load_inputs: impl Future<Output = Result<RunInputs>>,
+    ) -> Result<Self> {
+        let replicator = &scorer.replicator;
+        let (state, parent) = replicator
+            .ledger
+            .read_snapshot(|ledger| Ok((ledger.get_state()?, ledger.get_version(round.base_version)?)))?;
         let parent = parent.filter(|_| state.active_round == Some(round.round));
         let parent = parent.ok_or_else(|| Error::new(ErrorCode::Conflict, format!("round {} is over", round.round)))?;
         let mut merge_state_hash = state.merge_state;
         if let Some(hash) = merge_state_hash
-            && let Err(error) = coordinator.load_version_blob(hash).await
+            && let Err(error) = replicator.load_version_blob(hash).await
         {
             // It was stored on a majority. Trust can be learned again, so no round waits for a silent node's copy.
-            if error.get_code() != ErrorCode::NotFound && !coordinator.is_absent_on_majority(hash).await? {
+            if error.get_code() != ErrorCode::NotFound && !replicator.is_absent_on_majority(hash).await? {
                 return Err(error);
             }
             tracing::error!(%error, "the merge state is lost, so the sites' trust starts over");
             merge_state_hash = None;
         }
+        let (context, reference) = load_inputs.await?;
         let key = EvaluationKey {
-            task: coordinator.task,
+            task: replicator.ledger.task,
             run: round.run,
             round: round.round,
             roster_size: round.roster_size,
             model_hash: parent.manifest.model_hash,
             merge_state_hash,
-            reference_digest: coordinator.get_reference(round.run).await?.digest,
+            reference_digest: reference.digest,
             software_version: get_software_version(),
         };
-        let round_scores = coordinator.get_round_scores(&key).await?;
+        let round_scores = scorer.get_round_scores(&key, std::future::ready(Ok((context, reference)))).await?;
         let (batcher, (is_awaited, last_error)) =
             (Batcher::new(MAX_BATCH_UPLOAD_COUNT, LONG_PAUSE), Default::default());
         let collection =
-            Collection { coordinator, key, round_scores: round_scores.clone(), batcher, is_awaited, last_error };
+            Collection { scorer, key, round_scores: round_scores.clone(), batcher, is_awaited, last_error };
         Ok(Self { round_scores, tasks: Mutex::default(), collection: Arc::new(collection) })
     }
 
@@ -170,24 +179,26 @@ async fn request_scores(
 /// Asks the first holder that has a free slot, then the other holders, and at last the nodes that can fetch the upload:
 /// this one, and a relay for each unreachable holder.
 async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Result<Outcome> {
-    let Collection { coordinator, key, round_scores, .. } = &**collection;
+    let Collection { scorer, key, round_scores, .. } = &**collection;
+    let replicator = &scorer.replicator;
     let (hash, task) = (request.upload.hash, &round_scores.context.task);
-    let (mut nodes, blob) = coordinator.read_ledger(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
+    let (mut nodes, blob) =
+        replicator.ledger.read_snapshot(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(hash)?)))?;
     let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
     let is_small = size_bytes <= MAX_SMALL_UPLOAD_BYTES;
     let uploads_per_slot =
         if is_small { MIN_UPLOADS_PER_SLOT.max(key.roster_size / SITES_PER_SHARED_UPLOAD) } else { 1 };
     let permit_count = (PERMITS_PER_SCORING_SLOT as u32).div_ceil(uploads_per_slot);
-    nodes.retain(|node| holders.contains(&node.id) || node.name == coordinator.config.name);
+    nodes.retain(|node| holders.contains(&node.id) || replicator.peers.is_own_node(node));
     // Every upload has copies on replicas, but workers exist to take the scoring off the replicas.
     let is_worker = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && node.role == NodeRole::Worker);
-    let mut ranked_peers = coordinator.rank_peers(&nodes, hash, &holders);
+    let mut ranked_peers = replicator.peers.rank_peers(&nodes, hash, &holders);
     ranked_peers.sort_by_cached_key(|peer| (peer.health.get_sort_key(), !is_worker(peer)));
     let is_holder = |peer: &Peer| nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id));
     // The choice is made when a slot is free, not on arrival, so faster nodes take more and all finish together.
     let candidates = ranked_peers.iter().enumerate().filter(|(_, peer)| is_holder(peer) && peer.health.is_reachable());
     let acquire_slot = candidates.map(|(index, peer)| {
-        peer.get_scoring_slots(coordinator.task).acquire_many_owned(permit_count).map(move |slot| (index, slot))
+        peer.get_scoring_slots(key.task).acquire_many_owned(permit_count).map(move |slot| (index, slot))
     });
     let slot = acquire_slot.collect::<FuturesUnordered<_>>().next().await;
     let mut peers = ranked_peers.clone();
@@ -195,16 +206,16 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
         peers[..=index].rotate_right(1);
     }
     let unreachable_holders = ranked_peers.iter().filter(|peer| !peer.health.is_reachable());
-    for relay in unreachable_holders.filter_map(|holder| coordinator.find_relay(holder)) {
+    for relay in unreachable_holders.filter_map(|holder| replicator.peers.find_relay(holder)) {
         if peers.iter().all(|peer| peer.name != relay.name) {
             peers.push(relay);
         }
     }
     let attempts = peers.iter().map(|peer| {
         (peer.health.clone(), move || async move {
-            let is_own = coordinator.is_own_peer(peer);
+            let is_own = replicator.peers.is_own_peer(peer);
             let call = if is_own {
-                Either::Left(coordinator.take_scores(round_scores, request))
+                Either::Left(scorer.take_scores(round_scores, request))
             } else {
                 Either::Right(request_scores(collection, peer, request, is_small))
             };

@@ -14,19 +14,19 @@ use bytes::Bytes;
 pub use collector::ScoreCollector;
 use parking_lot::Mutex;
 use pessimist_learn::{EvaluationStates, GlobalModel, LEARNER_VERSION, MergeState};
-use pessimist_ledger::{Rejection, TaskId};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_round::score_upload;
-use pessimist_types::{Hash, SiteId};
-use serde::{Deserialize, Serialize};
+use pessimist_types::Hash;
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
-use crate::blob::{BlobKey, BufferPool};
+use crate::blob::BufferPool;
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
-use crate::run_context::RunContext;
-use crate::state::Coordinator;
+use crate::peers::{EvaluationKey, ScoreOutcome, ScoreRequest};
+use crate::replicator::BlobReplicator;
+use crate::run_context::{RunContext, RunInputs};
 
 /// The nice value of scoring threads. An acknowledgement or a Raft heartbeat is more urgent than a score.
 const SCORING_NICE_VALUE: i32 = 10;
@@ -35,46 +35,17 @@ const SCORING_BUDGET_BYTES: u32 = 120 << 20;
 /// Memory for the results that a node keeps for the next leader: those of about 700 sites. The rest would be recomputed.
 const RESULT_BUDGET_BYTES: usize = 40 << 20;
 
-/// Everything that determines a round's evaluation states.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EvaluationKey {
-    pub task: TaskId,
-    pub run: u64,
-    pub round: u64,
-    pub roster_size: u32,
-    pub model_hash: Hash,
-    pub merge_state_hash: Option<Hash>,
-    pub reference_digest: Hash,
-    /// Another build may draw other evaluation states.
-    pub software_version: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ScoreBatch {
-    pub key: EvaluationKey,
-    pub uploads: Vec<ScoreRequest>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ScoreRequest {
-    pub site: SiteId,
-    pub upload: BlobKey,
-}
-
-/// An encoded `ScoredUpload`, or why the upload cannot be merged.
-pub type ScoreOutcome = Result<Bytes, Rejection>;
-/// The outcome, or why the answering node has none.
-pub type ScoreReply = Result<ScoreOutcome, String>;
-
 /// The threads and the memory that all tasks share.
 pub struct ScoringPool {
     threads: rayon::ThreadPool,
     buffers: BufferPool,
+    duration_histogram: Histogram,
 }
 
 /// Each task has its own queue, so a small task's upload waits for at most one job of a large task on each thread.
 pub struct Scorer {
     pool: Arc<ScoringPool>,
+    replicator: Arc<BlobReplicator>,
     /// One for each thread. Requests queue here, where they hold no memory and can be cancelled.
     slots: Arc<Semaphore>,
     current_round: RecentCache<EvaluationKey, Arc<RoundScores>>,
@@ -91,21 +62,15 @@ fn get_software_version() -> String {
     format!("{} with learner {LEARNER_VERSION}", env!("CARGO_PKG_VERSION"))
 }
 
-impl Scorer {
-    pub fn new(pool: Arc<ScoringPool>) -> Self {
-        Self { slots: Arc::new(Semaphore::new(pool.get_thread_count())), pool, current_round: RecentCache::new(1) }
-    }
-}
-
 impl ScoringPool {
-    pub fn new(thread_count: Option<NonZeroUsize>) -> anyhow::Result<Self> {
+    pub fn new(thread_count: Option<NonZeroUsize>, duration_histogram: Histogram) -> anyhow::Result<Self> {
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count.map_or(0, NonZeroUsize::get))
             .thread_name(|_| "scoring".to_owned())
             // On Linux this affects only the calling thread. It fails if the process is already nicer, which is fine.
             .start_handler(|_| _ = rustix::process::setpriority_process(None, SCORING_NICE_VALUE))
             .build()?;
-        Ok(Self { threads, buffers: BufferPool::new(SCORING_BUDGET_BYTES) })
+        Ok(Self { threads, buffers: BufferPool::new(SCORING_BUDGET_BYTES), duration_histogram })
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -113,22 +78,34 @@ impl ScoringPool {
     }
 }
 
-impl Coordinator {
-    /// Builds the evaluation states that `key` describes, once.
-    pub async fn get_round_scores(&self, key: &EvaluationKey) -> Result<Arc<RoundScores>> {
-        self.scorer.current_round.get_or_load(key.clone(), self.build_evaluation_states(key)).await
+impl Scorer {
+    pub fn new(pool: Arc<ScoringPool>, replicator: Arc<BlobReplicator>) -> Self {
+        let slots = Arc::new(Semaphore::new(pool.get_thread_count()));
+        Self { pool, replicator, slots, current_round: RecentCache::new(1) }
     }
 
-    async fn build_evaluation_states(&self, key: &EvaluationKey) -> Result<Arc<RoundScores>> {
-        let context = self.get_run_context(key.run).await?;
-        let reference = self.get_reference(key.run).await?;
+    /// Builds the evaluation states that `key` describes, once. `load_inputs` is awaited only for that.
+    pub async fn get_round_scores(
+        &self,
+        key: &EvaluationKey,
+        load_inputs: impl Future<Output = Result<RunInputs>>,
+    ) -> Result<Arc<RoundScores>> {
+        self.current_round.get_or_load(key.clone(), self.build_evaluation_states(key, load_inputs)).await
+    }
+
+    async fn build_evaluation_states(
+        &self,
+        key: &EvaluationKey,
+        load_inputs: impl Future<Output = Result<RunInputs>>,
+    ) -> Result<Arc<RoundScores>> {
+        let (context, reference) = load_inputs.await?;
         if (reference.digest, &get_software_version()) != (key.reference_digest, &key.software_version) {
             let message = "its software version, or its import of the reference log, differs from the leader's";
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        let model = self.load_version_blob(key.model_hash).await?;
+        let model = self.replicator.load_version_blob(key.model_hash).await?;
         let merge_state = match key.merge_state_hash {
-            Some(hash) => Some(self.load_version_blob(hash).await?),
+            Some(hash) => Some(self.replicator.load_version_blob(hash).await?),
             None => None,
         };
         let (round, roster_size) = (key.round, key.roster_size as usize);
@@ -162,17 +139,17 @@ impl Coordinator {
 
     async fn run_scoring_job(&self, round: &Arc<RoundScores>, request: &ScoreRequest) -> Result<ScoreOutcome> {
         // The scoring thread reads a small upload itself, and so works through a batch without a context switch.
-        let (key, blobs) = (request.upload, self.blobs.clone());
+        let (key, blobs) = (request.upload, self.replicator.blobs.clone());
         if blobs.has_segment_location(key)
             && let Some(outcome) =
                 self.score_on_thread(round, request, move || Some((blobs.read_from_segment(key)?.into(), ()))).await
         {
             return Ok(outcome);
         }
-        let slot = self.scorer.slots.clone().acquire_owned().await;
-        let (bytes, own_copy) = match self.blobs.read_blob(key, &self.scorer.pool.buffers).await {
+        let slot = self.slots.clone().acquire_owned().await;
+        let (bytes, own_copy) = match self.replicator.blobs.read_blob(key, &self.pool.buffers).await {
             Ok(blob) => (blob.bytes.clone(), Some(blob)),
-            Err(error) => (self.fetch_blob(key, error).await?, None),
+            Err(error) => (self.replicator.fetch_blob(key, error).await?, None),
         };
         let outcome = self.score_on_thread(round, request, || Some((bytes, (own_copy, slot)))).await;
         outcome.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the scoring thread has stopped"))
@@ -186,8 +163,8 @@ impl Coordinator {
         load_upload: impl FnOnce() -> Option<(Bytes, Guard)> + Send + 'static,
     ) -> Option<ScoreOutcome> {
         let (round, site, (sender, receiver)) = (round.clone(), request.site.clone(), oneshot::channel());
-        let duration_histogram = self.metrics.scoring_seconds.clone();
-        self.scorer.pool.threads.spawn(move || {
+        let duration_histogram = self.pool.duration_histogram.clone();
+        self.pool.threads.spawn(move || {
             let Some(upload) = (!sender.is_closed()).then(load_upload).flatten() else { return };
             let start = Instant::now();
             let result = score_upload(&upload.0, &site, &round.evaluation_states, &round.context.task);

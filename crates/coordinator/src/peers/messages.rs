@@ -1,0 +1,97 @@
+//! The queries, bodies and replies of the node-to-node routes.
+
+use bytes::Bytes;
+use pessimist_ledger::{NodeId, Rejection, TaskId};
+use pessimist_protocol::wire::NodeHealth;
+use pessimist_types::{Hash, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::ClockReading;
+use crate::blob::BlobKey;
+use crate::heartbeats::Heartbeat;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PingQuery {
+    /// Older heartbeats are omitted from the reply.
+    pub max_age_ms: u64,
+    /// From the previous reply, whose heartbeats are omitted too.
+    pub heartbeat_cursor: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PingReply {
+    pub health: NodeHealth,
+    pub heartbeats: Vec<Heartbeat>,
+    pub heartbeat_cursor: Option<u64>,
+    pub scoring_thread_count: usize,
+    pub clock: Option<ClockReading>,
+    /// The nodes to which this one can relay a copy.
+    #[serde(default)]
+    pub reachable_names: Vec<String>,
+    pub is_shard: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyQuery {
+    pub size_bytes: u64,
+    /// The name of another node that is to store the copy.
+    pub relay_to: Option<String>,
+    #[serde(default)]
+    pub is_segment: bool,
+}
+
+/// Confirms a durable copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyReply {
+    pub node_id: NodeId,
+}
+
+/// The files that every replica keeps.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileSet {
+    /// The models and the merge states.
+    Versions,
+    /// Copying a year of them takes minutes, so a new voter may lack them while a majority has them.
+    History,
+}
+
+/// Asks a replica to load a run's reference files and to score a model.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HealthCheckRequest {
+    pub task: TaskId,
+    pub run: u64,
+    /// Without it, the run's untrained model is scored.
+    pub model_hash: Option<Hash>,
+}
+
+/// Everything that determines a round's evaluation states.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EvaluationKey {
+    pub task: TaskId,
+    pub run: u64,
+    pub round: u64,
+    pub roster_size: u32,
+    pub model_hash: Hash,
+    pub merge_state_hash: Option<Hash>,
+    pub reference_digest: Hash,
+    /// Another build may draw other evaluation states.
+    pub software_version: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScoreBatch {
+    pub key: EvaluationKey,
+    pub uploads: Vec<ScoreRequest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScoreRequest {
+    pub site: SiteId,
+    pub upload: BlobKey,
+}
+
+/// An encoded `ScoredUpload`, or why the upload cannot be merged.
+pub type ScoreOutcome = Result<Bytes, Rejection>;
+/// The outcome, or why the answering node has none.
+pub type ScoreReply = Result<ScoreOutcome, String>;
