@@ -7,18 +7,20 @@
 use pessimist_stats::{compute_covariance, compute_quantile};
 use serde::{Deserialize, Serialize};
 
-/// With one site, a wrong one would decide.
+/// The number of sites with the sensor that a bound needs. A single site could be wrong unnoticed.
 const MIN_SITE_COUNT: usize = 2;
-/// The bound on a drop, in standard deviations of a large fleet.
+/// The distance of the bound above the median drop, in standard deviations, for a large fleet.
 const DEVIATION_COUNT: f32 = 1.25;
-/// A fleet of `n` sites widens it by `1 + SMALL_FLEET_TERM / n`, as Student's prediction interval does.
+/// A fleet of `n` sites widens the bound's deviation by `1 + SMALL_FLEET_TERM / n`, as Student's prediction interval
+/// does.
 const SMALL_FLEET_TERM: f32 = 2.0;
 /// The least standard deviation of a drop's logarithm, since a few sites can agree by chance.
 const MIN_DEVIATION: f32 = 0.15;
-/// The spread above the median counts up to this multiple of that below it.
+/// The largest spread of the drops above their median, as a multiple of the spread below it.
 const MAX_SPREAD_RATIO: f32 = 2.0;
-/// Shrinks the exponent toward 1.
+/// The ridge penalty that shrinks [`DropBound::exponent`] toward 1.
 const EXPONENT_RIDGE: f32 = 0.5;
+/// The permitted values of [`DropBound::exponent`].
 const EXPONENT_RANGE: [f32; 2] = [0.5, 1.0];
 
 /// What a site with the sensor reports. Both values are positive.

@@ -15,16 +15,20 @@ use crate::limit::{Limit, Side};
 use crate::margin::{Bound, Margin, SoftSensor, list_measured_margins};
 use crate::sample::Sample;
 
-/// An action is relevant to an outcome if its usual variation has this fraction of the strongest action's effect.
+/// The effect of its usual variation that makes an action relevant to an outcome, as a fraction of the strongest
+/// action's.
 const MIN_EFFECT_FRACTION: f32 = 0.05;
-/// Unless its typical gain is larger, a constraint's is at most this multiple of its soft sensor's source's.
+/// The largest assumed gain of a constraint, as a multiple of that of its soft sensor's source, unless its typical gain
+/// is larger.
 const MAX_SOURCE_FACTOR: f32 = 1.5;
-/// Feedback with this loop gain corrects two thirds of an error.
+/// The loop gain from which feedback counts as strong. It corrects two thirds of an error.
 const STRONG_LOOP_GAIN: f32 = 2.0;
-/// A sensor that follows the action would predict the demand well in the log, and run away in closed loop.
+/// The largest loop gain through a load sensor that a curve reads. A sensor that follows the action would predict the
+/// demand well in the log, and be unstable in closed loop.
 const MAX_LOAD_LOOP_GAIN: f32 = 0.4;
-/// A load may exceed its logged peak by these factors, while the action that serves it stays within this fraction of its range.
+/// The candidates for the highest permitted load, as multiples of its logged peak.
 const LOAD_FACTORS: [f32; 6] = [1.05, 1.1, 1.15, 1.2, 1.25, 1.3];
+/// The fraction of an action's range that the highest permitted load may need.
 const USABLE_RANGE_FRACTION: f64 = 0.85;
 /// The quantile of a load sensor that counts as its logged peak.
 const PEAK_LEVEL: f32 = 0.998;

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 use crate::regression::select_rows;
 use crate::sample::Sample;
 
-/// The quantiles of an observation at which its slope may change.
+/// The quantiles of an observation at which a curve's slope may change.
 const KNOT_LEVELS: [f32; 6] = [0.06, 0.2, 0.4, 0.6, 0.8, 0.94];
-/// Above the logged range, a curve that becomes stricter does so faster by this fraction, since losses are convex.
+/// The fraction by which a curve's slope grows above the logged range, if the curve becomes stricter there. Losses are
+/// convex.
 const SLOPE_GROWTH: f32 = 0.6;
-/// Bounds a regression's size for a task with many observations.
+/// The most terms in a curve, which bounds the regression for a task with many observations.
 const MAX_TERM_COUNT: usize = 72;
 
 /// `max(observation, knot)`, or the observation itself without a knot.

@@ -18,26 +18,36 @@ use crate::margin::{SoftSensor, list_measured_margins};
 use crate::regression::{Design, select_rows};
 use crate::sample::Sample;
 
-/// An event is larger than this fraction of the action's range.
+/// The least size of an event, as a fraction of the action's range.
 const MIN_EVENT_FRACTION: f32 = 0.004;
-/// If there are enough, only changes of this multiple of the 90th percentile are events.
+/// The size of an outlying change, as a multiple of the 90th percentile. If there are [`MIN_EVENT_COUNT`] outliers,
+/// only they are events.
 const OUTLIER_FACTOR: f32 = 4.0;
-/// A change is scheduled if the previous or the next day has the same one, within this fraction.
+/// The relative tolerance within which a change must recur on the previous or the next day to count as scheduled.
 const SCHEDULE_TOLERANCE: f32 = 0.3;
+/// The number of events that the measurement of an action's effects needs.
 const MIN_EVENT_COUNT: usize = 12;
+/// The most events of one action that are used.
 const MAX_EVENT_COUNT: usize = 4000;
+/// The number of rows to which the disturbances' effects are fitted.
 const REGRESSION_ROW_COUNT: usize = 12_000;
+/// The ridge penalty of this module's regressions.
 const RIDGE: f64 = 1e-4;
-/// Responses are followed for the task's horizon, within these numbers of steps, if the log's runs are long enough.
+/// The least and the most steps for which a response is followed. Between them, the task's horizon applies. Short runs
+/// of a log lower it.
 const HORIZON_RANGE: [f64; 2] = [160.0, 256.0];
-/// The reward is averaged over this many horizons, so that filling or emptying a store counts for little.
+/// The number of horizons over which the reward is averaged, so that filling or emptying a storage counts for little.
 const REWARD_HORIZON_COUNT: usize = 2;
-/// The last offsets, and the fraction of an event that must remain at them to show a lasting response.
+/// The number of final time offsets after an event at which its persistence is measured.
 const LATE_OFFSET_COUNT: usize = 3;
+/// The fraction of an event that must remain at those time offsets for the response to count as lasting.
 const MIN_PERSISTENCE: f64 = 0.3;
+/// The number of steps over which a ramp limit may spread an event.
 const RAMP_STEP_COUNT: usize = 4;
+/// The longest dead time that is searched, in steps.
 const MAX_DELAY: u16 = 64;
-/// Errors are summed over this many periods, since the responses to nearby events overlap.
+/// The number of periods within which errors are summed for a standard error, since the responses to nearby events
+/// overlap.
 const PERIOD_COUNT: usize = 32;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 

@@ -12,29 +12,33 @@ use crate::lag::Lag;
 use crate::margin::{Bound, Margin};
 use crate::sample::Sample;
 
-/// The feedback's gain times the initial slope times the delay, to which holding an action adds half a step. The loop is
-/// unstable from 2.5 to 4 times this.
+/// The product of the feedback gain, the response's initial slope and the delay, to which holding an action adds half a
+/// step. The loop is unstable from 2.5 to 4 times this product.
 const CORRECTION_PER_DELAY: f32 = 0.4;
-/// A response is slow from this time constant over its delay.
+/// The ratio of the time constant to the delay from which a response counts as slow.
 const MIN_SLOW_RATIO: f32 = 3.0;
-/// With a known gain, strong feedback is needed less, and is used only from this ratio.
+/// The ratio of the time constant to the delay from which a response with a known gain gets strong feedback.
 const MIN_LAG_DOMINANT_RATIO: f32 = 10.0;
-/// A loop gain below 1 is stable with any delay, and a transport delay may be several times its usual length.
+/// The loop gain across a transport delay. It is below 1, and so stable even if the delay is several times its usual
+/// length.
 const DELAYED_LOOP_GAIN: f32 = 0.5;
-/// A load may pass its logged peak briefly, so its limit accepts an overshoot to leave less of the margin unused.
+/// The loop gain of a load's limit. A load may pass its logged peak briefly, so the limit accepts an overshoot to use
+/// more of the margin.
 const LOAD_LOOP_GAIN: f32 = 1.0;
-/// A known gain needs no larger loop gain, and an unknown one is assumed to give at least this.
+/// The highest loop gain if the margin's gain is known, and the lowest that is assumed otherwise.
 const SUFFICIENT_LOOP_GAIN: f32 = 10.0;
-/// The margin's noise may move the action by this fraction of its range per step.
+/// The largest change of the action per step that the margin's noise may cause, as a fraction of the action's range.
 const MAX_NOISE_FRACTION: f32 = 0.02;
-/// A gain is known if its bound is within the first factor of it, or the second after a transport delay of
-/// `MIN_TRANSPORT_DELAY` steps.
+/// The largest ratio of a gain's bound to its estimate at which the gain counts as known: without and with a transport
+/// delay.
 const MAX_KNOWN_SPREADS: [f32; 2] = [1.25, 1.6];
+/// The dead time, in steps, from which a response has a transport delay.
 const MIN_TRANSPORT_DELAY: u16 = 4;
-/// The factors on a known gain and on a constraint's that grows toward the bound, as a flow's does.
+/// The safety factor on a known gain.
 const KNOWN_GAIN_FACTOR: f32 = 1.2;
+/// The safety factor on a gain that is unknown, or that grows toward the bound as a flow's does.
 const GROWING_GAIN_FACTOR: f32 = 2.0;
-/// A soft sensor's source usually has a larger gain than its constraint already.
+/// The safety factor on the gain of a soft sensor's source, which usually exceeds the constraint's gain already.
 const SOURCE_GAIN_FACTOR: f32 = 1.1;
 
 /// The closed loop that a limit assumes.

@@ -13,8 +13,10 @@ use crate::limit::{Limit, Side};
 
 /// The fraction of a new excess that each step adopts. It is below 1 because readings are noisy.
 const RISE_RATE: f32 = 0.5;
-/// A correction decays within this many steps and lags, so that it lasts through a daily cycle of the load.
+/// The fixed part of the time constant with which a correction decays, in steps. A correction must last through a daily
+/// cycle of the load.
 const DECAY_STEP_COUNT: f32 = 100.0;
+/// The other part of a correction's time constant, as a multiple of the margin's lag.
 const DECAY_LAG_COUNT: f32 = 4.0;
 
 /// The limit on one side of one action.

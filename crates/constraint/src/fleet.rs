@@ -10,15 +10,16 @@ use crate::effects::{Effect, Outcome, SiteEffects};
 use crate::lag::Lag;
 
 const METADATA_KEY: &str = "pessimist.fleet_effects";
-/// Bounds a version's size. The effects that the most sites have measured are kept.
+/// The most effects in a version, which bounds its size. Those that the most sites have measured are kept.
 const MAX_EFFECT_COUNT: usize = 1024;
-/// With fewer sites, one wrong site could decide.
+/// The number of sites that a merged effect needs. With fewer, one wrong site could decide it.
 const MIN_SITE_COUNT: usize = 3;
-/// A site's vote on an effect's sign is its t-statistic, up to this magnitude.
+/// The largest magnitude of a site's vote on an effect's sign. The vote is the effect's t-statistic.
 const MAX_VOTE: f32 = 3.0;
-/// An effect is clear if the votes sum to this many of their standard deviations without one.
+/// The z-score of the summed votes from which an effect is clear.
 const MIN_SCORE: f32 = 4.0;
-/// The same for the reward, whose effect is not the best of many lags.
+/// The z-score from which an effect on the reward is clear. It is below [`MIN_SCORE`], since no search over lags
+/// selects that effect.
 const MIN_REWARD_SCORE: f32 = 2.5;
 /// The t-statistic from which a site relies on its own measurement. It allows for the search over lags.
 const MIN_OWN_STATISTIC: f32 = 5.0;

@@ -20,29 +20,37 @@ use crate::margin::{Bound, Margin};
 use crate::regression::{Design, create_column, select_rows};
 use crate::sample::Sample;
 
-/// The replay violates the constraint in this fraction of the own controller's violating rows, within the range.
+/// The violation rate that a limit is fitted to, as a fraction of the own controller's.
 const OWN_MISS_FRACTION: f32 = 0.5;
+/// The least and the highest violation rate that a limit is fitted to.
 const MISS_RATE_RANGE: [f32; 2] = [0.002, 0.005];
-/// The errors of an immediate margin are independent between steps, so each miss is a separate violation.
+/// The factor on the buffer of a margin that responds at once. Its errors are independent between steps, so each is a
+/// separate violation.
 const IMMEDIATE_BUFFER_FACTOR: f64 = 1.7;
 /// The weight of a row in which the curve exceeds the demand, against 1 for the others.
 const SAFE_ROW_WEIGHT: f64 = 0.03;
+/// The number of iterations of the expectile regression.
 const REWEIGHTING_COUNT: usize = 5;
 /// The ridge penalties of a slope and of a change of slope.
 const RIDGES: [f64; 2] = [1e-4, 3e-3];
-/// The curve reads a load sensor if its error is then below this multiple of that with the disturbances.
+/// The largest error of a curve that reads a load sensor, as a multiple of the error with the disturbances. Below it,
+/// the sensor is preferred.
 const MAX_LOAD_ERROR_FACTOR: f64 = 3.0;
 /// The fraction of the logged rows with less than the usual clearance.
 const CLEARANCE_LEVEL: f32 = 0.05;
-/// Delayed feedback ignores a margin beyond this quantile of the replay's. Such a margin is left by an earlier action, as
-/// after a handover, and correcting it would cause a violation one delay later, and so the next handover.
+/// The quantile of the replay's margins above which delayed feedback ignores a margin. Such a margin is left by an
+/// earlier action, as after a handover. Correcting it would cause a violation one delay later, and so the next
+/// handover.
 const MAX_MARGIN_LEVEL: f32 = 0.8;
+/// The number of rows to which a curve is fitted.
 const ROW_COUNT: usize = 16_000;
+/// The number of rows on which a curve's inputs are selected.
 const SELECTION_ROW_COUNT: usize = 3000;
-/// The log needs this many rows, and this many times the lag.
+/// The number of usable rows that a limit needs.
 const MIN_ROW_COUNT: usize = 500;
+/// The length of log that a limit needs, as a multiple of the margin's lag.
 const MIN_LAG_COUNT: usize = 10;
-/// The two folds alternate between this many periods.
+/// The number of periods of the log, which alternate between the two folds.
 const PERIOD_COUNT: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,15 +9,17 @@ use crate::calibration::{Calibration, DropBound};
 use crate::lag::Lag;
 use crate::sample::Sample;
 
-/// A site's *envelope* is the soft sensor's constant with which this fraction of its logged rows would be violations.
+/// The fraction of a site's logged rows that would be violations if the soft sensor's constant were the site's
+/// envelope.
 const ENVELOPE_LEVEL: f32 = 0.03;
-/// The fleet's bound gives no estimate if more than this fraction of the site's own rows would be violations.
+/// The largest fraction of the site's own rows that may be violations under the fleet's bound. Above it, the margin has
+/// no estimate.
 const MAX_VIOLATION_LEVEL: f32 = 0.99;
 const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-/// The constant of a site with the sensor covers the true loss in this fraction of the rows. The others are mostly
+/// The fraction of the rows in which the constant of a site with the sensor covers the true loss. The others are mostly
 /// transients of the source, which a limit avoids.
 const COVERAGE_LEVEL: f32 = 0.8;
-/// On a logarithmic scale, a reading counts as at least this fraction of a capacity, since it may be 0.
+/// The floor of a reading on the logarithmic scale, as a fraction of the capacity, since a reading may be 0.
 const MIN_BOUND_FRACTION: f32 = 0.02;
 
 /// Maps a constraint's value to its margin.

@@ -5,8 +5,9 @@ use std::ops::Range;
 use pessimist_task::formula::Formula;
 use pessimist_task::{Log, Segment, Task};
 
+/// The approximate number of rows to which a longer log is reduced.
 const MAX_ROW_COUNT: usize = 130_000;
-/// A longer log is sampled in windows of this length, which is long compared with any lag.
+/// The length of the windows in which a longer log is sampled. It is long compared with any lag.
 const WINDOW_ROW_COUNT: usize = 4096;
 
 /// Returns the part of `log` that effects and limits are fitted to: evenly spaced windows, the newest included.

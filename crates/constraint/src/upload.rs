@@ -6,7 +6,7 @@ use crate::calibration::Calibration;
 use crate::effects::{Effect, Outcome, SiteEffects};
 use crate::lag::Lag;
 
-/// A row holds its kind, the outcome's index, the action's index, three gains, the lag and a scale.
+/// The number of values in a row: its kind, the outcome's index, the action's index, three gains, the lag and a scale.
 /// Kind 0 is padding.
 const ROW_LENGTH: usize = 9;
 const REWARD_KIND: u8 = 1;

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::benchmark::Benchmark;
 use crate::held_out::HeldOutScores;
 
-/// Each site's policy is scored this many times during its training, in case it gets worse toward the end.
+/// The number of times that each site's policy is scored during its training, in case it gets worse toward the end.
 const CHECKPOINT_COUNT: usize = 4;
 
 /// Returns the best of all sites and checkpoints. It is selected on the held-out conditions, which favours it.

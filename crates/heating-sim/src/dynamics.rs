@@ -19,7 +19,7 @@ const DESIGN_TEMPERATURE_DIFFERENCE: f32 = 45.0;
 const GROUND_TEMPERATURE: f32 = 8.0;
 /// The differential pressure that the last customer's valve needs at zero flow.
 const VALVE_PRESSURE: f32 = 0.1;
-/// A bypass keeps at least this flow in the pipes.
+/// The least flow that a bypass keeps in the pipes.
 const MIN_CIRCULATION: f32 = 0.2;
 const MAX_STORAGE_HEAT_RATE: f32 = 0.15;
 pub(crate) const UNMET_DEMAND_PRICE: f32 = 3.0;

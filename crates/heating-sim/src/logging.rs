@@ -14,9 +14,9 @@ use crate::scenario::compute_mild_meter_error;
 use crate::weather::{STEP_SECONDS, STEPS_PER_DAY, STEPS_PER_YEAR, Weather};
 use crate::{Fault, Form, Operator, Plant};
 
-/// 1 January 2025, 00:00 UTC.
+/// The time of a log's first row: 1 January 2025, 00:00 UTC.
 const START_UNIX_SECONDS: usize = 1_735_689_600;
-/// One control loop holds at most two years.
+/// The most steps in one control loop's series: two years.
 const LOOP_STEPS: usize = 2 * STEPS_PER_YEAR;
 /// The simulated time between consecutive nights, so that 30 nights cover the seasons.
 const STEPS_BETWEEN_NIGHTS: usize = 12 * STEPS_PER_DAY;

@@ -16,14 +16,14 @@ use crate::{Fleet, Form, Operator, Plant};
 /// Unscored steps at the start, during which the controller replaces the initial state with its own.
 pub(crate) const WARM_UP_STEPS: usize = STEPS_PER_DAY;
 pub(crate) const SCORED_STEPS: usize = STEPS_PER_DAY;
-/// Episodes that advance together, so that a policy runs on a batch.
+/// The number of episodes that advance together, so that a policy runs on a batch.
 pub(crate) const BATCH_EPISODE_COUNT: usize = 32;
-/// Scores are in thousandths of the fuel cost at design load.
+/// The score of one unit of cost. Scores are in thousandths of the fuel cost at design load.
 const SCORE_PER_COST: f64 = -1000.0;
 const HELD_OUT_EPISODE_COUNT: usize = 2880;
 const MIN_EPISODES_PER_PLANT: usize = 8;
 const RANKING_EPISODE_COUNT: usize = 240;
-/// A step violates comfort if customers lack more than this fraction of their demand.
+/// The fraction of their demand that customers may lack before a step violates comfort.
 pub(crate) const COMFORT_TOLERANCE: f32 = 0.03;
 
 /// A plant with a fixed initial state and weather, so that different controllers can be compared in pairs.

@@ -5,8 +5,8 @@
 use nalgebra::{DMatrix, DVector};
 use pessimist_nn::{Architecture, Matrix, Mlp};
 
-use crate::constants::*;
-use crate::mixture::{Component, Mixture, factorize_covariance};
+use crate::mixture::{Component, MIXTURE_BANDWIDTH, Mixture, factorize_covariance};
+use crate::normalization::MAX_INPUT;
 
 /// A mixture as a function of its known columns.
 pub struct ConditionalMixture {

@@ -16,10 +16,9 @@ use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
 use crate::SiteProfile;
-use crate::constants::*;
-use crate::normalization::{Normalization, Normalizations};
+use crate::normalization::{MAX_INPUT, Normalization, Normalizations};
 use crate::statistics::{are_bounded, compute_quantile};
-use crate::training::create_architecture;
+use crate::training::{SMALL_WIDTHS, create_architecture};
 
 /// Everything about a site that [`crate::GlobalModel::get_site_policy`] needs.
 #[derive(Clone, Debug, PartialEq)]

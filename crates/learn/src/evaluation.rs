@@ -15,8 +15,8 @@ use crate::training::clamp_columns;
 use crate::upload::{Architectures, Summary, Upload, read_standard_deviation};
 use crate::{Error, EvaluationStates, SiteContext};
 
-/// In a larger fleet, a random sample of about this many sites keeps its whole context and scores the
-/// candidate. See `journal/decisions/learner/sampled-merge.md`.
+/// The approximate size of the random sample of sites that keep their whole context and score the candidate, in a
+/// larger fleet. See `journal/decisions/learner/sampled-merge.md`.
 pub const CONTEXT_SAMPLE_SIZE: usize = 500;
 
 /// One site's estimate for one action at one state, in the parent's coordinates.

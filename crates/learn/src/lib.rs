@@ -5,8 +5,12 @@
 //! over the sites that have data there, and moves the policy along a lower confidence bound. Each site then adapts the
 //! result to its plant with [`adapt_policy`]. `docs/method.md` has the formulas.
 //!
-//! Start reading at `Run::train_round` in `site/run.rs` and at [`merge_contributions`]. The tuned numbers are in
-//! [`Settings`] and `constants.rs`. The gate, which may refuse a [`Candidate`], belongs to the caller.
+//! Start reading at `Run::train_round` in `site/run.rs` and at [`merge_contributions`]. The gate, which may refuse a
+//! [`Candidate`], belongs to the caller.
+//!
+//! A tuned number is in [`Settings`], or a constant in the module of its formula. Unless stated, a state is in a site's
+//! standard deviations, and an action in standard deviations of the logged action at that state. The measurements are in
+//! `journal/decisions/learner/`: see `learner-bias.md`, `robust-merge.md` and `site-adaptation.md`.
 //!
 //! ```
 //! use pessimist_learn::*;
@@ -46,7 +50,6 @@
 
 mod composition;
 mod conditioning;
-mod constants;
 mod context;
 mod diagnostics;
 mod encoding;
@@ -71,11 +74,11 @@ pub mod statistics;
 mod training;
 mod upload;
 
-pub use constants::MIN_VOTER_COUNT;
 pub use context::SiteContext;
 pub use diagnostics::{Diagnosis, MergeMetrics, SiteDiagnostics, SiteMetrics};
 pub use error::Error;
 pub use evaluation::{CONTEXT_SAMPLE_SIZE, CriticEvaluation, evaluate_upload};
+pub use merge::aggregation::MIN_VOTER_COUNT;
 pub use merge::baselines::read_local_policy;
 pub use merge::{Candidate, Contribution, MergeInput, ScoreFunction, merge_contributions};
 pub use merge_state::MergeState;
@@ -89,6 +92,7 @@ pub use site::{MIN_TRANSITION_COUNT, SiteLearner, adapt_policy};
 pub use states::EvaluationStates;
 pub use upload::{OPTIONAL_TENSOR_NAME, list_learner_shapes};
 
-/// Changes whenever the layout or the meaning of an upload, a critic evaluation or a setting changes. Sites and
-/// replicas with different values must not train together. Models of earlier versions stay readable.
+/// The version of the learner. It changes whenever the layout or the meaning of an upload, a critic evaluation or a
+/// setting changes. Sites and replicas with different values must not train together. Models of earlier versions stay
+/// readable.
 pub const LEARNER_VERSION: u32 = 5;

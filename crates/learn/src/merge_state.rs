@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::constants::*;
 use crate::context::SiteConstraints;
 use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2, MERGE_STATE_VERSION_3};
 use crate::mixture::Mixture;
 use crate::upload::{LogStatistics, Summary};
 use crate::{Error, GlobalModel};
+
+/// The factor by which an absent site's support decays in each round.
+const ABSENCE_DECAY_FACTOR: f32 = 0.9;
 
 /// What the coordinator stores beside a version. Sites never download it. Version 0 has the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,18 +8,22 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::{Generator, sample_normal};
 use crate::statistics::{compute_norm, compute_squared_distance};
 
+/// The standard deviation that is added to each component when distances are measured, so that a constant column does
+/// not make them infinite.
+pub(crate) const MIXTURE_BANDWIDTH: f32 = 0.15;
+/// The most Gaussians in a mixture.
 const MAX_COMPONENT_COUNT: usize = 16;
-/// Bounds a mixture's size for tasks with many observations.
+/// The most values in a mixture, which bounds its size for a task with many observations.
 const MAX_VALUE_COUNT: usize = 24_000;
 /// The most rows that a mixture is fitted to.
 const SAMPLE_SIZE: usize = 3072;
-/// A cluster with fewer distinct log rows is left out, since its mean would be close to a single row.
+/// The number of distinct log rows that a cluster needs. The mean of fewer would be close to a single row.
 const MIN_CLUSTER_SIZE: usize = 16;
+/// The number of k-means iterations.
 const ITERATION_COUNT: usize = 4;
 
 /// One Gaussian.

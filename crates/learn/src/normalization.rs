@@ -6,9 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::statistics::{compute_root_mean_square, sum_deviations};
 
-/// A network's output is arbitrary at an input that is more than this many scales from the mean...
+/// The bound on a normalized observation that a site's networks receive.
+pub(crate) const MAX_INPUT: f32 = 10.0;
+/// A relative network's input for a full storage. A uniformly distributed level then has variance 1.
+pub(crate) const MAX_STORAGE_INPUT: f32 = 1.732;
+/// The distance of an input from its trained mean, in scales, beyond which a network's output is arbitrary.
 const MAX_EXTRAPOLATION_DISTANCE: f32 = 32.0;
-/// ...unless the first layer's preactivations change by less than this, as when a wider normalization returns.
+/// The change of the first layer's preactivations below which an input is harmless even beyond
+/// [`MAX_EXTRAPOLATION_DISTANCE`], as when a wider normalization returns.
 const MAX_PREACTIVATION_SHIFT: f32 = 2.0;
 
 /// Defines `normalized = (raw - mean) / scale` for each column.

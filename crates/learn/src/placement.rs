@@ -3,12 +3,15 @@
 use pessimist_nn::Matrix;
 
 use crate::conditioning::ConditionalMixture;
-use crate::constants::*;
 use crate::context::Origin;
+use crate::normalization::MAX_INPUT;
 use crate::states::count_diagnosis_rows;
 use crate::statistics::MAX_MAGNITUDE;
 use crate::upload::{Summary, Upload};
 use crate::{Error, EvaluationStates};
+
+/// The state distance that is added for each observation that only one of the state and the site has.
+const ABSENCE_DISTANCE: f32 = 1.0;
 
 /// One row for each selected evaluation state.
 pub struct Placement {

@@ -11,8 +11,9 @@ use crate::random::Generator;
 use crate::statistics::are_bounded;
 use crate::training::fit_ridge_regression;
 
+/// The width of a pruned network's hidden layers.
 const PRUNED_WIDTH: usize = 192;
-/// A smaller network costs less to evaluate than to prune.
+/// The parameter count from which a network is pruned. A smaller one costs less to evaluate than to prune.
 const MIN_PRUNED_PARAMETER_COUNT: usize = 500_000;
 
 /// Returns the outputs of a network with a linear last layer. They are exact unless the network is large and `inputs`

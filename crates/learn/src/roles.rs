@@ -8,12 +8,20 @@ use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role, Variable};
 use rand::seq::IndexedRandom;
 
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
-use crate::training::{TrainingOptions, create_architecture, create_network};
+use crate::training::{MEDIUM_WIDTHS, TrainingOptions, create_architecture, create_network};
 
+/// The delays, in steps, at which an observation's change is tested for an action's effect.
+const ROLE_TEST_DELAYS: [usize; 3] = [1, 4, 16];
+/// The fraction of the variance of an observation's changes that the actions' residuals must explain for it to count as
+/// controlled.
+const MIN_PARTIAL_R_SQUARED: f32 = 0.002;
+/// The fraction of a predictable observation's variance, such as a clock's, that approximation errors can reach.
+const APPROXIMATION_ERROR_FRACTION: f32 = 0.05;
+/// The most rows that the role test samples.
 const MAX_ROW_COUNT: usize = 60_000;
+/// The number of rows that the role test needs.
 const MIN_ROW_COUNT: usize = 500;
 
 /// Returns the declared roles of `observations`, and infers the others from [`measure_partial_r_squared`].

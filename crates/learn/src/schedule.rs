@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The policy's step size at the end of a run, as a fraction of its initial one.
+pub(crate) const FINAL_STEP_FACTOR: f32 = 0.1;
+/// The exploration noise and the critic's learning rate at the end of a run, as fractions of their initial values.
+pub(crate) const FINAL_CRITIC_FACTOR: f32 = 0.5;
+
 /// A round's position in its run. Refused rounds count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundPosition {

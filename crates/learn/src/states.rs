@@ -4,19 +4,25 @@ use pessimist_nn::Matrix;
 use pessimist_task::{Log, Role};
 use rand::RngExt;
 
-use crate::constants::*;
 use crate::mixture::Mixture;
 use crate::model::validate_log;
+use crate::normalization::{MAX_INPUT, MAX_STORAGE_INPUT};
 use crate::random::{Generator, create_generator};
 use crate::statistics::compute_root_mean_square;
 use crate::training::{clamp_columns, compute_actions};
 use crate::{Error, GlobalModel, MergeState, Settings};
 
-/// Bounds the size of the behavior estimates.
+/// The fraction of evaluation states whose controlled observations are perturbed.
+pub(crate) const PERTURBED_STATE_FRACTION: f32 = 0.35;
+/// The largest perturbation of an evaluation state, in conditional standard deviations.
+const MAX_PERTURBATION: f32 = 5.0;
+/// The most states on which all sites are diagnosed, which bounds the size of the behavior estimates.
 const MAX_DIAGNOSIS_STATE_COUNT: usize = 256;
-/// A smaller effect of an input, in standard deviations of the logged action, is an error of the policy's fit.
+/// The least effect of an input on which a policy counts as dependent, in standard deviations of the logged action. A
+/// smaller one is an error of the fit.
 const MIN_INPUT_EFFECT: f32 = 0.1;
-/// Bounds a normalized state. One site can set a column's coverage and scale, and larger states overflow the policy's fit.
+/// The bound on a normalized state. One site can set a column's coverage and scale, and larger states overflow the
+/// policy's fit.
 pub(crate) const MAX_STATE: f32 = 1e6;
 
 /// One round's evaluation states, with everything else that evaluating and merging the uploads need.

@@ -3,7 +3,13 @@
 use pessimist_nn::Matrix;
 pub use pessimist_stats::{compute_mean, compute_quantile};
 
-/// Values stay far enough below `f32::MAX` for the merge to square and sum them.
+/// The fraction of its target's variance that a regression must explain to be used.
+pub(crate) const MIN_R_SQUARED: f32 = 0.75;
+/// The quantile over sites or rows that counts as typical. It is robust to a quarter of faulty sites, and to half of
+/// the sites never varying an action.
+pub(crate) const TYPICAL_QUANTILE: f32 = 0.7;
+/// The bound on an uploaded value's magnitude. It is far enough below `f32::MAX` for the merge to square and sum such
+/// values.
 pub const MAX_MAGNITUDE: f32 = 1e15;
 
 pub(crate) fn are_bounded(values: &[f32]) -> bool {

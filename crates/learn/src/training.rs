@@ -8,14 +8,38 @@ use pessimist_stats::LeastSquares;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 
-/// Bounds the time of a regression or a covariance.
+/// The number of rows in a minibatch.
+const BATCH_SIZE: usize = 128;
+/// The base learning rate, for a network whose hidden layers have at most 64 units.
+pub const LEARNING_RATE: f32 = 8e-3;
+/// The number of steps over which the learning rate rises from 0, since Adam starts each fit without moments.
+const WARMUP_STEP_COUNT: f32 = 16.0;
+/// The number of steps over which the learning rate falls to 0 after a stop request, so that a site that is always late
+/// still learns.
+const COOLDOWN_STEP_COUNT: f32 = 32.0;
+/// The least and the most steps for a network that is fitted once. Between them, it gets a step for every two rows.
+const PREPROCESSING_STEP_COUNTS: [usize; 2] = [300, 2000];
+/// The hidden widths of the small auxiliary networks, which no setting describes.
+pub const SMALL_WIDTHS: [usize; 2] = [32, 32];
+/// The hidden widths of the larger auxiliary networks.
+pub const MEDIUM_WIDTHS: [usize; 2] = [64, 64];
+/// The error, in standard deviations, beyond which a loss is linear. Large costs are rare, so a low limit would hide
+/// them.
+pub const HUBER_LIMIT: f32 = 5.0;
+/// The loss weight of a policy output that exceeds an action limit while its target is that limit.
+const SATURATED_OUTPUT_WEIGHT: f32 = 0.02;
+/// The ridge penalty of a linear regression, per row.
+const RIDGE_PENALTY: f32 = 1e-3;
+/// The learning rate of a policy update of step size 1, relative to [`LEARNING_RATE`].
+const POLICY_LEARNING_RATE_FACTOR: f32 = 0.5;
+/// The most rows in a regression or a covariance, which bounds its time.
 pub const MAX_REGRESSION_ROW_COUNT: usize = 32_768;
-/// Weights decay once in this many steps, which saves passes over them.
+/// The number of steps between two applications of the weight decay, which saves passes over the weights.
 const DECAY_INTERVAL: usize = 16;
+/// The number of consecutive rows that [`draw_runs`] takes at once.
 const RUN_ROW_COUNT: usize = 16;
 
 /// Networks are differentiated with respect to their inputs, so the activation is smooth.

@@ -7,20 +7,25 @@ use pessimist_nn::{Architecture, Mlp, Tensor, TensorMap};
 use pessimist_task::{Coverage, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::constants::*;
 use crate::context::{Origin, OriginLimit, SiteConstraints};
 use crate::mixture::Mixture;
 use crate::normalization::{Normalization, Normalizations};
-use crate::training::create_architecture;
+use crate::training::{MEDIUM_WIDTHS, SMALL_WIDTHS, create_architecture};
 use crate::{Error, Settings, SiteMetrics, SiteProfile};
 
+/// The variation at which an action's identifiability is 0.5, as a fraction of the typical site's variation.
+pub(crate) const MIN_RELATIVE_VARIATION: f32 = 0.3;
+/// The identifiability of an action that a site never varies.
+pub(crate) const MIN_IDENTIFIABILITY: f32 = 1e-3;
+/// The smallest relative change of the reward's gain that the dynamics model follows. A diagnosis needs twice as much.
+pub(crate) const MIN_REWARD_CHANGE: f32 = 0.12;
 const POLICY_NAME: &str = "policy";
 /// The only tensor of [`list_learner_shapes`] that an upload may lack.
 pub const OPTIONAL_TENSOR_NAME: &str = POLICY_NAME;
-/// An upload has these two, and the others of [`list_origin_shapes`], if the task has constraints.
+/// Only a task with constraints has this tensor, [`EFFECTS_NAME`] and the others of [`list_origin_shapes`].
 const ORIGIN_NAME: &str = "origin";
 const EFFECTS_NAME: &str = "constraint_effects";
-/// Bounds the hidden widths of a behavior cloning policy, since the leader holds that of every site.
+/// The largest hidden width of a behavior cloning policy. The leader holds every site's in memory.
 const MAX_CLONING_WIDTH: usize = 64;
 
 /// The statistics of a site's log, which stay the same during a run.

@@ -8,7 +8,7 @@ use crate::{Error, Matrix, Mlp, Tape, are_all_finite};
 
 /// The fraction of a step by which the last grid value may exceed `action_max` through rounding errors.
 const STEP_TOLERANCE: f32 = 1e-3;
-/// A larger input could overflow in the network, so it counts as non-finite.
+/// The magnitude above which an input counts as non-finite, since it could overflow in the network.
 pub(crate) const MAX_INPUT_MAGNITUDE: f32 = 1e6;
 
 /// Maps observations to actions, both in raw units:

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// A thread that has waited this long sleeps.
+/// The time for which a waiting thread spins before it sleeps.
 const SPIN_DURATION: Duration = Duration::from_millis(2);
 
 type Job<'a> = Box<dyn FnOnce() + Send + 'a>;

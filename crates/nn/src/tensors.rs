@@ -17,7 +17,7 @@ use crate::{Architecture, Error, Mlp, MlpView};
 
 const _: () = assert!(cfg!(target_endian = "little"), "tensor bytes are reinterpreted as little-endian f32");
 
-/// Parsing a header allocates several times its size.
+/// The largest accepted header. Parsing one allocates several times its size.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
 const MAX_MESSAGE_CHARS: usize = 300;
 const METADATA_KEY: &str = "__metadata__";

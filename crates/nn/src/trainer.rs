@@ -3,7 +3,7 @@
 use crate::tape::ShardedTrainer;
 use crate::{Adam, Architecture, Matrix, Mlp, Precision, Tape};
 
-/// With fewer parameters per thread, the threads' synchronization costs more than it saves.
+/// The number of parameters that each thread needs. With fewer, synchronization costs more than the thread saves.
 const MIN_PARAMETERS_PER_THREAD: usize = 100_000;
 
 pub trait Trainer {

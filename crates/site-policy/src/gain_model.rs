@@ -10,10 +10,11 @@ use crate::Error;
 use crate::affine::CLUSTER_COUNT;
 use crate::statistics::add_scaled;
 
-/// Damped iterations towards the steady state of the policy and the sensors.
+/// The number of damped iterations toward the steady state of the policy and the sensors.
 const ITERATION_COUNT: usize = 8;
+/// The fraction of the distance to the policy's offsets that one iteration covers.
 const ITERATION_STEP: f32 = 0.7;
-/// Returns diminish, so this fraction of the gradient is expected beyond the logged offsets.
+/// The fraction of the gradient that is expected beyond the logged offsets, since returns diminish.
 const EXTRAPOLATION_FRACTION: f32 = 0.25;
 
 /// Means over each cluster of a site's operating conditions. Gains are fractions of the cost that the site can control.

@@ -8,9 +8,10 @@ const FORMAT_VERSION: u32 = 1;
 /// The share of a site's rows left out at each end, so that spikes do not widen the range.
 const TAIL_SHARE: f64 = 0.001;
 const SAMPLE_ROW_COUNT: usize = 50_000;
-/// A site's bounds are rounded outwards to about this share of their distance, so that neither is a logged value.
+/// The approximate share of their distance to which a site's bounds are rounded outwards, so that neither is a logged
+/// value.
 const ROUNDING_SHARE: f32 = 1.0 / 64.0;
-/// A state counts as seen up to this share of the range beyond it.
+/// The distance beyond the range within which a state counts as covered, as a share of the range.
 const MARGIN_SHARE: f32 = 0.05;
 
 /// A lower and an upper bound for each observation, in raw units.

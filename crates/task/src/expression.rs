@@ -9,10 +9,10 @@ use regex::{Captures, Regex};
 use crate::formula::{Formula, FormulaOperators, Instruction};
 use crate::schema::Slot;
 
-/// A week of one-minute steps. Live advice keeps this much history for each series.
+/// The longest history that an expression may read: a week of one-minute steps. Live advice keeps it for each series.
 const MAX_STEP_COUNT: usize = 10_080;
 const MAX_EXPRESSION_BYTES: usize = 2_000;
-/// Inlining the inputs of inputs can multiply a formula's length.
+/// The most instructions in a formula. Inlining the inputs of inputs can multiply its length.
 const MAX_FORMULA_LENGTH: usize = 2_000;
 
 /// A value that an expression reads.

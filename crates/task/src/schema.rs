@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use crate::expression::{Expression, Scope, Term};
 use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
 
-/// Rounding in a unit conversion or a text file can put a value at its bound this share of the range outside it.
+/// The share of its range by which a value may exceed a bound, through rounding in a unit conversion or a text file.
 const RANGE_TOLERANCE: f64 = 1e-5;
 
 /// An empty cell. Another row with the same timestamp, or a held value, may still fill it.

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::schema::Schema;
 
-/// A log that is given as a task file by mistake must not be read into memory.
+/// The largest accepted task file, so that a log that is given as one by mistake is not read into memory.
 const MAX_TEXT_FILE_BYTES: u64 = 1 << 20;
 
 /// Why a task file was refused.

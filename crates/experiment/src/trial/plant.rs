@@ -14,9 +14,11 @@ use rand::{RngExt, SeedableRng};
 use super::{Compliance, TrialEvent, TrialOptions};
 
 pub(super) const STEPS_PER_DAY: usize = 288;
+/// The trial's dither amplitude for each of [`ACTION_NAMES`].
 const AMPLITUDES: [f64; 3] = [1.5, 0.12, 0.15];
+/// The steps between two readings of the advice under [`Compliance::Human`].
 const HUMAN_INTERVAL_STEPS: usize = 24;
-/// An episode's first steps are not scored, since the state that the plant's own operator left still acts.
+/// The unscored steps at an episode's start, during which the state that the plant's own operator left still acts.
 const WARM_UP_STEPS: usize = STEPS_PER_DAY / 2;
 const SCORED_STEPS: usize = 2 * STEPS_PER_DAY;
 

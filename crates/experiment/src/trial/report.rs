@@ -11,7 +11,9 @@ use serde::Serialize;
 
 use super::plant::{STEPS_PER_DAY, Totals, TrialPlant, run_episode};
 
+/// The number of episodes, spread over a year, on which the final advice is scored.
 const EPISODE_COUNT: usize = 24;
+/// The length of the windows over which the worst and the last cost change are reported.
 const WINDOW_DAY_COUNT: usize = 14;
 const STEP_MICROSECONDS: i64 = 86_400_000_000 / STEPS_PER_DAY as i64;
 

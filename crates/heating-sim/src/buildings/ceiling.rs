@@ -12,12 +12,15 @@ use crate::random::{Purpose, create_rng, sample_normal};
 
 const WEIGHT_COUNT: usize = 9;
 const TUNING_STEPS: usize = 8 * STEPS_PER_DAY;
+/// The number of iterations of the cross-entropy method.
 const GENERATION_COUNT: usize = 10;
+/// The number of weight vectors that each iteration scores.
 const POPULATION_SIZE: usize = 16;
+/// The number of best weight vectors to which the next iteration's distribution is fitted.
 const ELITE_COUNT: usize = 4;
-/// The controller may have this fraction of cold steps more than the own operator.
+/// The fraction of steps by which the controller's cold steps may exceed the own operator's.
 const VIOLATION_TOLERANCE: f64 = 0.003;
-/// The relative cost that the tuning adds per fraction of cold steps beyond that.
+/// The relative cost that the tuning adds per fraction of cold steps beyond [`VIOLATION_TOLERANCE`].
 const VIOLATION_PENALTY: f64 = 4.0;
 
 #[derive(Clone, Copy)]

@@ -11,14 +11,15 @@ use super::weather::{Conditions, HISTORY_END_STEP, STEP_HOURS, STEPS_PER_DAY, ST
 use crate::evaluation::{Controller, HeldOutEpisodes, Outcome};
 use crate::random::Purpose;
 
-/// The episodes cover a year without overlap.
+/// The number of held-out episodes, which cover a year without overlap.
 const EPISODE_COUNT: usize = 18;
-/// Unscored steps before each, so that heat which the own controller left in the walls counts as no saving.
+/// The unscored steps before each episode, so that heat which the own controller left in the walls counts as no saving.
 const WARM_UP_STEPS: usize = 6 * STEPS_PER_DAY;
 const SCORED_STEPS: usize = STEPS_PER_YEAR / EPISODE_COUNT;
-/// Operators are ranked on this many buildings.
+/// The number of buildings on which the operators are ranked.
 const RANKING_SITE_COUNT: usize = 4;
-/// In EUR per hour, 1,000 m2 and kelvin below the bound. Only the ranking of operators and the scores include it.
+/// The price of discomfort, in EUR per hour, 1,000 m2 and kelvin below the bound. Only the ranking of operators and the
+/// scores include it.
 const DISCOMFORT_PRICE: f32 = 2.0;
 
 pub(crate) struct BuildingEpisodes {

@@ -22,11 +22,11 @@ const GROUND_TRUTH_NAME: &str = "buildings-ground-truth.json";
 const HISTORY_END_UNIX_SECONDS: i64 = 1_735_689_600;
 /// The shortest and the longest log at `--scale 1`.
 const DAY_COUNTS: [f64; 2] = [90.0, 730.0];
-/// This fraction of the buildings has the shortest log.
+/// The fraction of the buildings that have the shortest log.
 const NEW_BUILDING_FRACTION: f64 = 0.15;
 /// The manual steps per week of an operator who explores widely.
 const HIGH_ACTIVITY: f32 = 8.0;
-/// A [`Fault::WrongMeter`] reads this fraction less for each kelvin of supply above the design curve.
+/// The fraction by which a [`Fault::WrongMeter`] reads less for each kelvin of supply above the design curve.
 const WRONG_METER_SLOPE: f32 = 0.07;
 /// The logged observations and their indices.
 const SENSORS: [(&str, usize); 6] = [

@@ -15,13 +15,15 @@ pub(super) const ROOM_INDEX: usize = 6;
 const ZONES: [(f32, f32); 2] = [(0.3, 0.45), (0.7, 1.25)];
 /// The fraction of the heat loss that leaves from the air, by windows and ventilation. The rest passes the mass.
 const AIR_LOSS_FRACTION: f32 = 0.6;
-/// Between the zones, in W/m2K of the whole floor.
+/// The thermal conductance between the zones, in W/m2K of the whole floor.
 const ZONE_COUPLING: f32 = 0.25;
-/// Occupants open windows from this far above the comfort bound, which adds `AIRING_LOSS` W/m2K for each kelvin.
+/// The room temperature above the comfort bound, in kelvins, from which occupants open windows.
 const AIRING_EXCESS: f32 = 3.0;
+/// The heat loss that airing adds for each further kelvin, in W/m2K.
 const AIRING_LOSS: f32 = 0.25;
-/// A window also opens at random, in this fraction of the occupied steps, and adds this loss for about half an hour.
+/// The fraction of the occupied steps in which a window opens at random.
 const WINDOW_RATE: f32 = 0.006;
+/// The heat loss that a randomly opened window adds for about half an hour.
 const WINDOW_LOSS: f32 = 1.2;
 const CELLAR_TEMPERATURE: f32 = 14.0;
 const SENSOR_NOISE: f32 = 0.025;

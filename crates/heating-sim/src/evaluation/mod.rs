@@ -18,7 +18,7 @@ use crate::field::{Action, FieldEpisodes, FieldFleet};
 use crate::rollout::FleetEpisodes;
 use crate::{Fault, Fleet, Form, Quality};
 
-/// All operators are ranked on a few episodes, and only the finalists run all the held-out ones.
+/// The number of operators that run all held-out episodes, after all were ranked on a few.
 const FINALIST_COUNT: usize = 4;
 
 /// Maps a site's index and a batch of its observations to actions and their validity.

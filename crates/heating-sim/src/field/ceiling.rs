@@ -22,8 +22,11 @@ const WEIGHT_COUNT: usize = 20;
 const TUNING_SEED: u64 = 1 << 40;
 const TUNING_SITE_COUNT: usize = 96;
 const TUNING_EPISODES_PER_PLANT: usize = 6;
+/// The number of iterations of the cross-entropy method.
 const GENERATION_COUNT: usize = 40;
+/// The number of weight vectors that each iteration scores.
 const POPULATION_SIZE: usize = 32;
+/// The number of best weight vectors to which the next iteration's distribution is fitted.
 const ELITE_COUNT: usize = 8;
 /// The relative cost that the tuning adds for a constraint that is always violated.
 const CONSTRAINT_PENALTY: f64 = 1.5;

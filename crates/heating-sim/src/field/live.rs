@@ -16,18 +16,18 @@ use crate::scenario::compute_mild_meter_error;
 use crate::weather::{STEP_SECONDS, STEPS_PER_DAY, STEPS_PER_YEAR};
 
 pub(super) const STEPS_PER_HOUR: usize = STEPS_PER_DAY / 24;
-/// Logs cover the two years before this step, and the year before them is left for warming up.
+/// The first step after the logs. They cover two years, and the year before them is left for warming up.
 pub(super) const HISTORY_END_STEP: usize = 3 * STEPS_PER_YEAR;
 /// The time of `HISTORY_END_STEP`: 1 January 2025, 00:00 UTC.
 const HISTORY_END_UNIX_SECONDS: usize = 1_735_689_600;
-/// A plant runs this long before it is used, so that the manual offsets have their stationary distribution.
+/// The steps that a plant runs before it is used, so that the manual offsets have their stationary distribution.
 const WARM_UP_STEPS: usize = 21 * STEPS_PER_DAY;
-/// 1 July.
+/// The day of the year on which a summer shutdown starts: 1 July.
 const SUMMER_SHUTDOWN_START_DAY: usize = 181;
 const TRIPS_PER_YEAR: f64 = 3.0;
 const METER_RESETS_PER_YEAR: f64 = 4.0;
 const METER_DROPOUTS_PER_YEAR: f64 = 15.0;
-/// Rounding to single precision may take an action this far past a limit.
+/// The distance by which rounding to single precision may take an action past a limit.
 const LIMIT_TOLERANCE: f32 = 1e-3;
 
 /// Something that the logs do not show.

@@ -8,12 +8,13 @@ use crate::rollout::COMFORT_TOLERANCE;
 const CELL_COUNT: usize = 16;
 /// For the near and the remote customers: the fraction of the load, the pipe cell and the fraction of the resistance.
 const CUSTOMER_GROUPS: [(f32, usize, f32); 2] = [(0.6, 6, 0.5), (0.4, CELL_COUNT - 1, 1.0)];
-/// A substation needs this differential pressure at zero flow, and `VALVE_RESISTANCE` more at design flow.
+/// The differential pressure that a substation needs at zero flow.
 const VALVE_PRESSURE: f32 = 0.2;
+/// The further differential pressure that a substation needs at design flow.
 const VALVE_RESISTANCE: f32 = 0.15;
 const HOT_WATER_TEMPERATURE: f32 = 53.0;
 pub(super) const MAX_TANK_HEAT_RATE: f32 = 0.15;
-/// In EUR per MWh.
+/// The price of unmet heat, in EUR per MWh.
 const UNMET_DEMAND_PRICE: f32 = 250.0;
 const GRID_TARIFF: f32 = 45.0;
 

@@ -16,8 +16,9 @@ const ATTENDED_HOURS: std::ops::Range<usize> = 6..22;
 /// The smallest manual change of each setpoint. A manual step is one or two of these.
 const MANUAL_INCREMENTS: Action = [1.0, 0.1, 0.04];
 const MANUAL_STEPS_PER_WEEK: Action = [3.0, 1.5, 1.0];
-/// In increments.
+/// The operator's reaction to a storm warning, in [`MANUAL_INCREMENTS`].
 const STORM_OFFSETS: Action = [2.0, 2.0, 0.0];
+/// The operator's reaction to a complaint, in [`MANUAL_INCREMENTS`].
 const COMPLAINT_OFFSETS: Action = [1.0, 1.0, 0.0];
 const MAX_OFFSET: f32 = 6.0;
 const DITHER_DEVIATION: f32 = 2.0;

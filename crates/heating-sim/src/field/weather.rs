@@ -10,7 +10,7 @@ use super::design::{Design, HOT_WATER_LOAD};
 use crate::random::sample_normal;
 use crate::weather::{STEPS_PER_DAY, STEPS_PER_YEAR};
 
-/// In EUR per MWh.
+/// The mean price of electricity, in EUR per MWh.
 pub(super) const MEAN_ELECTRICITY_PRICE: f32 = 80.0;
 /// The time constants, in steps, of the unit-variance processes that [`Weather::advance_step`] names.
 const PROCESS_STEPS: [f32; 7] = [800.0, 260.0, 200.0, 9.0, 18.0, 1400.0, 700.0];

@@ -1,11 +1,17 @@
 //! Combines the sites' estimates for one action at one state, so that no minority can lead the policy away.
 
 use super::dispute::Extrapolation;
-use crate::constants::*;
+use super::ensemble::SUPPORT_RADIUS;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_weighted_mean, compute_weighted_median};
 
-/// Sites with this fraction of the votes can always move the policy toward their logs. It leaves room for a faulty quarter.
+/// The error of one site's gradient, as a fraction of its dispersion on the rollouts.
+pub const SITE_ERROR_FRACTION: f32 = 0.4;
+/// The number of sites that a comparison between sites needs. Each site's weight in a median is at most `1 /
+/// MIN_VOTER_COUNT`.
+pub const MIN_VOTER_COUNT: usize = 3;
+/// The fraction of the votes with which sites can always move the policy toward their logs. It is reachable without a
+/// faulty quarter.
 const SUPERMAJORITY: f32 = 0.7;
 
 /// One site's value in an aggregate.

@@ -2,7 +2,7 @@
 
 use pessimist_nn::{Mlp, Policy, TensorMap, blend_parameters};
 
-use crate::constants::*;
+use super::initialization::RANKED_POLICY_COUNT;
 use crate::evaluation::evaluate_networks;
 use crate::merge::aggregation::AggregateEstimate;
 use crate::merge::distribution::pool_distributions;

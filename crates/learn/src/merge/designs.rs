@@ -3,12 +3,15 @@
 use pessimist_nn::Matrix;
 use rayon::prelude::*;
 
-use crate::constants::*;
 use crate::normalization::is_input_ignored;
 use crate::upload::LogStatistics;
 use crate::{EvaluationStates, GlobalModel};
 
-/// Bounds the time of a rank correlation in a large fleet.
+/// The weight of a site constant's squared difference in a state distance, per unit of its squared rank correlation.
+const DESIGN_DISTANCE_FACTOR: f32 = 8.0;
+/// The squared rank correlation that counts as chance, multiplied by the number of sites.
+const CHANCE_CORRELATION_FACTOR: f32 = 5.0;
+/// The most sites in a rank correlation, which bounds its time in a large fleet.
 const MAX_SITE_COUNT: usize = 256;
 
 /// The index and the weight of each site constant.

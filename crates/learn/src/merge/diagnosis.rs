@@ -7,16 +7,33 @@ use pessimist_task::Role;
 use rayon::prelude::*;
 
 use super::MergeInput;
+use super::aggregation::MIN_VOTER_COUNT;
 use super::fleet::{pool_moments, pool_partial_r_squared, scale_moments};
 use super::identifiability::measure_identifiabilities;
 use super::trust::measure_trusts;
-use crate::constants::*;
 use crate::normalization::Normalizations;
 use crate::profile::SizeScaling;
 use crate::roles::{complete_roles, list_causes};
 use crate::statistics::compute_median;
-use crate::upload::LogStatistics;
+use crate::upload::{LogStatistics, MIN_REWARD_CHANGE};
 use crate::{Contribution, Diagnosis};
+
+/// The distance from the fleet's mean, in the fleet's standard deviations, beyond which a site's disturbance is an
+/// outlier.
+const MAX_UNIT_DISTANCE: f32 = 4.0;
+/// The least factor by which a wrong unit raises a column's standard deviation. Fahrenheit gives 1.8.
+const MIN_UNIT_SCALE_RATIO: f32 = 1.2;
+/// The least factor by which a wrong unit changes a column's mean, if [`MIN_UNIT_SCALE_RATIO`] does not detect it.
+const MIN_UNIT_FACTOR: f32 = 4.0;
+/// The least decrease of an action's mean, in its standard deviations, that can explain a raised observation.
+const MIN_ACTION_SHIFT: f32 = 0.5;
+/// The least factor that several columns must share to indicate a plant of another size instead of a wrong unit.
+const MIN_SIZE_FACTOR: f32 = 2.8;
+/// The gradient magnitude above which an upload is inconsistent, as a multiple of the typical site's.
+const MAX_GRADIENT_RATIO: f32 = 30.0;
+/// The floor of the typical site's gradient magnitude, in reward scales, so that a site that alone dithers is not
+/// inconsistent.
+const MIN_TYPICAL_GRADIENT: f32 = 0.1;
 
 /// Returns each contribution's trust, which is 0 for a flagged site, and its most serious finding.
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {

@@ -5,11 +5,20 @@
 
 use super::aggregation::{AggregateEstimate, Vote, compute_capped_median};
 use super::exploration::count_minority;
-use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_mean, compute_median};
 
-/// In the median site's standard deviations. Where the others dispute it, a quarter's operators count this far beyond theirs.
+/// The margin by which a site's gradient must oppose a step beyond all logs to conflict with it, as a multiple of the
+/// site's dispersion.
+const MIN_DISPUTE_DISPERSIONS: f32 = 2.0;
+/// The fraction of the states with a conflict above which an action is restricted to the operators' range for the rest
+/// of the run.
+const MAX_DISPUTE_RATE: f32 = 0.2;
+/// The share of the weight at an action above which a quarter of the sites decides alone, so that the others cannot
+/// confirm its gradient.
+const MAX_MINORITY_WEIGHT: f32 = 0.8;
+/// The largest distance by which a minority's mean actions extend the other operators' range during a conflict, in the
+/// median site's standard deviations.
 const MAX_MINORITY_DISTANCE: f32 = 1.5;
 
 /// The policy's action at one state, relative to the sites that vary that action.

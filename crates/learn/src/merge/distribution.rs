@@ -6,15 +6,16 @@ use rayon::prelude::*;
 
 use super::MergeInput;
 use super::ensemble::Participation;
-use crate::constants::*;
 use crate::mixture::{Component, Mixture};
-use crate::normalization::Normalization;
+use crate::normalization::{MAX_INPUT, Normalization};
 use crate::random::Generator;
 use crate::states::count_diagnosis_rows;
 use crate::upload::LogStatistics;
 use crate::{Contribution, Diagnosis, EvaluationStates, GlobalModel};
 
-/// Bounds the size of the merge state.
+/// The fraction of evaluation states that come from the logs instead of the rollouts.
+const LOGGED_STATE_FRACTION: f32 = 0.1;
+/// The most values in the pooled state distribution, which bounds the size of the merge state.
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
 
 /// The first components are logged states, at which the sites are compared. Most others are states that the policy

@@ -9,10 +9,32 @@ use super::designs::DesignMetric;
 use super::dispute::Extrapolation;
 use super::exploration::{count_minority, find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
 use super::identifiability::measure_identifiabilities;
+use super::update::MIN_ACTION_SCALE;
 use crate::Contribution;
-use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_mean, compute_quantile, compute_weighted_mean};
+
+/// The quantile of the sites' state distances that counts as the nearest, so that a few false claims do not set it.
+const NEAREST_SITE_QUANTILE: f32 = 0.03;
+/// The offset that is added to state distances before their ratio is taken, since smaller differences are noise.
+pub const STATE_DISTANCE_OFFSET: f32 = 0.5;
+/// The exponent with which a site's state weight falls with its state distance.
+const STATE_WEIGHT_EXPONENT: f32 = 2.5;
+/// The exponent of a site's state weight in its support for an action, in a fleet of unlike plants.
+const SUPPORT_WEIGHT_EXPONENT: f32 = 4.0;
+/// The state distance at which the fleet's support is halved.
+const MAX_STATE_DISTANCE: f32 = 5.0;
+/// The state distance at which an unsupported action's permitted distance from the logged actions is halved. Feedback
+/// that extrapolates at such states can drive a plant ever further from the logs.
+const RETURN_STATE_DISTANCE: f32 = 2.0;
+/// The weight of the other actions' mean squared distance from their logged values, in a site's kernel weight for one
+/// action.
+const CROSS_ACTION_WEIGHT: f32 = 0.3;
+/// The total weight from which an action is fully supported. A site at its own mean action has weight 1.
+const FULL_SUPPORT_WEIGHT: f32 = 0.05;
+/// The distance from the logged actions to which an unsupported action returns. It leaves the policy a range for
+/// feedback.
+pub const SUPPORT_RADIUS: f32 = 2.5;
 
 /// The critics of the sites that have any trust.
 pub struct Ensemble<'a> {

@@ -3,11 +3,12 @@
 //! No other site has logged those actions, so none could dispute an error before a version with it is published. See
 //! `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 
-use super::aggregation::Vote;
-use crate::constants::*;
+use super::aggregation::{MIN_VOTER_COUNT, Vote};
 use crate::evaluation::Estimate;
 use crate::statistics::compute_median;
 
+/// The variation of an action above which a site counts as a wide explorer, as a multiple of the median site's.
+const MAX_VARIATION_RATIO: f32 = 1.8;
 /// The distances beyond the sites' mean logged actions at which the weights are compared, in the median site's
 /// standard deviation.
 const COMPARISON_DISTANCES: [f32; 8] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0];

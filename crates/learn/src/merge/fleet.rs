@@ -2,13 +2,31 @@
 
 use pessimist_task::{Coverage, Role};
 
+use super::aggregation::MIN_VOTER_COUNT;
 use crate::GlobalModel;
-use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
 use crate::profile::SizeScaling;
 use crate::roles::complete_roles;
-use crate::statistics::{MAX_MAGNITUDE, compute_median, compute_median_and_deviation, compute_quantile, round_scale};
-use crate::upload::LogStatistics;
+use crate::statistics::{
+    MAX_MAGNITUDE, TYPICAL_QUANTILE, compute_median, compute_median_and_deviation, compute_quantile, round_scale,
+};
+use crate::upload::{LogStatistics, MIN_RELATIVE_VARIATION};
+
+/// The quantile over sites at which an effect that few sites show is measured. A sensor may respond only near a limit,
+/// where few operators run but a good policy does.
+const RARE_EFFECT_QUANTILE: f32 = 0.85;
+/// The weight of the effect at [`RARE_EFFECT_QUANTILE`], relative to the typical site's.
+const RARE_EFFECT_FACTOR: f32 = 0.2;
+/// The spread over sites of the logarithm of a column's magnitude above which the column measures a plant's size.
+const MIN_SIZE_SPREAD: f32 = 0.45;
+/// The fraction of the sites that must confirm an end of the fleet's range. The range extends at most half its width
+/// beyond that end.
+const COVERAGE_TAIL_FRACTION: f32 = 0.05;
+/// The largest standard deviation of a column that counts as a site's constant, as a fraction of its mean.
+const MAX_CONSTANT_VARIATION: f32 = 0.005;
+/// The least variation that identifies an action's effect, as a fraction of the action's standard deviation over a
+/// whole log.
+const MIN_ABSOLUTE_VARIATION: f32 = 0.03;
 
 /// Returns the sizes of `sites`, or those of a trained `model` if `absent_sites` account for the difference. Their
 /// statistics are from an earlier run and may be outdated, so they never cause a change.

@@ -4,9 +4,18 @@ use rayon::prelude::*;
 
 use super::fleet::pool_action_variations;
 use crate::CriticEvaluation;
-use crate::constants::*;
-use crate::statistics::{compute_median, compute_quantile};
-use crate::upload::compute_identifiability;
+use crate::site::dynamics::MIN_OUTCOME_VARIANCE;
+use crate::statistics::{TYPICAL_QUANTILE, compute_median, compute_quantile};
+use crate::upload::{MIN_IDENTIFIABILITY, compute_identifiability};
+
+/// The held-out state error above which a site has no vote, as a multiple of the typical site's.
+const MAX_STATE_ERROR_RATIO: f32 = 20.0;
+/// The variation that an effect below the reward's noise needs for a vote, as a fraction of that of the sites that
+/// clearly oppose it.
+const MIN_NOISY_VARIATION: f32 = 0.5;
+/// The lowest fraction to which effects above the noise reduce the typical variation. An operator's strong reaction can
+/// cause such effects too.
+const MIN_CLEAR_VARIATION: f32 = 0.5;
 
 /// What one log shows about one action.
 struct Effect {

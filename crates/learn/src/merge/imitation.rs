@@ -6,19 +6,20 @@
 use pessimist_nn::Matrix;
 use rayon::prelude::*;
 
-use crate::constants::*;
-use crate::normalization::is_input_ignored;
+use super::update::MIN_ACTION_SCALE;
+use crate::normalization::{MAX_INPUT, is_input_ignored};
 use crate::random::{Generator, create_generator, sample_normal};
 use crate::states::MAX_STATE;
 use crate::training::{clamp_columns, compute_actions, create_network, fit_weighted_policy};
 use crate::{Contribution, Error, EvaluationStates, GlobalModel, MergeState};
 
-/// Bounds the time of building the sites' policies.
+/// The most sites whose policies are imitated, which bounds the time of building them.
 const MAX_SITE_COUNT: usize = 64;
-/// The noise on sensors, in the fleet's standard deviations. With exact ones, the imitation of a relative network would
-/// copy its last action from a sensor.
+/// The noise on the sensors, in the fleet's standard deviations. With exact sensors, the imitation of a relative
+/// network would copy its last action from one.
 const SENSOR_NOISE_SCALE: f32 = 0.35;
-/// The same on site constants. Only they show where a plant's constraints bind, so more would put it beyond its limits.
+/// The noise on the site constants, in the fleet's standard deviations. Only they show where a plant's constraints
+/// bind, so more noise would put the policy beyond its limits.
 const CONSTANT_NOISE_SCALE: f32 = 0.03;
 /// The weight of an error away from a limit. A relative policy runs at its limits, where an error to the other side violates one.
 const SAFE_ERROR_WEIGHT: f32 = 0.03;

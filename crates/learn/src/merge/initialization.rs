@@ -5,16 +5,23 @@ use std::collections::BTreeSet;
 use pessimist_nn::{Matrix, Mlp};
 use rayon::prelude::*;
 
-use super::aggregation::{Vote, compute_capped_median};
-use super::ensemble::{Ensemble, Member, MemberRow};
+use super::aggregation::{MIN_VOTER_COUNT, Vote, compute_capped_median};
+use super::ensemble::{Ensemble, Member, MemberRow, SUPPORT_RADIUS};
+use super::update::MIN_ACTION_SCALE;
 use super::{MergeInput, REPEATED_REFUSAL_STEP_SCALE, ScoreFunction};
-use crate::constants::*;
 use crate::model::{Header, Phase};
 use crate::normalization::replace_inputs;
 use crate::random::Generator;
 use crate::statistics::{compute_mean, compute_median, compute_squared_distance, compute_weighted_mean};
 use crate::training::{TrainingOptions, compute_actions, create_network, scale_learning_rate};
 use crate::{EvaluationStates, GlobalModel};
+
+/// The logarithm of the ratio between the best and the worst operator's weights in the first policy.
+const OPERATOR_PREFERENCE: f32 = 8.0;
+/// The largest distance between the first policy's action and the median operator's.
+const MAX_INITIAL_OFFSET: f32 = 4.0;
+/// The number of candidates from single sites or groups of them that a check ranks.
+pub const RANKED_POLICY_COUNT: usize = 6;
 
 /// Returns a policy near the best operators' behavior cloning policies. The median of different strategies may be none
 /// at all, so with a check, the medians of groups of similar operators compete with it. No candidate imitates one site.

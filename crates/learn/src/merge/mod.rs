@@ -16,13 +16,13 @@
 //! after a refusal, with stale uploads, and while the sites that support the policy are absent. Units, roles and ranges
 //! come only from the current run's uploads (`fleet`), so a corrected log takes effect in the next run.
 
-mod aggregation;
+pub(crate) mod aggregation;
 pub(crate) mod baselines;
 mod designs;
 mod diagnosis;
 mod dispute;
 mod distribution;
-mod ensemble;
+pub(crate) mod ensemble;
 mod exploration;
 mod fleet;
 mod identifiability;
@@ -30,7 +30,7 @@ mod imitation;
 mod initialization;
 mod regularization;
 mod trust;
-mod update;
+pub(crate) mod update;
 mod widths;
 
 use pessimist_nn::Policy;

@@ -3,12 +3,23 @@
 
 use rayon::prelude::*;
 
+use super::aggregation::MIN_VOTER_COUNT;
+use super::ensemble::STATE_DISTANCE_OFFSET;
 use crate::Contribution;
-use crate::constants::*;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_median, compute_weighted_mean};
 
-/// Bounds the time of the comparisons in a large fleet.
+/// The lead that a majority of peers needs, as a fraction of their votes, so that a quarter of the sites cannot decide
+/// a tie.
+const MIN_VOTE_MARGIN: f32 = 0.25;
+/// The distance from a site's mean action, in its standard deviations, within which its gradient can be compared with a
+/// peer's.
+const SHARED_ACTION_RADIUS: f32 = 1.5;
+/// The fraction of the states at which its peers must contradict a site for its weight to be 0.
+const MAX_CONTRADICTION_RATE: f32 = 0.45;
+/// The least magnitude of a gradient that can be contradicted, as a fraction of the peers' median magnitude.
+const MIN_CONTRADICTION_RATIO: f32 = 0.5;
+/// The most peers that a site is compared with, which bounds the time in a large fleet.
 const MAX_PEER_COUNT: usize = 64;
 
 /// Returns each site's trust, from 0 to 1. `voters` holds the sites that vary each action.

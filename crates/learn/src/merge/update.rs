@@ -8,14 +8,23 @@ use super::aggregation::AggregateEstimate;
 use super::ensemble::Ensemble;
 use super::regularization::add_input_noise;
 use crate::MergeMetrics;
-use crate::constants::*;
 use crate::random::Generator;
+use crate::schedule::FINAL_STEP_FACTOR;
 use crate::statistics::{compute_mean, compute_median, compute_root_mean_square, compute_weighted_mean};
 use crate::training::{clamp_columns, compute_actions, fit_policy};
 
-/// An update starts from the last policy, so it gets this part of `Settings::policy_step_count`.
+/// The fraction of a step's own gradient and of the typical gradient that its damping includes. It bounds the step's
+/// length.
+pub const GRADIENT_DAMPING: f32 = 0.2;
+/// The least unit of a policy step, as a fraction of the action's standard deviation in the fleet.
+pub const MIN_ACTION_SCALE: f32 = 0.05;
+/// The distance that is tolerated beyond `SUPPORT_RADIUS`, in the action's typical standard deviation.
+const SUPPORT_TOLERANCE: f32 = 2.0;
+/// The least weight of a step toward the logged actions, whatever the support.
+pub const MIN_RETURN_WEIGHT: f32 = 0.5;
+/// The divisor of `Settings::policy_step_count` in an update, which starts from the last policy.
 const UPDATE_STEP_DIVISOR: usize = 4;
-/// Each evaluation state enters the fit with this many draws of the input noise.
+/// The number of copies of each evaluation state in the policy's fit, each with its own input noise.
 const NOISY_COPY_COUNT: usize = 2;
 
 /// Returns the round's step size, in standard deviations of the logged actions. It falls over a run.

@@ -7,7 +7,7 @@ use crate::random::create_generator;
 use crate::training::{TrainingOptions, create_architecture, create_network, scale_learning_rate};
 use crate::{EvaluationStates, GlobalModel};
 
-/// A whole policy is fitted from random weights, whereas a round's budget is for one step.
+/// The factor on a round's step count for the conversion, which fits a whole policy from random weights.
 const STEP_COUNT_FACTOR: usize = 8;
 
 /// Returns a model of the settings' widths that imitates the parent, unless that has them or there are no states.

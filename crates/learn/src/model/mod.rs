@@ -16,7 +16,7 @@ use crate::training::{create_architecture, create_network};
 use crate::upload::Summary;
 use crate::{Error, Settings, SiteContext, SiteProfile};
 
-/// Version 2 has no relative networks.
+/// The version of the model file's format. Version 2 has no relative networks.
 const FORMAT_VERSION: &str = "3";
 
 /// The global policy and the fleet's statistics. Its size does not depend on the number of sites.

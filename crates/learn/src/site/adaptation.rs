@@ -11,14 +11,40 @@ use super::Site;
 use super::critic::Critic;
 use super::rollout::Environment;
 use super::run::Run;
-use crate::constants::*;
 use crate::evaluation::Estimate;
+use crate::merge::aggregation::SITE_ERROR_FRACTION;
+use crate::merge::ensemble::SUPPORT_RADIUS;
+use crate::merge::update::{GRADIENT_DAMPING, MIN_ACTION_SCALE, MIN_RETURN_WEIGHT};
 use crate::mixture::Mixture;
 use crate::random::{Generator, sample_normal};
+use crate::schedule::{FINAL_CRITIC_FACTOR, FINAL_STEP_FACTOR};
+use crate::states::PERTURBED_STATE_FRACTION;
 use crate::statistics::compute_median;
-use crate::training::{TrainingOptions, compute_actions, fit_policy};
+use crate::training::{LEARNING_RATE, TrainingOptions, compute_actions, fit_policy};
 use crate::upload::{Architectures, compute_identifiability};
 use crate::{GlobalModel, RoundPosition, Settings};
+
+/// The number of rounds in which a site adapts the shared policy.
+const ADAPTATION_ROUND_COUNT: usize = 12;
+/// The number of initial rounds in which the policy only moves to its anchor, since a new critic ignores delayed
+/// effects.
+const CRITIC_WARMUP_ROUND_COUNT: usize = 2;
+/// The fraction of the typical gradient that a step's damping includes. It is below [`GRADIENT_DAMPING`], since most of
+/// that gradient is stored energy and no lasting effect.
+const OWN_TYPICAL_DAMPING: f32 = 0.05;
+/// The lambda of the return's derivatives. It is high, since the value network cannot learn a tank's value in
+/// [`ADAPTATION_ROUND_COUNT`] rounds.
+const OWN_LAMBDA: f32 = 0.99;
+/// The distance from the logged actions beyond which the dynamics model is extrapolated linearly, at a plant that
+/// measures every constraint.
+const EXTRAPOLATION_RADIUS: f32 = 2.0;
+/// The standard deviation of the noise on the controlled observations in the policy's fit, at a plant that measures
+/// every constraint.
+const SENSOR_NOISE: f32 = 1.0;
+/// The fraction of the adaptation's states that come from the log instead of the rollouts.
+const OWN_LOGGED_STATE_FRACTION: f64 = 0.25;
+/// The largest scale of the perturbation of an adaptation state's controlled observations.
+const MAX_OWN_PERTURBATION: f32 = 2.0;
 
 /// How far a site's own critic may lead its policy.
 struct Limits {
@@ -32,10 +58,12 @@ struct Limits {
     anchor_weight: f32,
 }
 
-/// Where a failure may not show in the log, one site's model errs sooner than the fleet's median.
+/// The limits at a plant where a failure may not show in the log. One site's model errs sooner there than the fleet's
+/// median.
 const DEFAULT_LIMITS: Limits =
     Limits { radius: SUPPORT_RADIUS, state_distance: 2.0, pessimism: 0.25, anchor_weight: 0.5 };
-/// Where the plant measures or estimates every constraint, those bound the policy instead of the logged range.
+/// The limits at a plant that measures or estimates every constraint. The constraints then bound the policy instead of
+/// the logged range.
 const MONITORED_LIMITS: Limits =
     Limits { radius: 40.0, state_distance: f32::INFINITY, pessimism: 0.0, anchor_weight: 0.03 };
 

@@ -10,21 +10,24 @@ use super::Site;
 use super::critic::Critic;
 use super::run::Run;
 use crate::composition::add_networks;
-use crate::constants::*;
 use crate::evaluation::Estimate;
+use crate::merge::update::GRADIENT_DAMPING;
+use crate::schedule::FINAL_STEP_FACTOR;
 use crate::statistics::compute_median;
-use crate::training::{TrainingOptions, fit_ridge_regression, take_rows};
+use crate::training::{LEARNING_RATE, TrainingOptions, fit_ridge_regression, take_rows};
 use crate::upload::Architectures;
 use crate::{GlobalModel, RoundPosition};
 
 /// The pull toward the shared policy, in typical gradients per standard deviation of the logged action.
 const ANCHOR_WEIGHT: f32 = 0.2;
-/// A step's damping includes this fraction of the critic's dispersion.
+/// The fraction of the critic's dispersion that a step's damping includes.
 const DISPERSION_DAMPING: f32 = 0.5;
-/// A deviation leads at most this many standard deviations beyond the logged actions.
+/// The largest distance beyond the logged actions to which a deviation may lead, in their standard deviations.
 const MAX_LOGGED_DISTANCE: f32 = 1.5;
+/// The number of visited states to which a deviation is fitted.
 const STATE_COUNT: usize = 2048;
-/// A release's deviation is trained anew in this many rounds, so that it does not depend on those that the site missed.
+/// The number of rounds in which a release's deviation is trained from 0, so that it does not depend on the rounds that
+/// the site missed.
 const RELEASE_ROUND_COUNT: usize = 6;
 
 /// Returns a deviation of 0. A deviation is linear in the disturbances, since one log supports no more.

@@ -5,16 +5,23 @@ use pessimist_nn::{Architecture, Matrix, Mlp};
 use super::cross_fitting::BLOCK_ROW_COUNT;
 use super::training_set::RowOrder;
 use super::transitions::{Successor, Transitions};
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
-use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_quantile};
+use crate::statistics::{TYPICAL_QUANTILE, compute_column_root_mean_squares, compute_mean, compute_quantile};
 use crate::training::{
-    TrainingOptions, compute_action_error, compute_actions, create_network, fit_ridge_regression, scale_learning_rate,
-    take_rows,
+    HUBER_LIMIT, TrainingOptions, compute_action_error, compute_actions, create_network, fit_ridge_regression,
+    scale_learning_rate, take_rows,
 };
 use crate::upload::read_standard_deviation;
 
+/// The number of passes of behavior cloning, over which its learning rate falls linearly.
+const CLONING_PASS_COUNT: usize = 12;
+/// The fraction of the variance of an action's changes that the observations' changes must explain for it to count as
+/// feedback.
+const MIN_FEEDBACK_R_SQUARED: f32 = 0.5;
+/// The upper bound on the correlation between an operator's consecutive deviations from its rule.
+const MAX_AUTOCORRELATION: f32 = 0.99;
+/// The most rows to which behavior cloning is fitted.
 const MAX_CLONING_ROW_COUNT: usize = 28_000;
 
 /// Fits the mean and the standard deviation of each logged action, which define where the site has support.

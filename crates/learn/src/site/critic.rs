@@ -15,13 +15,23 @@ use super::gradients::{Bootstrap, Targets, compute_targets, count_value_columns}
 use super::rollout::{Environment, Rollout};
 use super::transitions::Columns;
 
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_norm};
-use crate::training::{ScaledNetwork, TrainingOptions, create_architecture, scale_learning_rate, take_columns};
+use crate::training::{
+    HUBER_LIMIT, LEARNING_RATE, MEDIUM_WIDTHS, ScaledNetwork, TrainingOptions, create_architecture,
+    scale_learning_rate, take_columns,
+};
 
-/// An output's scale is this multiple of its targets' mean magnitude.
+/// The number of rounds over which one rollout is spread, after a run's first round.
+const ROUNDS_PER_ROLLOUT: usize = 2;
+/// The divisor of `Settings::critic_step_count` after a run's first round.
+const TRACKING_STEP_DIVISOR: usize = 2;
+/// The norm at which state derivatives are clipped, as a multiple of the last round's mean norm.
+const MAX_DERIVATIVE_RATIO: f32 = 10.0;
+/// The weight of the loss of a critic's dispersion outputs, relative to that of its gradient outputs.
+const DISPERSION_LOSS_WEIGHT: f32 = 0.1;
+/// The scale of a critic's output, as a multiple of its targets' mean magnitude.
 const SCALE_FACTOR: f32 = 1.5;
 
 #[derive(Clone, Serialize, Deserialize)]

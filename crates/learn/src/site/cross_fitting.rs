@@ -11,9 +11,10 @@ use crate::normalization::{is_input_ignored, replace_inputs};
 use crate::random::Generator;
 use crate::training::{TrainingOptions, create_network, scale_learning_rate, take_rows};
 
-/// Folds consist of blocks, since adjacent rows are nearly equal. A prime length does not alias with a daily cycle.
+/// The length of the blocks that folds consist of, since adjacent rows are nearly equal. A prime length does not alias
+/// with a daily cycle.
 pub const BLOCK_ROW_COUNT: usize = 37;
-/// Bounds the time of the teachers' predictions.
+/// The most rows of a fold that a teacher predicts, which bounds the time.
 const MAX_FOLD_ROW_COUNT: usize = 16_384;
 
 /// Returns a network that imitates two teachers, each at the rows of `inputs` that only the other one was fitted to.

@@ -7,7 +7,7 @@ use crate::normalization::Normalization;
 use crate::statistics::compute_mean;
 use crate::training::{fit_ridge_regression, take_columns};
 
-/// A day of five-minute steps, which holds many values of a dither.
+/// The length of a period with its own reward level: a day of five-minute steps, which holds many values of a dither.
 const PERIOD_ROW_COUNT: usize = 288;
 
 pub fn remove_reward_drift(transitions: &mut Transitions) {

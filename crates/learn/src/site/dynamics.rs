@@ -9,13 +9,28 @@ use serde::{Deserialize, Serialize};
 
 use super::training_set::TrainingSet;
 use super::transitions::{Successor, Transitions};
-use crate::constants::*;
 use crate::normalization::Normalization;
 use crate::random::Generator;
 use crate::statistics::{compute_column_root_mean_squares, compute_mean};
 use crate::training::{
-    MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression, take_rows,
+    HUBER_LIMIT, MAX_REGRESSION_ROW_COUNT, TrainingOptions, create_architecture, create_network, fit_ridge_regression,
+    take_rows,
 };
+
+/// The variance floor of the input whitening, which bounds its gain in the weakest directions.
+const MIN_WHITENED_VARIANCE: f32 = 0.02;
+/// The row count below which [`MIN_WHITENED_VARIANCE`] grows in inverse proportion, since a short log does not
+/// determine the weak directions.
+const SMALL_LOG_ROW_COUNT: f32 = 10_000.0;
+/// The weight of the reward's loss, relative to that of all other outcomes together.
+const REWARD_LOSS_WEIGHT: f32 = 0.5;
+/// The weight decay of a network that explains none of the reward's residuals. A network that fits noise gets the sign
+/// of a small effect wrong; see `journal/decisions/supervisor/closed-loop.md`.
+const MAX_WEIGHT_DECAY: f32 = 1.3;
+/// The weight of the termination loss, whose positive examples are rare.
+const TERMINAL_LOSS_WEIGHT: f32 = 3.0;
+/// The floor of an outcome's held-out mean squared error, by whose root its loss is divided.
+pub const MIN_OUTCOME_VARIANCE: f32 = 0.003;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DynamicsModel {

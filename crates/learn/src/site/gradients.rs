@@ -9,10 +9,15 @@ use pessimist_nn::{Matrix, Mlp, Precision, Tape};
 use super::dynamics::compute_terminal_probability;
 use super::rollout::{Environment, RolloutStep, Source};
 use super::transitions::Columns;
-use crate::constants::*;
 use crate::training::take_columns;
 
 use crate::statistics::compute_norm;
+
+/// The lambda of the value targets: in each step, the weight of the rollout's return against the value network.
+const VALUE_LAMBDA: f32 = 0.97;
+/// The least lambda of the derivative with respect to a storage level. A value network would need many rounds to
+/// propagate that derivative over hours.
+const STORAGE_LAMBDA: f32 = 0.99;
 
 /// One row per visited state.
 pub struct Targets {

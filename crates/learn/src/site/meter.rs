@@ -1,11 +1,15 @@
 //! Checks a site's reward against its own history.
 
 use super::training_set::TrainingSet;
-use crate::constants::*;
 use crate::random::Generator;
-use crate::statistics::{compute_mean, compute_root_mean_square};
-use crate::training::{TrainingOptions, create_architecture, create_network, draw_runs, take_rows};
+use crate::statistics::{MIN_R_SQUARED, compute_mean, compute_root_mean_square};
+use crate::training::{SMALL_WIDTHS, TrainingOptions, create_architecture, create_network, draw_runs, take_rows};
 use crate::upload::RewardChange;
+
+/// The number of consecutive periods of a log that each get their own gain of the reward.
+const GAIN_PERIOD_COUNT: usize = 16;
+/// The learning rate of a period's gain, per row.
+const GAIN_LEARNING_RATE: f32 = 0.003;
 
 /// Fits `reward = gain(period) * f(input)` over consecutive periods of the log, and describes the gains.
 pub fn measure_reward_change(set: &TrainingSet, generator: &mut Generator) -> RewardChange {

@@ -6,7 +6,7 @@ mod behavior;
 mod critic;
 mod cross_fitting;
 mod drift;
-mod dynamics;
+pub(crate) mod dynamics;
 mod gradients;
 mod log_extent;
 mod meter;

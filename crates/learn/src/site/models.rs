@@ -13,11 +13,22 @@ use super::pretraining::PretrainedNetworks;
 use super::saturation::{Saturation, apply_saturations};
 use super::training_set::{RowOrder, TrainingSet};
 use super::transitions::{Columns, Transitions};
-use crate::constants::*;
 use crate::normalization::Normalizations;
 use crate::random::Generator;
-use crate::training::{TrainingOptions, create_network, take_columns};
+use crate::training::{LEARNING_RATE, TrainingOptions, create_network, take_columns};
 use crate::upload::{Architectures, RewardChange};
+
+/// The learning rate of each pretraining stage of the dynamics model, as a fraction of [`LEARNING_RATE`].
+const PRETRAINING_RATE_FACTORS: [f32; 2] = [1.0, 0.5];
+/// The fine-tuning learning rate of the dynamics model, as a fraction of [`LEARNING_RATE`].
+const FINE_TUNING_RATE_FACTOR: f32 = 0.3;
+/// The step count of each pretraining and fine-tuning stage, as a multiple of `Settings::dynamics_step_count`.
+const DYNAMICS_STEP_FACTOR: usize = 4;
+/// The number of rows that a log needs for each step of `Settings::dynamics_step_count`. A shorter log gets fewer
+/// steps.
+const MIN_ROWS_PER_STEP: usize = 16;
+/// The weight decay above which the reward's differences between days count as noise, and are removed from the targets.
+const MIN_DRIFT_WEIGHT_DECAY: f32 = 0.3;
 
 /// The models of a site's current sample, in its coordinates.
 pub struct Models {

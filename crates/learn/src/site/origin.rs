@@ -7,16 +7,18 @@ use rand::RngExt;
 
 use super::Site;
 use super::run::Run;
-use crate::constants::*;
 use crate::context::{Origin, OriginLimit, SiteConstraints};
-use crate::normalization::{Normalization, replace_inputs};
+use crate::normalization::{MAX_STORAGE_INPUT, Normalization, replace_inputs};
 use crate::random::{Generator, sample_normal};
 use crate::statistics::compute_mean;
-use crate::training::{TrainingOptions, clamp_columns, create_network, take_rows};
+use crate::training::{LEARNING_RATE, TrainingOptions, clamp_columns, create_network, take_rows};
 
+/// The number of logged states to which an origin is fitted.
 const STATE_COUNT: usize = 8192;
+/// The number of gradient steps in the fit of an origin.
 const STEP_COUNT: usize = 4000;
-/// A policy moves the sensors that limits read, so the fit perturbs them by up to this many standard deviations.
+/// The largest perturbation of a sensor in the origin's fit, in standard deviations. A policy moves the sensors that
+/// limits read.
 const MAX_SENSOR_NOISE: f32 = 2.5;
 
 /// A site's origin under one version's [`FleetEffects`].

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::random::Generator;
 
-/// The pretraining period advances at an interval within this range of time steps. A shorter log has no such period.
+/// The shortest and the longest interval, in time steps, by which the pretraining period advances.
 const INTERVAL_STEP_COUNTS: [i64; 2] = [1 << 10, 1 << 13];
+/// The least number of intervals in a log. A log that is too short for that has no pretraining period.
 const MIN_INTERVALS_PER_LOG: i64 = 8;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -11,15 +11,32 @@ use serde::{Deserialize, Serialize};
 use super::dynamics::{Dataset, DynamicsNetworks, compute_terminal_probability};
 use super::saturation::Saturation;
 use super::transitions::{Columns, Successor, Transitions};
-use crate::constants::*;
+use crate::normalization::MAX_INPUT;
 use crate::random::{Generator, sample_normal};
 use crate::statistics::compute_quantile;
 use crate::training::take_columns;
 use crate::upload::{LogStatistics, read_standard_deviation};
 use crate::{GlobalModel, Settings};
 
+/// The fraction of rollouts that start at a segment's first row. An episode's first states are rare, but decide its
+/// return.
+const SEGMENT_START_FRACTION: f32 = 0.25;
+/// The correlation of the exploration noise between consecutive steps. Correlated noise moves slow states too.
+const NOISE_CORRELATION: f32 = 0.95;
+/// The largest margin inside each end of the fleet's range at which the range penalty starts, as a fraction of that
+/// range.
+const MAX_PENALTY_MARGIN: f32 = 0.1;
+/// The largest fraction of the site's own rows that may lie within the range penalty's margin at each end.
+const MAX_PENALIZED_ROW_FRACTION: f32 = 0.005;
+/// The distance outside the fleet's logged range at which a rollout ends.
+const MAX_RANGE_EXCESS: f32 = 0.3;
+/// The weight of the penalty for a violated constraint, in the site's reward scale.
+const CONSTRAINT_PENALTY: f32 = 30.0;
+/// The distance inside a constraint's bound, in standard deviations, at which its penalty starts.
+const CONSTRAINT_MARGIN: f32 = 0.3;
+/// The most rows from which the penalty ranges' quantiles are computed.
 const QUANTILE_ROW_COUNT: usize = 4096;
-/// Bounds the factor on the network's rounding errors.
+/// The floor of [`RolloutStep::secant_fractions`], whose reciprocal multiplies the network's rounding errors.
 const MIN_SECANT_FRACTION: f32 = 0.05;
 
 /// What determined an effective action.

@@ -17,16 +17,26 @@ use super::rollout::{Environment, find_penalty_ranges};
 use super::saturation::Saturation;
 use super::transitions::{Columns, Transitions};
 use crate::composition::add_networks;
-use crate::constants::*;
 use crate::context::Origin;
 use crate::merge::baselines;
 use crate::mixture::Mixture;
 use crate::normalization::Normalizations;
 use crate::roles::{complete_roles, measure_partial_r_squared};
+use crate::schedule::FINAL_CRITIC_FACTOR;
 use crate::statistics::compute_mean;
-use crate::training::TrainingOptions;
+use crate::training::{LEARNING_RATE, TrainingOptions};
 use crate::upload::{Architectures, LogStatistics, Summary, Upload};
 use crate::{Error, GlobalModel, Method, RoundPosition, SiteContext, SiteMetrics};
+
+/// The standard deviation of the noise on a rollout's actions at the start of a run.
+const EXPLORATION_NOISE: f32 = 0.6;
+/// The weight, in typical action gradients, of the penalty `weight * excess^2 / 2` for a state outside the logged
+/// range.
+const RANGE_PENALTY: f32 = 30.0;
+/// The lambda of the return's derivatives under the logged actions.
+const DERIVATIVE_LAMBDA: f32 = 0.9;
+/// The lambda of the return's derivatives under a policy, whose value network has learned from earlier rounds.
+const POLICY_LAMBDA: f32 = 0.85;
 
 /// Everything that a site has learned, in its own coordinates.
 #[derive(Serialize, Deserialize)]

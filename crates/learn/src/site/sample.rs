@@ -3,11 +3,14 @@
 use pessimist_task::{Log, Segment};
 use rand::seq::SliceRandom;
 
-use crate::constants::RECENT_ROW_FRACTION;
 use crate::random::Generator;
 
+/// The fraction of a large log's sample that is reserved for the newest rows.
+const RECENT_ROW_FRACTION: f32 = 0.25;
+/// The number of transitions in a sampled window.
 const WINDOW_LENGTH: usize = 1024;
-/// An upload describes up to 16 clusters of states, and each must average at least 16 rows.
+/// The number of transitions that a log needs. An upload describes up to 16 clusters of states, and each must average
+/// at least 16 rows.
 pub const MIN_TRANSITION_COUNT: usize = 256;
 
 /// Copies windows of `segments` of `log` that hold about `max_row_count` rows: the newest, which show the plant under

@@ -7,7 +7,10 @@ use nalgebra::{Matrix3, Vector3};
 use pessimist_stats::LeastSquares;
 
 use super::transitions::{Columns, Successor, Transitions};
-use crate::constants::*;
+use crate::statistics::MIN_R_SQUARED;
+
+/// The number of rows that must equal an observation's logged extreme for it to count as a physical bound.
+const MIN_BOUND_ROW_COUNT: usize = 10;
 
 /// `next observation = autoregression * observation + gain * action + drift`, in the site's coordinates.
 pub struct Saturation {

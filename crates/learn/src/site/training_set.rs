@@ -8,11 +8,15 @@ use rand::seq::SliceRandom;
 use super::cross_fitting::BLOCK_ROW_COUNT;
 use super::dynamics::{Dataset, DynamicsModel};
 use super::pretraining::get_time_steps;
-use crate::constants::*;
 use crate::random::{Generator, create_generator};
 use crate::training::{draw_runs, take_rows};
 
+/// The additional share of a minibatch for the rows after the pretraining period, as a multiple of their share of the
+/// log.
+const NEW_ROW_OVERSAMPLING: f32 = 2.0;
+/// The least number of folds, of which one is held out.
 const MIN_FOLD_COUNT: usize = 10;
+/// The approximate bound on the held-out rows. The fold count doubles until it holds.
 const MAX_HELD_OUT_ROW_COUNT: usize = 4096;
 /// The rows that are whitened at once, which stay in the cache.
 const CHUNK_ROW_COUNT: usize = 256;

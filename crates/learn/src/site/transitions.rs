@@ -5,9 +5,22 @@ use std::ops::Range;
 use pessimist_nn::Matrix;
 use pessimist_task::{Log, LoggedConstraint, Role};
 
-use crate::constants::*;
 use crate::normalization::{Normalization, Normalizations};
 use crate::statistics::{compute_column_root_mean_squares, compute_mean, compute_quantile};
+
+/// The fraction of rewards at each end that does not count toward their scale.
+const REWARD_TAIL_FRACTION: f32 = 0.05;
+/// The update rates of each controlled observation's moving averages. A rate of 1 gives the previous value, and the
+/// lowest represents slow hidden state, such as the temperature of a wall.
+const OBSERVATION_AVERAGE_RATES: [f32; 3] = [1.0, 0.15, 0.025];
+/// The update rates of each action's moving averages. Each smooths the one before it, so that their combinations can
+/// represent a transport delay.
+const ACTION_AVERAGE_RATES: [f32; 6] = [0.5, 0.38, 0.28, 0.21, 0.16, 0.12];
+/// The factor by which the normalized changes of the disturbances are scaled down, relative to their levels.
+const DISTURBANCE_CHANGE_DIVISOR: f32 = 3.0;
+/// The exponent that turns a row's relative position in the log into the time input. It gives the newest rows the
+/// finest resolution.
+const TIME_EXPONENT: f32 = 4.0;
 
 /// The columns of a model input are `[observations, moving averages, actions, next change of each disturbance, time,
 /// behavior means]`, and the first two groups are the state. Those of an outcome are `[change of each controlled

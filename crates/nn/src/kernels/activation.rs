@@ -6,7 +6,8 @@ use bytemuck::cast_slice_mut;
 
 use super::vector::Vector;
 
-/// Keeps the sigmoid above 1e-12, so that products with it do not become subnormal.
+/// The bound on the sigmoid's base-2 exponent. It keeps the sigmoid above 1e-12, so that products with it do not become
+/// subnormal.
 const MAX_EXPONENT: f32 = 40.0;
 /// Adding this rounds a value to an integer `n` and leaves the biased exponent `n + 127` in the low bits.
 const ROUNDING_OFFSET: f32 = ((3 << 22) + 127) as f32;

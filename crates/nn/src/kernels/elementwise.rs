@@ -2,8 +2,8 @@
 
 use super::vector::Vector;
 
-/// Adam's moments decay toward 0 for a unit that is never active, and subnormal arithmetic is slow on many CPUs.
-/// Moments below this have no effect beside Adam's epsilon.
+/// The magnitude below which an Adam moment has no effect beside Adam's epsilon. Moments decay toward 0 for a unit that
+/// is never active, and subnormal arithmetic is slow on many CPUs.
 const SMALLEST_MOMENT: f32 = 1e-30;
 
 /// One Adam update, with the bias corrections folded into `step_size` and `epsilon`.

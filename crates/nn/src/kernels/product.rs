@@ -6,7 +6,8 @@ use bytemuck::{bytes_of, cast_slice_mut, pod_read_unaligned};
 
 use super::vector::{Vector, cast_rows, cast_rows_mut};
 
-/// With 4 vectors a row, 6 rows use 29 of AVX-512's 32 registers. With 2, they use 15 of AVX2's 16.
+/// The number of rows in a tile of the product. With 4 vectors a row, 6 rows use 29 of AVX-512's 32 registers. With 2,
+/// they use 15 of AVX2's 16.
 const TILE_ROWS: usize = 6;
 
 /// `output[row] = sum over term of weights[row * row_stride + term * term_stride] * input[term]`.

@@ -8,7 +8,7 @@ use super::schema;
 use crate::Error;
 use crate::tensors::decode_floats;
 
-/// Both are from ONNX 1.12, so that an older runtime at a plant can load the file.
+/// The operator set and [`IR_VERSION`] are from ONNX 1.12, so that an older runtime at a plant can load the file.
 const OPSET_VERSION: i64 = 17;
 const IR_VERSION: i64 = 8;
 

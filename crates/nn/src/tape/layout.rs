@@ -7,7 +7,8 @@ use bytemuck::{Pod, Zeroable};
 use crate::kernels::{Bf16Kernels, Kernels};
 use crate::{Activation, Architecture, Layer, Precision};
 
-/// Narrower layers gain little from BF16. The BF16 weight gradient also requires one panel width of inputs.
+/// The least width of a layer with BF16 operands. Narrower layers gain little from BF16. The BF16 weight gradient also
+/// requires one panel width of inputs.
 const MIN_BF16_WIDTH: usize = 64;
 
 /// A layer's ranges within a panel. A panel of deltas has the same layout as a panel of values.

@@ -15,7 +15,7 @@ use crate::kernels::{Kernels, PanelRows, Product};
 use crate::team::Team;
 use crate::{Activation, Adam, Architecture, Matrix, Mlp, Trainer};
 
-/// A multiple of the rows of every kernel's tile.
+/// The granularity of a shard's units: a multiple of the rows of every kernel's tile.
 const UNIT_MULTIPLE: usize = 12;
 
 pub struct ShardedTrainer {

@@ -8,13 +8,13 @@ use super::layout::AlignedBuffer;
 use crate::kernels::{Kernels, Product, get_kernels};
 use crate::{Activation, Architecture, Layer, Matrix, Tensor};
 
-/// A block of weights and one panel of inputs fit in a level 2 cache together.
+/// The number of weights in a block. A block and one panel of inputs fit in a level 2 cache together.
 const BLOCK_WEIGHT_COUNT: usize = 96 << 10;
 /// The height of the product kernel's tiles.
 const BLOCK_ROW_STEP: usize = 6;
-/// Bounds the activations in memory. The weights are decoded once for this many inputs.
+/// The number of input rows for which the weights are decoded once. It bounds the activations in memory.
 const CHUNK_ROW_COUNT: usize = 512;
-/// A layer with at least this many inputs and outputs has BF16 operands.
+/// The least number of inputs and of outputs of a layer with BF16 operands.
 const MIN_BF16_WIDTH: usize = 256;
 
 /// Runs the network with the flat `parameters`, and returns each layer's values before its activation: those of the first

@@ -2,8 +2,8 @@
 
 use pessimist_stats::{compute_mean, compute_quantile};
 
-/// A judge's value is an outlier from this many median absolute deviations from the median. Where most judges agree
-/// exactly, even a minority of over a quarter then has no effect.
+/// The distance from the median, in median absolute deviations, from which a site's value is an outlier. Where most
+/// sites agree exactly, even a minority of over a quarter then has no effect.
 const MAX_DEVIATION_RATIO: f32 = 3.0;
 
 /// Each judging site's estimated gain under one policy, as a fraction of the cost that it can control.

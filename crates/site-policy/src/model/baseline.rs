@@ -13,7 +13,9 @@ use crate::statistics::{
     add_scaled, compute_mean, compute_quantile, compute_standard_deviation, invert_scale, select_columns,
 };
 
+/// The hidden width of the baseline's networks.
 const WIDTH: usize = 32;
+/// The number of gradient steps in the fit of one action's baseline.
 const STEP_COUNT: usize = 4000;
 
 pub struct Baseline {

@@ -6,8 +6,9 @@ use super::sample::Sample;
 use crate::affine::{AffineMap, CLUSTER_COUNT};
 use crate::statistics::{add_scaled, compute_dot_product, compute_mean, select_rows};
 
+/// The number of k-means iterations.
 const ITERATION_COUNT: usize = 12;
-/// A cluster's logit falls by this much at the mean squared distance of a row from its own cluster's center.
+/// The decrease of a cluster's logit at the mean squared distance of a row from its own cluster's center.
 const SHARPNESS: f32 = 1.5;
 
 /// Runs k-means, and returns the map from standardized observations to the clusters' logits.

@@ -11,23 +11,25 @@ use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviati
 
 /// The directions of the two sides of a range.
 pub const SIGNS: [f32; 2] = [-1.0, 1.0];
-/// A cluster with fewer rows is left out, so that no uploaded mean is close to a logged row.
+/// The number of rows that a cluster needs, so that no uploaded mean is close to a logged row.
 const MIN_ROW_COUNT: usize = 16;
-/// A row belongs to every cluster with this fraction of its largest membership, since each shapes its trust region.
+/// The membership from which a row belongs to a cluster, as a fraction of its largest one. Each such cluster shapes the
+/// row's trust region.
 const MIN_MEMBERSHIP: f32 = 0.3;
+/// The most rows from which the conditions are summarized.
 const MAX_ROW_COUNT: usize = 40_000;
-/// An offset is supported once a cluster has logged it, or a larger one, for this many horizons.
+/// The time, in horizons, for which a cluster must have logged an offset or a larger one to support it.
 const SUPPORT_HORIZON_COUNT: f32 = 0.5;
 /// The fraction of rows that may lie beyond a range.
 const TAIL: f32 = 0.01;
 /// The time for which an offset affects a constraint, in horizons.
 /// See journal/decisions/supervisor/comfort-violations.md.
 const LOOKAHEAD: f32 = 0.4;
-/// Offsets are averaged over this many horizons, since a brief dither does not show that its level can be held.
+/// The time, in horizons, over which offsets are averaged. A brief dither does not show that its level can be held.
 const HOLD_DURATION: f32 = 0.25;
-/// A response with a smaller t-statistic counts as 0.
+/// The t-statistic below which a sensor's response counts as 0.
 const MIN_RESPONSE_STATISTIC: f32 = 2.0;
-/// A sensor may always move by this many of its standard deviations, so that a negligible response blocks nothing.
+/// The change that every sensor may make, in its standard deviations, so that a negligible response blocks no offset.
 const MIN_MARGIN: f32 = 0.03;
 /// The least `Margin::constraint_distance`, in standard deviations.
 const MIN_DISTANCE: f32 = 0.3;

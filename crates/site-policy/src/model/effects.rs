@@ -19,13 +19,17 @@ use crate::statistics::{
     solve_normal_equations, standardize_columns,
 };
 
+/// The number of periods that the jackknife leaves out in turn.
 const PERIOD_COUNT: usize = 32;
 /// The decay of the moving sum over blocks where offsets change quickly. The steady-state effect is then fitted at low
 /// frequencies, where the shape of the delay does not matter.
 const SMOOTHING: f32 = 0.8;
-/// Added to each cluster's variance, as a fraction of the mean, before blocks are weighted by its inverse.
+/// The variance that is added to each cluster's before blocks are weighted by its inverse, as a fraction of the mean
+/// variance.
 const VARIANCE_FLOOR: f32 = 0.1;
+/// The relative ridge penalty of an offset's mean effect.
 const MAIN_RIDGE: f64 = 1e-4;
+/// The relative ridge penalty of an effect's dependence on the operating conditions.
 const INTERACTION_RIDGE: f64 = 1e-2;
 /// The index of the reward among the outcomes. The observations and then the constraints follow.
 pub const REWARD: usize = 0;

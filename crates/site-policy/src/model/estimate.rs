@@ -11,8 +11,8 @@ use crate::statistics::add_scaled;
 const INTERVAL_QUANTILE: f32 = 1.7;
 /// The standard deviation of the model's bias, as a fraction of the gain.
 const MODEL_ERROR: f32 = 0.25;
-/// The own controller's offsets may have a purpose that the baseline misses, such as answering complaints. Their value
-/// is uncertain by this fraction of the effect of their standard deviation.
+/// The uncertainty of the value of the own controller's offsets, as a fraction of the effect of their standard
+/// deviation. They may have a purpose that the baseline misses, such as answering complaints.
 const OWN_OFFSET_VALUE: f32 = 0.15;
 
 /// Returns the gain that the gradients predict for one action's `offsets` in each cluster, and the loss by curvature.

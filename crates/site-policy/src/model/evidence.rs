@@ -6,17 +6,19 @@ use super::sample::Sample;
 use super::variation::Variation;
 use crate::statistics::{compute_mean, compute_quantile, compute_standard_deviation};
 
+/// The length of log, in horizons, that an estimate needs.
 const MIN_HORIZON_COUNT: f32 = 20.0;
 /// The t-statistic that an action's effect on some outcome needs. It allows for the number of outcomes and lags.
 const MIN_SIGNIFICANCE: f32 = 6.5;
-/// If offsets without any effect are this fraction of an action's standard deviation, the log does not show what the
-/// plant's controller does.
+/// The largest size of offsets without any effect, as a fraction of the action's standard deviation. With larger ones,
+/// the log does not show what the plant's controller does.
 const MAX_UNEXPLAINED_FRACTION: f32 = 0.25;
-/// The baseline is outdated if the newest own rows differ from it by this fraction of an action's range.
-/// Smaller offsets without an effect may be manual steps.
+/// The offset of the newest own rows from which the baseline is outdated, as a fraction of the action's range. Smaller
+/// offsets without an effect may be manual steps.
 const LARGE_OFFSET: f32 = 0.05;
-/// The violations of this many of the newest horizons may be twice the earlier rate plus `VIOLATION_TOLERANCE`.
+/// The length, in horizons, of the periods whose violation rates are compared.
 const VIOLATION_HORIZON_COUNT: f32 = 150.0;
+/// The amount by which the newest period's violation rate may exceed twice the usual rate.
 const VIOLATION_TOLERANCE: f32 = 0.002;
 
 /// Marks the actions without a significant effect as unusable, and returns the log's defect, if it has one.

@@ -8,7 +8,7 @@ use crate::statistics::{compute_robust_correlation, compute_standard_deviation, 
 /// The time constants of the moving averages, as fractions of the horizon.
 const LAG_FRACTIONS: [f32; 4] = [0.0, 1.0 / 32.0, 1.0 / 8.0, 1.0 / 2.0];
 pub const LAG_COUNT: usize = LAG_FRACTIONS.len();
-/// Bounds the regression's size for a task with many actions and observations.
+/// The bound on the interaction terms, and so on the regression's size for a task with many actions and observations.
 const MAX_INTERACTION_COUNT: usize = 48;
 
 /// Returns the functions of each row on which an effect may depend: 1, and the standardized contexts.

@@ -11,17 +11,20 @@ use crate::statistics::{
     copy_column,
 };
 
+/// The most controlled observations that one action's baseline may read.
 const MAX_FEEDBACK_COUNT: usize = 4;
 /// The t-statistic that a feedback term needs.
 const FEEDBACK_SIGNIFICANCE: f32 = 6.0;
 /// The part of an action that a feedback term must explain, in standard deviations of the action.
 const MIN_FEEDBACK_EFFECT: f32 = 0.05;
-/// Above this partial correlation, a sensor's present value explains the action, which an echo cannot.
+/// The partial correlation above which a sensor's present value explains the action, which an echo cannot do.
 const DIRECT_CORRELATION: f32 = 0.5;
-/// More persistent offsets have such small innovations that real feedback would have a direct correlation.
+/// The offsets' autocorrelation above which feedback needs [`DIRECT_CORRELATION`]. Their innovations are then so small
+/// that real feedback would reach it.
 const MAX_INDIRECT_AUTOCORRELATION: f32 = 0.95;
+/// The positive loop gain above which a sensor counts as an echo of the action.
 const MAX_LOOP_GAIN: f32 = 0.3;
-/// Keeps some weight on the level in the baseline's loss.
+/// The bound on the autocorrelation in the baseline's loss, which keeps some weight on the action's level.
 const MAX_AUTOCORRELATION: f32 = 0.9;
 
 /// The controlled observations that a controller reacts to.

@@ -9,10 +9,11 @@ use super::sample::Sample;
 use super::state_support::ConstraintRange;
 use crate::policy::{Parameters, SitePolicy};
 
-/// In standard deviations. It keeps a reading at an end of the task's range valid despite rounding.
+/// The tolerance, in standard deviations, that keeps a reading at an end of the task's range valid despite rounding.
 const RANGE_TOLERANCE: f32 = 0.01;
 
-/// In standard deviations, how far a sensor that feeds back into a limit may leave its logged range on the safe side.
+/// The distance, in standard deviations, by which a sensor that feeds back into a limit may leave its logged range on
+/// the safe side.
 const FEEDBACK_EXTENSION: f32 = 2.0;
 
 /// What is needed to fit and apply a critic once a release brings the fleet's effects.

@@ -8,7 +8,8 @@ use crate::affine::AffineMap;
 use crate::policy::LimitTests;
 use crate::statistics::{compute_mean, compute_quantile, fit_least_squares, multiply_matrices};
 
-/// The baseline may be outside the limits by a step and this fraction of the task's range, which covers its error.
+/// The baseline's permitted distance outside the limits, beyond one step, as a fraction of the task's range. It covers
+/// the baseline's error.
 const BASELINE_TOLERANCE: f32 = 0.005;
 
 pub fn find_action_space(sample: &Sample) -> ActionSpace {

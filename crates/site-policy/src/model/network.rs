@@ -5,9 +5,11 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+/// The number of rows in a minibatch.
 const BATCH_SIZE: usize = 128;
+/// Adam's learning rate before the warm-up and the linear decay are applied.
 const LEARNING_RATE: f32 = 1e-2;
-/// Errors beyond this many standard deviations of the target count linearly.
+/// The error, in standard deviations of the target, beyond which the loss is linear.
 const HUBER_LIMIT: f32 = 1.0;
 
 pub struct Regression<'a> {

@@ -7,7 +7,7 @@ use super::sample::Sample;
 use crate::affine::CLUSTER_COUNT;
 use crate::statistics::invert_scale;
 
-/// Between these t-statistics of the gradient, its side of the region goes from closed to open.
+/// The t-statistics of the gradient at which its side of the trust region starts to open, and is fully open.
 const OPENING_STATISTICS: [f32; 2] = [0.5, 1.5];
 /// The fraction of a margin that the region may use.
 const MARGIN_FRACTION: f32 = 0.7;

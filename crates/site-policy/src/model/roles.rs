@@ -7,13 +7,15 @@ use pessimist_nn::Matrix;
 use super::sample::Sample;
 use crate::statistics::{add_scaled, compute_correlation, compute_residuals, compute_standard_deviation, copy_column};
 
-/// Each period has its own linear model, since the plant's response to the weather changes with the season.
+/// The length of a period with its own linear model. The plant's response to the weather changes with the season.
 const PERIOD_ROW_COUNT: usize = 4000;
+/// The most periods that are fitted.
 const MAX_PERIOD_COUNT: usize = 16;
 /// The correlation between an action's innovation and an observation's later change that shows a response.
 const MIN_CORRELATION: f32 = 0.05;
+/// The z-score that a response's correlation needs in addition to [`MIN_CORRELATION`].
 const MIN_SIGNIFICANCE: f32 = 4.0;
-/// A column whose residual is a smaller fraction of it is deterministic, like a clock.
+/// The relative size of a column's residual below which the column is deterministic, like a clock.
 const MIN_RESIDUAL_FRACTION: f32 = 0.05;
 
 /// Moves each of `candidates` that responds to an action from the sample's disturbances to its controlled observations.

@@ -11,6 +11,7 @@ use super::windows::select_windows;
 use crate::statistics::{compute_correlation, compute_mean, select_columns, standardize_columns};
 use crate::{Error, check_shape};
 
+/// The correlation between an action and an observation's change that an integrator needs.
 const MIN_INTEGRATOR_CORRELATION: f32 = 0.4;
 /// The most rows from which a quantile or a correlation is computed.
 pub const STATISTIC_ROW_COUNT: usize = 20_000;

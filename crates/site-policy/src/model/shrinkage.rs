@@ -4,10 +4,11 @@
 
 use nalgebra::{DMatrix, DVector};
 
-/// The prior standard deviation of an interaction is at least this fraction of the mean effect.
+/// The least prior standard deviation of an interaction, as a fraction of the mean effect.
 const MIN_INTERACTION_SCALE: f64 = 0.1;
 /// The prior standard deviation of the mean effect, as a multiple of an interaction's.
 const MEAN_EFFECT_SCALE: f64 = 20.0;
+/// The number of prior variances that are compared, each twice the one before it.
 const CANDIDATE_COUNT: i32 = 20;
 
 pub struct Shrinkage {

@@ -14,22 +14,24 @@ use crate::statistics::{
     select_columns, select_rows,
 };
 
+/// The fraction of the logged rows beyond each end of a test's range, before it is widened.
 const TAIL: f32 = 0.0002;
-/// The bounds of a value and of a residual are widened by these fractions of their distance.
+/// The fractions of their width by which the range of a value and the range of a residual are widened.
 const MARGINS: [f32; 2] = [0.05, 0.2];
 /// The least margin, in standard deviations of the observation.
 const MIN_MARGIN: f32 = 0.1;
-/// A constant observation may differ by this fraction.
+/// The relative tolerance of an observation that is constant in the log.
 const CONSTANT_TOLERANCE: f32 = 0.01;
-/// The tests allow for this multiple of a predicted sensor change.
+/// The multiple of a predicted sensor change that the tests allow for.
 const CHANGE_FACTOR: f32 = 1.5;
-/// Operators react before a violation and the baseline does not, so control returns within this fraction of a
-/// constraint's median distance. That buffer covers at most `BUFFER_TAIL` of the logged rows.
+/// The distance from a constraint's bound at which control returns to the plant, as a fraction of the median distance.
+/// Operators react before a violation, and the baseline does not.
 const BUFFER_FRACTION: f32 = 0.3;
+/// The largest fraction of the logged rows that may lie within the buffer of [`BUFFER_FRACTION`].
 const BUFFER_TAIL: f32 = 0.01;
-/// Covers the rounding errors of a standardized bound and of a runtime's standardized state, relative to their size.
+/// The relative tolerance for the rounding errors of a standardized bound and of a runtime's standardized state.
 const ROUNDING_TOLERANCE: f32 = 16.0 * f32::EPSILON;
-/// A sensor saturates if these quantiles are within `MIN_MARGIN`.
+/// The quantiles of a sensor that show saturation if they are within [`MIN_MARGIN`] of each other.
 const SATURATION_LEVELS: [f32; 2] = [0.95, 0.998];
 
 /// The bounds that the constraints put on one standardized observation.

@@ -9,13 +9,14 @@ use crate::affine::CLUSTER_COUNT;
 use crate::gain_model::Evaluator;
 use crate::statistics::invert_scale;
 
-/// A supervisor is expected to go beyond the logged offsets by this fraction of the action's range.
+/// The distance beyond the logged offsets that a supervisor is expected to reach, as a fraction of the action's range.
 const SUPERVISED_EXTENSION_FRACTION: f32 = 0.1;
-/// The cost that a site can control is the effect of this fraction of each action's range.
+/// The fraction of each action's range whose effect defines the cost that a site can control.
 const CONTROLLABLE_FRACTION: f32 = 0.2;
-/// A constraint fluctuates, so violations begin at this fraction of its median distance.
+/// The fraction of a constraint's median distance from its bound that offsets can use. The constraint fluctuates, so
+/// violations begin there.
 const USABLE_MARGIN_FRACTION: f32 = 0.4;
-/// A gradient is clear from this t-statistic. Adoption by the site's own evidence needs more.
+/// The t-statistic from which a gradient is clear. Adoption by the site's own evidence needs more.
 const MIN_CLEAR_STATISTIC: f32 = 1.5;
 
 /// Returns whether the action's gradient is clear, on average or in the typical condition.

@@ -14,13 +14,14 @@ use crate::statistics::{
     compute_mean, compute_quantile, compute_residuals, compute_standard_deviation, copy_column, select_columns,
 };
 
-/// An offset counts from this many standard deviations of the action, which is above the baseline's error.
+/// The least size of a usable offset, in standard deviations of the action. It is above the baseline's error.
 const MIN_OFFSET_DEVIATIONS: f32 = 0.05;
-/// It must also exceed this fraction of the action's range.
+/// The least size of a usable offset, as a fraction of the action's range.
 const MIN_OFFSET_FRACTION: f32 = 0.006;
+/// The number of independent changes that a usable variation needs.
 const MIN_CHANGE_COUNT: usize = 8;
-/// The regressions hold up to 34 `f32` for each value of the sample, and fewer for each pair of its columns. The rest is
-/// for heap fragmentation.
+/// The peak memory per value of the sample. The regressions hold up to 34 `f32` for each value of the sample, and fewer
+/// for each pair of its columns. The rest is for heap fragmentation.
 const PEAK_BYTES_PER_VALUE: usize = 48 * size_of::<f32>();
 
 /// The variation of one action that its usual dependence on the state does not explain.

@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use pessimist_task::{Log, Segment};
 
+/// The most rows of a log that the site model uses.
 const MAX_ROW_COUNT: usize = 220_000;
+/// The length of the windows in which a longer log is sampled.
 const WINDOW_ROW_COUNT: usize = 4096;
-/// The newest rows are always kept, since trials are there.
+/// The number of newest rows that are always kept, since they hold the trials.
 const RECENT_ROW_COUNT: usize = MAX_ROW_COUNT / 3;
+/// The number of consecutive rows that a shutdown needs.
 const MIN_SHUTDOWN_ROW_COUNT: usize = 24;
 
 /// Returns the newest windows and evenly spaced older ones, by start time. Shutdowns are left out if anything remains.

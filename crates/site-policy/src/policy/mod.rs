@@ -15,7 +15,8 @@ pub use self::verdict::{GainEstimate, Verdict, VerdictKind};
 use crate::affine::AffineMap;
 use crate::statistics::{add_scaled, compute_dot_product, multiply_by_table, standardize_rows};
 
-/// An observation this many standard deviations from its mean is treated like a non-finite one, so nothing overflows.
+/// The distance from its mean, in standard deviations, from which an observation is treated as non-finite, so that
+/// nothing overflows.
 const MAX_DEVIATIONS: f32 = 1e3;
 
 /// The contents of a site's `policy.onnx`.
