@@ -12,7 +12,7 @@ import pytest
 from local_night import run_night
 
 REPOSITORY = Path(__file__).parents[1]
-CEILING_PATH = REPOSITORY / "crates/heating-sim/src/ceiling/ceiling.onnx"
+CEILING_PATH = REPOSITORY / "crates/heating-sim/src/oracle/oracle.onnx"
 
 
 def run_json(*command):

@@ -40,7 +40,7 @@ The four present tests remain.
 | `refused_candidate_that_beats_its_parent_lengthens_the_step` | Current rules | Ledger version 2 only | The gate now allows a recovery | The assertions remain, and the new rule has its own tests |
 | `run_publishes_a_verifiable_chain_…` | Scores 101, 103, 102 | 101, 105, 104 | None found | The best version still leads the last by 1 |
 | `test_worse_night_after_a_task_change_…` | Score -1000 | 1000 | Only its new name | A higher score is the harder case for withholding a release |
-| `field_night_reports_each_estimate_beside_the_truth` | 3 sites, scale 0.1, 3 rounds | 4, 0.3, 20, with dither | None found | It keeps each assertion, and now requires a saving |
+| `field_run_reports_each_estimate_beside_the_truth` | 3 sites, scale 0.1, 3 rounds | 4, 0.3, 20, with dither | None found | It keeps each assertion, and now requires a saving |
 | `test_dashboard.py` | Scale 0.1; one `warning`; `error` if all candidates are refused; a list of tensors | 0.3; text only; `warning` if a release exists; their prefixes | [For the refused night](../bugs/fixed/cluster/bug-night-without-better-candidate.md) | Other assertions check that `warning` and that `error` |
 | `test_bad_log_is_reported_…` (a9500c2) | 1 bad log, 4 uploads | 2 and 3 | [The test was wrong](../bugs/fixed/cluster/bug-test-expects-every-upload.md) | Every usable site is still required |
 | `test_each_detected_fault_returns_control_within_the_step` | The next 3 steps | 3 steps whose advice differs from the stored value | Its comment | Rejecting the value that is in force changes nothing |

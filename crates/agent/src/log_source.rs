@@ -9,7 +9,7 @@ use pessimist_files::PRIVATE_MODE;
 use pessimist_import::{WarningKind, import_log, list_log_files};
 use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_policy::{Evaluator, SiteModel};
+use pessimist_site_policy::{GainModel, SiteModel};
 use pessimist_site_store::{
     IMPORT_FILE, ImportRecord, POLICY_FILE, SiteConfig, TrialLog, record_upload_columns, write_record,
 };
@@ -36,7 +36,7 @@ pub(crate) struct LogAnalysis {
     pub(crate) transition_count: u64,
     /// The error says why the stored states of the advice are unreadable.
     site_model: Result<SiteModel, String>,
-    pub(crate) evaluator: Evaluator,
+    pub(crate) gain_model: GainModel,
     pub(crate) measured_savings: Option<SavingsReport>,
     pub(crate) violation_rises: Vec<ViolationRise>,
     /// The learner of the last run on this log, until the site's policy is derived with it.
@@ -156,9 +156,9 @@ impl LogSource {
             import_key,
             fingerprint,
             transition_count: log.count_transitions() as u64,
-            evaluator: site_model
+            gain_model: site_model
                 .as_ref()
-                .map_or_else(|_| Evaluator::create_zeros(task), |model| model.get_evaluator().clone()),
+                .map_or_else(|_| GainModel::create_zeros(task), |model| model.get_gain_model().clone()),
             site_model,
             measured_savings: trial
                 .as_ref()

@@ -124,7 +124,7 @@ impl ReleaseContents {
         }
         let policy = site_model.derive_site_policy(&adapted);
         let mut policy = policy.map_err(Problem::from_training_error)?;
-        clearance.judge_verdict(&mut policy.verdict, &analysis.evaluator.list_mean_effects());
+        clearance.judge_verdict(&mut policy.verdict, &analysis.gain_model.list_mean_effects());
         if source.config.meter_verified {
             policy.metadata.insert(METER_VERIFIED_KEY.into(), true.to_string());
         }

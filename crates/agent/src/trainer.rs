@@ -119,7 +119,7 @@ impl Trainer {
         let tensors = lock_mutex(&self.learner)
             .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
             .map_err(Problem::from_training_error)?;
-        let file = UploadFile::new(tensors, &self.analysis.evaluator).with_header(&UploadHeader {
+        let file = UploadFile::new(tensors, &self.analysis.gain_model).with_header(&UploadHeader {
             site: self.source.site.clone(),
             round: round.round,
             base_version: round.base_version,

@@ -40,7 +40,7 @@ pub struct ConstraintCritic {
     pub(crate) limits: Vec<Limit>,
     /// The actions and sides that may harm a constraint that has no limit.
     unguarded: Vec<(usize, Side)>,
-    /// Those of them that may harm a constraint which the site does not measure.
+    /// The entries of `unguarded` that may harm a constraint which the site does not measure.
     #[serde(default)]
     unmeasured: Vec<(usize, Side)>,
     /// For each action, the change of the reward per unit, in multiples of its magnitude. It is 0 unless it is clear.

@@ -51,7 +51,7 @@ pub fn list_terms(sample: &Sample, observation_indices: &[usize]) -> Vec<Term> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
     pub intercept: f32,
-    /// Each with its weight.
+    /// Each term with its weight.
     pub terms: Vec<(Term, f32)>,
 }
 

@@ -27,7 +27,7 @@ pub struct ActionLimit {
     pub constraint_index: Option<usize>,
 }
 
-/// Discarding it loses only the corrections.
+/// The live corrections of a critic's limits. Discarding a filter loses nothing else.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SafetyFilter {
     /// One for each of the critic's limits.

@@ -97,7 +97,7 @@ pub struct Margin {
     pub values: Vec<f32>,
     /// The margin as a function of one row's observations.
     pub formula: Option<Formula>,
-    /// Whether a soft sensor gives it, so that it responds like that sensor's source.
+    /// Whether a soft sensor gives the margin, so that it responds like that sensor's source.
     pub is_estimated: bool,
     /// Whether a soft sensor's source has shown the gain.
     pub has_soft_sensor: bool,

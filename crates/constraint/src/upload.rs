@@ -16,7 +16,7 @@ const CALIBRATION_KIND: u8 = 4;
 const SOURCE_KIND: u8 = 5;
 
 impl SiteEffects {
-    /// It is 0 for a task without constraints.
+    /// Returns the tensor's length, which is 0 for a task without constraints.
     pub fn count_values(task: &Task) -> usize {
         let outcome_count = (1 + 2 * task.constraints.len() + task.observations.len()) * task.constraints.len().min(1);
         ROW_LENGTH * (task.actions.len() * outcome_count + task.constraints.len())

@@ -5,14 +5,14 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use pessimist_agent::{SiteLog, list_site_logs};
 use pessimist_heating_sim::field::FieldFleet;
-use pessimist_heating_sim::{Evaluator, Fleet, FleetSettings, Form, Quality, ReferenceSimulator, Scenario};
+use pessimist_heating_sim::{Fleet, FleetSettings, Form, PolicyScorer, Quality, ReferenceSimulator, Scenario};
 use pessimist_import::{import_log, import_reference_log};
 use pessimist_nn::Policy;
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_task::{Log, Task};
 use rayon::prelude::*;
 
-use crate::cluster::{Cluster, NightOutcome, Reference};
+use crate::cluster::{Cluster, Reference, RunOutcome};
 use crate::held_out::HeldOut;
 use crate::site::SimulatedSite;
 
@@ -28,9 +28,9 @@ pub(crate) enum Source {
     Fleet {
         fleet: Box<Fleet>,
         simulator: ReferenceSimulator,
-        /// For each site, the rows logged since the first night. Empty before that.
+        /// For each site, the rows logged since the first run. Empty before that.
         added_logs: Vec<Vec<Log>>,
-        /// The fleet before any change of costs, which determines the rows from before the first night.
+        /// The fleet before any change of costs, which determines the rows from before the first run.
         initial_fleet: Box<Fleet>,
     },
     Field(FieldFleet),
@@ -48,7 +48,7 @@ impl Benchmark {
                 task: fleet.create_task(),
                 site_ids: fleet.sites.iter().map(|site| site.id.clone()).collect(),
                 reference_log: None,
-                held_out: HeldOut::Fleet(Box::new(Evaluator::from_field_fleet(&fleet))),
+                held_out: HeldOut::Fleet(Box::new(PolicyScorer::from_field_fleet(&fleet))),
                 source: Source::Field(fleet),
             });
         }
@@ -57,7 +57,7 @@ impl Benchmark {
             task: fleet.create_task(),
             site_ids: fleet.sites.iter().map(|site| site.id.clone()).collect(),
             reference_log: fleet.generate_reference_log(),
-            held_out: HeldOut::Fleet(Box::new(Evaluator::new(&fleet))),
+            held_out: HeldOut::Fleet(Box::new(PolicyScorer::new(&fleet))),
             source: Source::Fleet {
                 simulator: ReferenceSimulator::new(fleet.settings.form),
                 added_logs: vec![Vec::new(); fleet.sites.len()],
@@ -136,13 +136,13 @@ impl Benchmark {
         SimulatedSite::new(&self.task, &log, cluster.settings, "pooled")
     }
 
-    /// Runs one night under the task's reference check.
-    pub fn run_night(
+    /// Executes one run under the task's reference check.
+    pub fn complete_run(
         &self,
         cluster: &mut Cluster,
         sites: Vec<SimulatedSite>,
         round_count: u16,
-    ) -> Result<NightOutcome> {
+    ) -> Result<RunOutcome> {
         let reference = Reference {
             log: self.reference_log.as_ref(),
             score_policy: match &self.source {
@@ -151,7 +151,7 @@ impl Benchmark {
                 _ => None,
             },
         };
-        cluster.run_night(sites, reference, round_count)
+        cluster.complete_run(sites, reference, round_count)
     }
 
     /// Adds the rows that each plant logs while it runs `policy`, after changing the costs if asked to.
@@ -162,7 +162,7 @@ impl Benchmark {
         if should_change_costs {
             fleet.change_costs();
             simulator.change_costs();
-            self.held_out = HeldOut::Fleet(Box::new(Evaluator::new(fleet)));
+            self.held_out = HeldOut::Fleet(Box::new(PolicyScorer::new(fleet)));
         }
         added_logs.par_iter_mut().enumerate().for_each(|(site_index, logs)| {
             logs.push(fleet.generate_policy_log(site_index, logs.len(), policy, exploration));

@@ -23,11 +23,11 @@ use crate::site::{SimulatedSite, SiteOutcome, TrainingRound, train_sites};
 
 const NODE_ID: NodeId = 1;
 
-/// How a night is run, apart from the learner's settings.
+/// How a run is executed, apart from the learner's settings.
 // The switches are controls. Each shows what one input contributes, and is off because a cluster has no such switch.
 // Turn one on only to measure that input again. See `journal/decisions/learner/experiment-controls.md`.
 #[derive(clap::Args)]
-pub(crate) struct NightOptions {
+pub(crate) struct RunOptions {
     /// Number of rounds in a night
     #[arg(long = "rounds", value_name = "COUNT", default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..))]
     pub round_count: u16,
@@ -63,20 +63,20 @@ pub(crate) struct Reference<'a> {
     pub score_policy: Option<ScoreFunction<'a>>,
 }
 
-/// What the replicas keep between nights.
+/// What the replicas keep between runs.
 pub(crate) struct Cluster<'a> {
     pub task: &'a Task,
     pub settings: &'a Settings,
     pub store: MemoryStore,
-    options: &'a NightOptions,
+    options: &'a RunOptions,
     blobs: HashMap<Hash, Bytes>,
     now_ms: u64,
 }
 
-pub(crate) struct NightOutcome {
+pub(crate) struct RunOutcome {
     /// `None` if the plants stay on their own controllers.
     pub released_version: Option<u64>,
-    /// The released policy, or else the night's best, with its reference score.
+    /// The released policy, or else the run's best, with its reference score.
     pub shared: ScoredPolicy,
     /// The version that holds `shared`.
     pub model_bytes: Bytes,
@@ -84,7 +84,7 @@ pub(crate) struct NightOutcome {
     pub curve: Vec<ScoredPolicy>,
     pub last: ScoredPolicy,
     pub refused_count: u32,
-    /// In the order of the night's sites.
+    /// In the order of the run's sites.
     pub sites: Vec<SiteOutcome>,
 }
 
@@ -98,7 +98,7 @@ pub(crate) struct ScoredPolicy {
 }
 
 impl<'a> Cluster<'a> {
-    pub fn new(task: &'a Task, settings: &'a Settings, options: &'a NightOptions) -> Result<Self> {
+    pub fn new(task: &'a Task, settings: &'a Settings, options: &'a RunOptions) -> Result<Self> {
         let mut cluster =
             Self { task, settings, store: MemoryStore::default(), options, blobs: HashMap::new(), now_ms: 0 };
         let node = Node { id: NODE_ID, name: "replica".into(), address: String::new(), role: NodeRole::Voter };
@@ -106,13 +106,13 @@ impl<'a> Cluster<'a> {
         Ok(cluster)
     }
 
-    /// Runs one night. Fails, like `pessimist local`, if the night produced no usable policy.
-    pub fn run_night(
+    /// Executes one run. Fails, like `pessimist local`, if the run produced no usable policy.
+    pub fn complete_run(
         &mut self,
         mut sites: Vec<SimulatedSite>,
         reference: Reference,
         round_count: u16,
-    ) -> Result<NightOutcome> {
+    ) -> Result<RunOutcome> {
         let run = self.start_run(&sites, round_count)?;
         let (options, rng) = (self.options, &Mutex::new(StdRng::seed_from_u64(self.settings.seed << 32 | run)));
         let score_with_noise = reference.score_policy.filter(|_| !options.fleet_check).map(|score_policy| {
@@ -198,26 +198,28 @@ impl<'a> Cluster<'a> {
         let sealed = self.store.get_sealed_round()?.context("no round is sealed")?;
         let merge_state =
             self.store.get_state()?.merge_state.map(|hash| MergeState::decode_or_reset(&self.blobs[&hash]));
-        let probes = &EvaluationStates::new(
+        let evaluation_states = &EvaluationStates::new(
             &self.load_model(sealed.round.base_version)?,
             &merge_state.unwrap_or_default(),
             reference_log,
             self.settings,
             sealed.round.round,
         )?
-        .with_roster_size(sealed.round.roster_size as usize);
+        .with_active_site_count(sealed.round.roster_size as usize);
         let uploads = (sealed.receipts.par_iter())
-            .map(|receipt| score_upload(&self.blobs[&receipt.hash], &receipt.site, probes, self.task).map(Arc::new))
+            .map(|receipt| {
+                score_upload(&self.blobs[&receipt.hash], &receipt.site, evaluation_states, self.task).map(Arc::new)
+            })
             .collect();
         let models: Vec<_> = (sealed.compared_versions.iter())
             .map(|version| Ok((version.manifest.version, self.load_model(version.manifest.version)?)))
             .collect::<Result<_>>()?;
-        let decision = decide_round(RoundInput { sealed: &sealed, probes, uploads, models: &models, check });
+        let decision = decide_round(RoundInput { sealed: &sealed, evaluation_states, uploads, models: &models, check });
         let blobs: Vec<Blob> = decision.list_blobs().into_iter().map(|bytes| self.store_blob(bytes)).collect();
         Ok(decision.into_command(&blobs, self.now_ms))
     }
 
-    fn summarize_run(&self, run: u64, mut sites: Vec<SimulatedSite>) -> Result<NightOutcome> {
+    fn summarize_run(&self, run: u64, mut sites: Vec<SimulatedSite>) -> Result<RunOutcome> {
         let run = self.store.get_run(run)?.context("the run is not in the ledger")?;
         if let Some(failure) = run.describe_failure() {
             bail!(failure);
@@ -233,7 +235,7 @@ impl<'a> Cluster<'a> {
         let latest_versions: Vec<u64> =
             rounds.iter().map(|round| round.version.unwrap_or(round.base_version)).collect();
         let mut load_last_policy = |versions: &[u64]| self.load_policy(versions[versions.len() - 1], &mut sites);
-        Ok(NightOutcome {
+        Ok(RunOutcome {
             released_version,
             model_bytes: self.get_model_bytes(version)?.clone(),
             curve: (latest_versions.chunks_exact(self.options.curve_interval.into()))

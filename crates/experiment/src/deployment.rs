@@ -1,10 +1,10 @@
-//! What the plants really run after a night: each site's verdict and estimate, beside the truth where it is known.
+//! What the plants really run after a run: each site's verdict and estimate, beside the truth where it is known.
 
 use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
-use pessimist_heating_sim::{Evaluation, Evaluator, PlantResult, Rates, SiteTruth};
+use pessimist_heating_sim::{Evaluation, PlantResult, PolicyScorer, Rates, SiteTruth};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_site_policy::{GainEstimate, SitePolicy};
 use pessimist_site_store::SHARED_POLICY_FILE;
@@ -26,7 +26,8 @@ pub(crate) struct Deployment {
 
 #[derive(Serialize)]
 struct TrialResult {
-    /// These two are for the site policy files alone, without the offsets that the advisor adds during a trial.
+    /// This field and the next are for the site policy files alone, without the offsets that the advisor adds during a
+    /// trial.
     site_policy_cost_change_percent: f64,
     site_policy_worst_plant_cost_change_percent: f64,
     trial: TrialReport,
@@ -82,13 +83,13 @@ impl CostChanges {
 
 impl Deployment {
     /// After a trial the plants run its advisor, so the cost changes are those of `trial`.
-    pub fn new(evaluator: Option<&Evaluator>, outcomes: &[SiteOutcome], trial: Option<TrialReport>) -> Result<Self> {
+    pub fn new(scorer: Option<&PolicyScorer>, outcomes: &[SiteOutcome], trial: Option<TrialReport>) -> Result<Self> {
         let find_policy = |id: &str| outcomes.iter().find(|outcome| outcome.id == id)?.policy.as_ref();
-        let evaluate_policies = |evaluator: &Evaluator| {
-            let policies: Vec<_> = evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect();
-            evaluate_site_policies(evaluator, &policies)
+        let evaluate_policies = |scorer: &PolicyScorer| {
+            let policies: Vec<_> = scorer.get_sites().iter().map(|site| find_policy(&site.id)).collect();
+            evaluate_site_policies(scorer, &policies)
         };
-        let evaluation = evaluator.map(evaluate_policies).transpose()?;
+        let evaluation = scorer.map(evaluate_policies).transpose()?;
         let summarize_site = |outcome: &SiteOutcome| {
             let verdict = outcome.policy.as_ref().map(|policy| &policy.verdict);
             let evidence = outcome.statistics.last_evidence;
@@ -138,24 +139,24 @@ impl fmt::Display for Deployment {
     }
 }
 
-/// Runs one site policy at each of the evaluator's sites. A plant's own operator acts wherever its policy does not.
-pub fn evaluate_site_policies(evaluator: &Evaluator, policies: &[Option<&SitePolicy>]) -> Result<Evaluation> {
+/// Runs one site policy at each of the scorer's sites. A plant's own operator acts wherever its policy does not.
+pub fn evaluate_site_policies(scorer: &PolicyScorer, policies: &[Option<&SitePolicy>]) -> Result<Evaluation> {
     for policy in policies.iter().flatten() {
-        evaluator.get_form().validate_shape(policy.get_observation_count(), policy.get_action_count())?;
+        scorer.get_form().validate_shape(policy.get_observation_count(), policy.get_action_count())?;
     }
-    evaluator.evaluate_controller(|site_index, observations| match policies[site_index] {
+    scorer.evaluate_controller(|site_index, observations| match policies[site_index] {
         Some(policy) if policy.verdict.is_adopted() => policy.compute_actions(observations),
         _ => (Matrix::default(), vec![false; observations.get_row_count()]),
     })
 }
 
 /// Runs the shared policy with each site's context, from the files in the `output_directory` of `local` or `compare`.
-pub fn evaluate_shared_policies(evaluator: &Evaluator, output_directory: &Path) -> Result<Evaluation> {
+pub fn evaluate_shared_policies(scorer: &PolicyScorer, output_directory: &Path) -> Result<Evaluation> {
     let read_policy = |site: &SiteTruth| {
         let path = output_directory.join("sites").join(&site.id).join(SHARED_POLICY_FILE);
         let policy = fs::read(&path).map_err(anyhow::Error::from).and_then(|bytes| Ok(Policy::from_onnx(&bytes)?));
         policy.with_context(|| format!("cannot read the policy {}", path.display()))
     };
-    let policies: Vec<Policy> = evaluator.get_sites().iter().map(read_policy).collect::<Result<_>>()?;
-    evaluator.evaluate_policies(&policies.iter().collect::<Vec<_>>())
+    let policies: Vec<Policy> = scorer.get_sites().iter().map(read_policy).collect::<Result<_>>()?;
+    scorer.evaluate_policies(&policies.iter().collect::<Vec<_>>())
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pessimist_ledger::export_ledger;
 use pessimist_site_store::SHARED_POLICY_FILE;
 
-use crate::cluster::{Cluster, NightOutcome};
+use crate::cluster::{Cluster, RunOutcome};
 
 #[derive(clap::Args)]
 pub(crate) struct OutputFiles {
@@ -39,7 +39,7 @@ impl OutputFiles {
         Ok(())
     }
 
-    pub fn write_outcome(&self, cluster: &Cluster, outcome: &NightOutcome) -> Result<()> {
+    pub fn write_outcome(&self, cluster: &Cluster, outcome: &RunOutcome) -> Result<()> {
         let shared_policy = outcome.shared.policy.to_onnx();
         self.policy_output.iter().try_for_each(|path| write_file(path, &shared_policy))?;
         self.model_output.iter().try_for_each(|path| write_file(path, &outcome.model_bytes))?;

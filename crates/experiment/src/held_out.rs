@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use pessimist_heating_sim::{Evaluation, Evaluator, Quality, SiteTruth};
+use pessimist_heating_sim::{Evaluation, PolicyScorer, Quality, SiteTruth};
 use pessimist_nn::Policy;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 const DESCRIPTION_NAME: &str = "held-out.json";
 
 pub(crate) enum HeldOut {
-    Fleet(Box<Evaluator>),
+    Fleet(Box<PolicyScorer>),
     Command(HeldOutCommand, PathBuf),
     /// The task has no held-out conditions, so its reference check is the only score.
     Absent,
@@ -30,7 +30,7 @@ pub(crate) struct HeldOutCommand {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HeldOutScores {
     pub score: f64,
-    /// These three exist on a generated fleet only.
+    /// This field and the next two exist on a generated fleet only.
     pub own_operators: Option<f64>,
     pub plants_no_worse_share: Option<f64>,
     pub unmet_demand: Option<UnmetDemand>,
@@ -66,8 +66,8 @@ impl HeldOutScores {
 impl HeldOut {
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let path = directory.join(DESCRIPTION_NAME);
-        if Evaluator::has_ground_truth(directory) {
-            Ok(Self::Fleet(Box::new(Evaluator::load_directory(directory)?)))
+        if PolicyScorer::has_ground_truth(directory) {
+            Ok(Self::Fleet(Box::new(PolicyScorer::load_directory(directory)?)))
         } else if path.is_file() {
             let command: HeldOutCommand = serde_json::from_slice(&fs::read(&path)?)
                 .with_context(|| format!("cannot parse {}", path.display()))?;
@@ -81,7 +81,7 @@ impl HeldOut {
 
     pub fn score_policy(&self, policy: &Policy) -> Result<Option<HeldOutScores>> {
         Ok(match self {
-            Self::Fleet(evaluator) => Some(HeldOutScores::from_evaluation(evaluator.evaluate_policy(policy)?)),
+            Self::Fleet(scorer) => Some(HeldOutScores::from_evaluation(scorer.evaluate_policy(policy)?)),
             Self::Command(command, directory) => {
                 Some(HeldOutScores::from_episodes(command.score_episodes(policy, directory)?))
             }
@@ -94,14 +94,14 @@ impl HeldOut {
         &self,
         find_policy: impl Fn(&str) -> Option<&'a Policy>,
     ) -> Result<Option<HeldOutScores>> {
-        let Some(evaluator) = self.get_evaluator() else { return Ok(None) };
-        let policies: Option<Vec<_>> = evaluator.get_sites().iter().map(|site| find_policy(&site.id)).collect();
-        policies.map(|policies| Ok(HeldOutScores::from_evaluation(evaluator.evaluate_policies(&policies)?))).transpose()
+        let Some(scorer) = self.get_scorer() else { return Ok(None) };
+        let policies: Option<Vec<_>> = scorer.get_sites().iter().map(|site| find_policy(&site.id)).collect();
+        policies.map(|policies| Ok(HeldOutScores::from_evaluation(scorer.evaluate_policies(&policies)?))).transpose()
     }
 
     pub fn get_best_operator(&self) -> Option<HeldOutScores> {
         match self {
-            Self::Fleet(evaluator) => Some(HeldOutScores::from_episodes(evaluator.list_best_operator_scores())),
+            Self::Fleet(scorer) => Some(HeldOutScores::from_episodes(scorer.list_best_operator_scores())),
             Self::Command(command, _) => Some(HeldOutScores::from_episodes(command.best_logging_policy.clone())),
             Self::Absent => None,
         }
@@ -109,30 +109,30 @@ impl HeldOut {
 
     /// Removes the first `count` sites that are neither poor nor faulty. The best operator is then one of the others.
     pub fn remove_honest_sites(&mut self, site_indices: &mut Vec<usize>, count: usize) -> Result<()> {
-        let Self::Fleet(evaluator) = self else { bail!("--absent needs a generated fleet") };
+        let Self::Fleet(scorer) = self else { bail!("--absent needs a generated fleet") };
         let is_honest = |site: &SiteTruth| site.quality != Quality::Poor && site.fault.is_none();
         let honest: Vec<usize> =
-            site_indices.iter().copied().filter(|&index| is_honest(&evaluator.get_sites()[index])).collect();
+            site_indices.iter().copied().filter(|&index| is_honest(&scorer.get_sites()[index])).collect();
         ensure!(
             count < honest.len(),
             "--absent is {count}, but only {} sites are neither poor nor faulty",
             honest.len()
         );
         site_indices.retain(|index| !honest[..count].contains(index));
-        evaluator.restrict_best_operator(site_indices);
+        scorer.restrict_best_operator(site_indices);
         Ok(())
     }
 
-    pub fn get_ceiling(&self) -> Option<f64> {
-        self.get_evaluator().map(Evaluator::get_ceiling_score)
+    pub fn get_oracle_score(&self) -> Option<f64> {
+        self.get_scorer().map(PolicyScorer::get_oracle_score)
     }
 
-    pub fn get_evaluator(&self) -> Option<&Evaluator> {
-        if let Self::Fleet(evaluator) = self { Some(evaluator) } else { None }
+    pub fn get_scorer(&self) -> Option<&PolicyScorer> {
+        if let Self::Fleet(scorer) = self { Some(scorer) } else { None }
     }
 
     pub fn find_site_truth(&self, id: &str) -> Option<&SiteTruth> {
-        self.get_evaluator()?.get_sites().iter().find(|site| site.id == id)
+        self.get_scorer()?.get_sites().iter().find(|site| site.id == id)
     }
 }
 

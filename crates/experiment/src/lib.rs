@@ -1,6 +1,6 @@
-//! In-process nights, for comparing learning methods.
+//! In-process runs, for comparing learning methods.
 //!
-//! A night here runs the cluster's ledger, rounds, learner and safeguards, without its sockets and disks. Unlike
+//! A run here runs the cluster's ledger, rounds, learner and safeguards, without its sockets and disks. Unlike
 //! the cluster it may read a generated fleet's ground truth, to stage a scenario and to score the result.
 
 mod benchmark;

@@ -10,10 +10,10 @@ use pessimist_learn::{Method, Settings};
 use rayon::prelude::*;
 
 use crate::benchmark::{Benchmark, Source};
-use crate::cluster::{Cluster, NightOptions, NightOutcome};
+use crate::cluster::{Cluster, RunOptions, RunOutcome};
 use crate::deployment::Deployment;
 use crate::files::OutputFiles;
-use crate::result::NightResult;
+use crate::result::RunResult;
 use crate::single_site::find_best_single_site;
 use crate::trial::{TrialOptions, TrialReport, run_trial};
 
@@ -31,7 +31,7 @@ pub struct Experiment {
     #[arg(long, value_name = "JSON", default_value = "{}")]
     settings: String,
     #[command(flatten)]
-    night: NightOptions,
+    run_options: RunOptions,
     #[command(flatten)]
     trial: TrialOptions,
     /// Compare with the best single-site learner, and cache each site's result in this directory
@@ -44,11 +44,11 @@ pub struct Experiment {
     #[arg(long, conflicts_with_all = ["pooled", "alone"])]
     honest_only: bool,
     /// Train without this many sites that are neither poor nor faulty, and compare with the best remaining operator
-    #[arg(long = "absent", value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["directory", "pooled", "alone", "night_count"])]
+    #[arg(long = "absent", value_name = "COUNT", default_value_t = 0, conflicts_with_all = ["directory", "pooled", "alone", "run_count"])]
     absent_count: usize,
     /// Number of consecutive nights; between them, each site logs more rows under the released policy
     #[arg(long = "nights", value_name = "COUNT", default_value_t = 1)]
-    night_count: usize,
+    run_count: usize,
     /// Factor on the operators' exploration while they run the released policy
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     deployed_exploration: f32,
@@ -63,12 +63,12 @@ pub struct Experiment {
 }
 
 impl Experiment {
-    /// Runs the nights, and writes one line for each to `output`.
-    pub fn run_nights(&self, output: &mut impl Write) -> Result<()> {
+    /// Executes the runs, and writes one line for each to `output`.
+    pub fn execute_runs(&self, output: &mut impl Write) -> Result<()> {
         let is_sequence_possible =
             self.directory.is_none() && self.single_site.is_none() && !self.alone && self.fleet.form != Form::Field;
         ensure!(
-            self.night_count <= 1 || is_sequence_possible,
+            self.run_count <= 1 || is_sequence_possible,
             "--nights above 1 excludes DIRECTORY, --single-site, --alone and --form field"
         );
         let settings = self.parse_settings()?;
@@ -79,7 +79,7 @@ impl Experiment {
         benchmark.reference_log.take_if(|_| self.fleet.no_reference_log);
         self.files.validate_paths()?;
         let best_single_site = (self.single_site.as_ref())
-            .map(|path| find_best_single_site(path, &benchmark, &settings, self.night.round_count.into()))
+            .map(|path| find_best_single_site(path, &benchmark, &settings, self.run_options.round_count.into()))
             .transpose()?;
         let task = benchmark.task.clone();
         let is_faulty = |index: usize| {
@@ -91,19 +91,20 @@ impl Experiment {
         if self.absent_count > 0 {
             benchmark.held_out.remove_honest_sites(&mut site_indices, self.absent_count)?;
         }
-        let mut cluster = Cluster::new(&task, &settings, &self.night)?;
+        let mut cluster = Cluster::new(&task, &settings, &self.run_options)?;
         let mut score_before_adaptation = None;
-        for night in 1..=self.night_count {
+        for run_number in 1..=self.run_count {
             let start = Instant::now();
             let (outcome, trial) = self.train_sites(&benchmark, &mut cluster, &site_indices)?;
             let wall_seconds = start.elapsed().as_secs_f64();
             self.files.write_outcome(&cluster, &outcome)?;
-            let mut result = NightResult::new(&benchmark, &outcome, trial, best_single_site.as_ref(), wall_seconds)?;
+            let mut result = RunResult::new(&benchmark, &outcome, trial, best_single_site.as_ref(), wall_seconds)?;
             result.score_before_adaptation = score_before_adaptation.take();
             result.alone = self.alone.then(|| self.train_each_site_alone(&benchmark, &settings)).transpose()?;
             writeln!(output, "{}", if self.json { serde_json::to_string(&result)? } else { result.to_string() })?;
-            if night < self.night_count {
-                let (policy, should_change_costs) = (&outcome.shared.policy, self.change_costs_after == Some(night));
+            if run_number < self.run_count {
+                let (policy, should_change_costs) =
+                    (&outcome.shared.policy, self.change_costs_after == Some(run_number));
                 benchmark.deploy_policy(policy, self.deployed_exploration, should_change_costs)?;
                 if should_change_costs {
                     score_before_adaptation = benchmark.held_out.score_policy(policy)?.map(|scores| scores.score);
@@ -113,35 +114,34 @@ impl Experiment {
         Ok(())
     }
 
-    /// Runs one night, or a trial with its nights.
+    /// Executes one run, or a trial with its runs.
     fn train_sites(
         &self,
         benchmark: &Benchmark,
         cluster: &mut Cluster,
         site_indices: &[usize],
-    ) -> Result<(NightOutcome, Option<TrialReport>)> {
-        let round_count = self.night.round_count;
+    ) -> Result<(RunOutcome, Option<TrialReport>)> {
+        let round_count = self.run_options.round_count;
         if self.trial.day_count > 0 {
-            let (Source::Field(fleet), Some(evaluator)) = (&benchmark.source, benchmark.held_out.get_evaluator())
-            else {
+            let (Source::Field(fleet), Some(scorer)) = (&benchmark.source, benchmark.held_out.get_scorer()) else {
                 bail!("--trial-days needs --form field");
             };
-            ensure!(!self.night.pooled, "--trial-days excludes --pooled");
-            let (outcome, report) = run_trial(&self.trial, fleet, evaluator, site_indices, cluster, round_count)?;
+            ensure!(!self.run_options.pooled, "--trial-days excludes --pooled");
+            let (outcome, report) = run_trial(&self.trial, fleet, scorer, site_indices, cluster, round_count)?;
             return Ok((outcome, Some(report)));
         }
-        let sites = if self.night.pooled {
+        let sites = if self.run_options.pooled {
             vec![benchmark.create_pooled_site(cluster)?]
         } else {
             benchmark.create_sites(site_indices, cluster)?
         };
-        Ok((benchmark.run_night(cluster, sites, round_count)?, None))
+        Ok((benchmark.complete_run(cluster, sites, round_count)?, None))
     }
 
     /// Runs each site as a cluster of its own, so that it has the same learner, gate and veto as in the fleet.
     fn train_each_site_alone(&self, benchmark: &Benchmark, settings: &Settings) -> Result<Deployment> {
         let train_site = |(index, id): (usize, &String)| {
-            let cluster = &mut Cluster::new(&benchmark.task, settings, &self.night)?;
+            let cluster = &mut Cluster::new(&benchmark.task, settings, &self.run_options)?;
             let (mut outcome, trial) =
                 self.train_sites(benchmark, cluster, &[index]).with_context(|| format!("site {id} alone"))?;
             Ok((outcome.sites.remove(0), trial))
@@ -150,14 +150,15 @@ impl Experiment {
             benchmark.site_ids.par_iter().enumerate().with_max_len(1).map(train_site).collect::<Result<_>>()?;
         let plants: Vec<_> = trials.into_iter().flatten().flat_map(|trial| trial.plants).collect();
         let trial = (!plants.is_empty()).then(|| TrialReport::from_plants(plants));
-        Deployment::new(benchmark.held_out.get_evaluator(), &outcomes, trial)
+        Deployment::new(benchmark.held_out.get_scorer(), &outcomes, trial)
     }
 
     fn parse_settings(&self) -> Result<Settings> {
         let mut settings = Settings::from_json(&self.settings)?;
         settings.seed = self.fleet.seed;
-        settings.noise_critics |= self.night.noise_critics;
-        settings.method = self.method.or(self.night.pooled.then_some(Method::SingleSite)).unwrap_or(settings.method);
+        settings.noise_critics |= self.run_options.noise_critics;
+        settings.method =
+            self.method.or(self.run_options.pooled.then_some(Method::SingleSite)).unwrap_or(settings.method);
         Ok(settings)
     }
 }

@@ -1,4 +1,4 @@
-//! The result of one night, beside its baselines.
+//! The result of one run, beside its baselines.
 
 use std::fmt;
 
@@ -7,14 +7,14 @@ use pessimist_heating_sim::PairedDifference;
 use serde::Serialize;
 
 use crate::benchmark::Benchmark;
-use crate::cluster::{NightOutcome, ScoredPolicy};
+use crate::cluster::{RunOutcome, ScoredPolicy};
 use crate::deployment::{Deployment, SiteResult};
 use crate::held_out::{HeldOutScores, UnmetDemand};
 use crate::trial::TrialReport;
 
 /// Scores are those of the shared policy on held-out conditions, or on the reference check if there are none.
 #[derive(Serialize)]
-pub(crate) struct NightResult {
+pub(crate) struct RunResult {
     score: f64,
     /// The score of the last published version.
     last_score: f64,
@@ -33,7 +33,7 @@ pub(crate) struct NightResult {
     headroom_share: Option<f64>,
     plants_no_worse_share: Option<f64>,
     unmet_demand: Option<UnmetDemand>,
-    /// In the night in which the costs change, the score under the new costs of the policy released before it.
+    /// In the run in which the costs change, the score under the new costs of the policy released before it.
     pub score_before_adaptation: Option<f64>,
     released_version: Option<u64>,
     rounds_refused: u32,
@@ -50,10 +50,10 @@ pub(crate) struct NightResult {
     episode_scores: Option<Vec<f64>>,
 }
 
-impl NightResult {
+impl RunResult {
     pub fn new(
         benchmark: &Benchmark,
-        outcome: &NightOutcome,
+        outcome: &RunOutcome,
         trial: Option<TrialReport>,
         best_single_site: Option<&HeldOutScores>,
         wall_seconds: f64,
@@ -89,9 +89,9 @@ impl NightResult {
                 true => site_view_score,
                 false => held_out.score_site_policies(find_adapted_policy)?.map(|scores| scores.score),
             };
-        let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_ceiling());
+        let (best_operator, ceiling) = (held_out.get_best_operator(), held_out.get_oracle_score());
         let best_plant = best_operator.iter().chain(best_single_site).max_by(|a, b| a.score.total_cmp(&b.score));
-        let deployment = Deployment::new(held_out.get_evaluator(), &outcome.sites, trial)?;
+        let deployment = Deployment::new(held_out.get_scorer(), &outcome.sites, trial)?;
         let count_sites =
             |predicate: fn(&SiteResult) -> bool| deployment.sites.iter().filter(|site| predicate(site)).count();
         Ok(Self {
@@ -126,7 +126,7 @@ impl NightResult {
     }
 }
 
-impl fmt::Display for NightResult {
+impl fmt::Display for RunResult {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "score {:.2}", self.score)?;
         for (name, value) in [

@@ -26,7 +26,7 @@ pub(crate) fn find_best_single_site(
     let best_operator = benchmark.held_out.get_best_operator();
     let best_operator = best_operator.context("--single-site needs a task with held-out conditions")?;
     // This score identifies the held-out conditions.
-    let reference_score = benchmark.held_out.get_ceiling().unwrap_or(best_operator.score);
+    let reference_score = benchmark.held_out.get_oracle_score().unwrap_or(best_operator.score);
     let settings = Settings { method: Method::SingleSite, ..settings.clone() };
     let model = GlobalModel::create_initial(&benchmark.task, benchmark.reference_log.as_ref(), &settings)?;
     // The model holds the task's hash and the reference log's coordinates.

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
-use crate::cluster::NightOptions;
+use crate::cluster::RunOptions;
 use crate::tampering::falsify_upload;
 
 pub(crate) struct SimulatedSite {
@@ -29,7 +29,7 @@ pub(crate) struct SimulatedSite {
     outbox: Vec<(u64, (UploadHeader, Bytes))>,
 }
 
-/// What a site has at the end of a night.
+/// What a site has at the end of a run.
 pub(crate) struct SiteOutcome {
     pub id: String,
     /// What the plant runs; `None` if no version is released.
@@ -41,7 +41,7 @@ pub(crate) struct SiteOutcome {
 
 pub(crate) struct TrainingRound<'a> {
     pub task: &'a Task,
-    pub options: &'a NightOptions,
+    pub options: &'a RunOptions,
     pub seed: u64,
     pub round: &'a Round,
     pub position: RoundPosition,
@@ -83,7 +83,7 @@ impl SimulatedSite {
     fn train_round(&mut self, site_index: u64, training: &TrainingRound) -> Result<()> {
         let &TrainingRound { task, options, round, position, model, .. } = training;
         let mut upload =
-            UploadFile::new(self.learner.train_round(model, position, &|| false)?, self.model.get_evaluator());
+            UploadFile::new(self.learner.train_round(model, position, &|| false)?, self.model.get_gain_model());
         if matches!(self.fault, Some(Fault::Byzantine { .. })) {
             falsify_upload(&mut upload.tensors, task)?;
         }

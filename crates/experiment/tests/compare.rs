@@ -1,4 +1,4 @@
-//! Whole nights on small seeded fleets.
+//! Whole runs on small seeded fleets.
 
 use std::fs;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Parser;
 use pessimist_experiment::{Experiment, evaluate_site_policies};
 use pessimist_heating_sim::field::FieldFleet;
-use pessimist_heating_sim::{Evaluator, Fleet, FleetSettings, Form, Scenario};
+use pessimist_heating_sim::{Fleet, FleetSettings, Form, PolicyScorer, Scenario};
 use pessimist_import::write_parquet;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
@@ -15,7 +15,7 @@ use rand_distr::StandardNormal;
 use serde_json::Value;
 
 /// A budget that exercises the code without learning anything.
-const TINY_NIGHT: &str = r#"--rounds 3 --settings {"dynamics_step_count":5,"rollout_count":4,"rollout_length":16,"critic_step_count":5,"policy_step_count":20,"probe_count":64}"#;
+const TINY_RUN: &str = r#"--rounds 3 --settings {"dynamics_step_count":5,"rollout_count":4,"rollout_length":16,"critic_step_count":5,"policy_step_count":20,"probe_count":64}"#;
 
 #[derive(Parser)]
 struct Arguments {
@@ -23,40 +23,40 @@ struct Arguments {
     experiment: Experiment,
 }
 
-/// Returns each night's result.
+/// Returns each run's result.
 fn run_experiment(arguments: &str) -> Result<Vec<Value>> {
     let mut output = Vec::new();
     let words = ["compare", "--json"].into_iter().chain(arguments.split_whitespace());
-    Arguments::try_parse_from(words)?.experiment.run_nights(&mut output)?;
+    Arguments::try_parse_from(words)?.experiment.execute_runs(&mut output)?;
     Ok(serde_json::Deserializer::from_slice(&output).into_iter().collect::<Result<_, _>>()?)
 }
 
-fn run_night(arguments: &str) -> Value {
+fn run_comparison(arguments: &str) -> Value {
     run_experiment(arguments).unwrap().remove(0)
 }
 
-fn get_number(night: &Value, key: &str) -> f64 {
-    night[key].as_f64().unwrap()
+fn get_number(result: &Value, key: &str) -> f64 {
+    result[key].as_f64().unwrap()
 }
 
 #[test]
 fn wrong_meters_pollute_the_mean_but_not_the_method() {
     let fleet = "--sites 16 --scale 0.1 --rounds 16 --scenario wrong-meter --seed 7";
-    let (night, baseline) = (run_night(fleet), run_night(&format!("{fleet} --method ensemble-mean")));
-    let gain = &night["gain_over_best_plant"];
+    let (result, baseline) = (run_comparison(fleet), run_comparison(&format!("{fleet} --method ensemble-mean")));
+    let gain = &result["gain_over_best_plant"];
     assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
-    assert!(get_number(&night, "score") > get_number(&baseline, "score") + 1.0, "{}", baseline["score"]);
-    assert_eq!((&night["faulty_sites"], &night["flagged_faulty_sites"]), (&4.into(), &4.into()));
-    assert!(get_number(&night, "flagged_other_sites") <= 1.0);
+    assert!(get_number(&result, "score") > get_number(&baseline, "score") + 1.0, "{}", baseline["score"]);
+    assert_eq!((&result["faulty_sites"], &result["flagged_faulty_sites"]), (&4.into(), &4.into()));
+    assert!(get_number(&result, "flagged_other_sites") <= 1.0);
 }
 
 /// The seeds were chosen before the first run. Do not replace one that fails.
 fn assert_policy_beats_best_operator(scenario: &str, seeds: Range<u64>) {
     for seed in seeds {
-        let night = run_night(&format!("--sites 12 --scale 0.1 --rounds 16 --no-check {scenario} --seed {seed}"));
-        let gain = &night["gain_over_best_plant"];
+        let result = run_comparison(&format!("--sites 12 --scale 0.1 --rounds 16 --no-check {scenario} --seed {seed}"));
+        let gain = &result["gain_over_best_plant"];
         assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain} on seed {seed}");
-        assert_eq!(night["flagged_other_sites"], 0, "seed {seed}");
+        assert_eq!(result["flagged_other_sites"], 0, "seed {seed}");
     }
 }
 
@@ -75,7 +75,7 @@ fn poor_sites_with_the_largest_logs_leave_the_policy_above_the_best_operator() {
 #[test]
 fn rewards_without_unmet_demand_at_the_widest_explorers_leave_the_release_above_the_best_operator() {
     let fleet = "--sites 12 --scale 0.1 --scenario unmetered-shortfall --dominant-faults --seed 8106";
-    let gain = &run_night(&format!("{fleet} --rounds 10 --fleet-check"))["gain_over_best_plant"];
+    let gain = &run_comparison(&format!("{fleet} --rounds 10 --fleet-check"))["gain_over_best_plant"];
     assert!(get_number(gain, "mean") > 2.0 * get_number(gain, "standard_error"), "{gain}");
 }
 
@@ -96,8 +96,8 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
         }
     }
     write_parquet(&task, &log, &directory.path().join("sites/site-002.parquet")).unwrap();
-    let night = run_night(&format!("{} --rounds 10 --fleet-check --seed 73000", directory.path().display()));
-    let share = get_number(&night, "headroom_share");
+    let result = run_comparison(&format!("{} --rounds 10 --fleet-check --seed 73000", directory.path().display()));
+    let share = get_number(&result, "headroom_share");
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
@@ -111,26 +111,27 @@ fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_s
     for index in [1, 9, 11] {
         fs::remove_file(directory.path().join(format!("sites/site-{index:03}.parquet"))).unwrap();
     }
-    let night = run_night(&format!("{} --rounds 8 --no-check --seed 73060", directory.path().display()));
+    let result = run_comparison(&format!("{} --rounds 8 --no-check --seed 73060", directory.path().display()));
     // The six other honest sites reach about -0.1 by themselves.
-    let share = get_number(&night, "headroom_share");
+    let share = get_number(&result, "headroom_share");
     assert!(share > -0.5, "the shared policy is far below the best operator: headroom_share {share}");
 }
 
 /// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 fn policy_beats_the_best_present_operator_without_three_honest_sites() {
-    let night =
-        run_night("--sites 12 --scale 0.1 --rounds 16 --no-check --scenario poor-exploring --absent 3 --seed 31007");
-    let share = get_number(&night, "headroom_share");
+    let result = run_comparison(
+        "--sites 12 --scale 0.1 --rounds 16 --no-check --scenario poor-exploring --absent 3 --seed 31007",
+    );
+    let share = get_number(&result, "headroom_share");
     assert!(share > 0.0, "the policy loses to the best present operator: headroom_share {share}");
 }
 
 #[test]
 fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {
     for seed in 7100..7104 {
-        let night = run_night(&format!("--form field --sites 6 --scale 0.3 --no-check --seed {seed}"));
-        let gain = &night["gain_over_best_plant"];
+        let result = run_comparison(&format!("--form field --sites 6 --scale 0.3 --no-check --seed {seed}"));
+        let gain = &result["gain_over_best_plant"];
         assert!(get_number(gain, "mean") > 0.0, "the shared policy loses to the best operator on seed {seed}: {gain}");
     }
 }
@@ -138,7 +139,7 @@ fn shared_policy_beats_the_best_operator_in_small_fleets_of_unlike_plants() {
 #[test]
 #[should_panic(expected = "below version 0.2.0")]
 fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
-    let share = get_number(&run_night("--sites 12 --scale 0.1 --no-check --seed 7100"), "headroom_share");
+    let share = get_number(&run_comparison("--sites 12 --scale 0.1 --no-check --seed 7100"), "headroom_share");
     // Differences under 0.05 are noise.
     assert!(share > 0.72 - 0.05, "headroom_share {share} is below version 0.2.0's 0.72");
 }
@@ -147,23 +148,23 @@ fn small_standard_fleet_scores_as_well_as_with_version_0_2_0() {
 #[test]
 fn policy_keeps_its_peak_score_without_a_check() {
     for seed in [0, 3] {
-        let night = run_night(&format!("--form hard --sites 12 --scale 0.1 --no-check --seed {seed}"));
-        let peak = night["curve"].as_array().unwrap().iter().filter_map(Value::as_f64).fold(f64::MIN, f64::max);
-        let headroom = get_number(&night, "ceiling") - get_number(&night, "best_operator");
-        let decline = (peak - get_number(&night, "last_score")) / headroom;
+        let result = run_comparison(&format!("--form hard --sites 12 --scale 0.1 --no-check --seed {seed}"));
+        let peak = result["curve"].as_array().unwrap().iter().filter_map(Value::as_f64).fold(f64::MIN, f64::max);
+        let headroom = get_number(&result, "ceiling") - get_number(&result, "best_operator");
+        let decline = (peak - get_number(&result, "last_score")) / headroom;
         assert!(decline < 0.05, "the policy ends {decline} of the headroom below its peak on seed {seed}");
     }
 }
 
 #[test]
-fn task_directory_gives_the_same_night_as_the_fleet_in_memory() {
+fn task_directory_gives_the_same_run_as_the_fleet_in_memory() {
     let directory = tempfile::tempdir().unwrap();
     let fleet = Fleet::new(FleetSettings { site_count: 4, scale: 0.01, ..FleetSettings::default() }).unwrap();
     fleet.write_directory(directory.path()).unwrap();
-    let from_files = run_night(&format!("{} {TINY_NIGHT}", directory.path().display()));
+    let from_files = run_comparison(&format!("{} {TINY_RUN}", directory.path().display()));
     assert_eq!(
         from_files["episode_scores"],
-        run_night(&format!("--sites 4 --scale 0.01 {TINY_NIGHT}"))["episode_scores"]
+        run_comparison(&format!("--sites 4 --scale 0.01 {TINY_RUN}"))["episode_scores"]
     );
 }
 
@@ -172,22 +173,22 @@ fn site_config_describes_its_log() {
     let directory = tempfile::tempdir().unwrap();
     let fleet = Fleet::new(FleetSettings { site_count: 2, scale: 0.01, ..FleetSettings::default() }).unwrap();
     fleet.write_directory(directory.path()).unwrap();
-    let arguments = format!("{} --no-check {TINY_NIGHT}", directory.path().display());
-    let expected = run_night(&arguments)["episode_scores"].clone();
+    let arguments = format!("{} --no-check {TINY_RUN}", directory.path().display());
+    let expected = run_comparison(&arguments)["episode_scores"].clone();
 
     // The site logs its supply offset in units of 2 K.
     let (mut log, path) = (fleet.generate_site_log(0), directory.path().join("sites").join(&fleet.sites[0].id));
     log.actions.iter_mut().step_by(log.action_count).for_each(|offset| *offset *= 0.5);
     write_parquet(&fleet.create_task(), &log, &path.with_extension("parquet")).unwrap();
-    assert_ne!(run_night(&arguments)["episode_scores"], expected);
+    assert_ne!(run_comparison(&arguments)["episode_scores"], expected);
     fs::write(path.with_extension("toml"), "format.columns.supply_offset.scale = 2").unwrap();
-    assert_eq!(run_night(&arguments)["episode_scores"], expected);
+    assert_eq!(run_comparison(&arguments)["episode_scores"], expected);
 }
 
 #[test]
 fn every_staged_condition_changes_the_result() {
     let compute_score =
-        |flags| run_night(&format!("--sites 8 --scale 0.005 --no-check {TINY_NIGHT} {flags}"))["score"].clone();
+        |flags| run_comparison(&format!("--sites 8 --scale 0.005 --no-check {TINY_RUN} {flags}"))["score"].clone();
     let mut scores = vec![compute_score("")];
     for flags in [
         "--scenario byzantine",
@@ -207,8 +208,7 @@ fn every_staged_condition_changes_the_result() {
 
 #[test]
 fn absent_sites_neither_train_nor_supply_the_best_operator() {
-    let run_fleet =
-        |count| run_experiment(&format!("--sites 8 --scale 0.005 --no-check {TINY_NIGHT} --absent {count}"));
+    let run_fleet = |count| run_experiment(&format!("--sites 8 --scale 0.005 --no-check {TINY_RUN} --absent {count}"));
     let [whole, reduced] = [0, 5].map(|count| run_fleet(count).unwrap().remove(0));
     assert_eq!(reduced["sites"].as_array().unwrap().len(), 3);
     assert!(get_number(&reduced, "best_operator") < get_number(&whole, "best_operator"));
@@ -216,34 +216,34 @@ fn absent_sites_neither_train_nor_supply_the_best_operator() {
 }
 
 #[test]
-fn cost_change_reaches_the_next_night() {
-    let nights =
-        run_experiment(&format!("--sites 3 --scale 0.01 --nights 3 --change-costs-after 2 {TINY_NIGHT}")).unwrap();
-    assert_eq!(nights[0]["best_operator"], nights[1]["best_operator"]);
-    assert_ne!(nights[1]["best_operator"], nights[2]["best_operator"]);
-    assert!(nights[1]["score_before_adaptation"].is_null() && nights[2]["score_before_adaptation"].is_number());
+fn cost_change_reaches_the_next_run() {
+    let results =
+        run_experiment(&format!("--sites 3 --scale 0.01 --nights 3 --change-costs-after 2 {TINY_RUN}")).unwrap();
+    assert_eq!(results[0]["best_operator"], results[1]["best_operator"]);
+    assert_ne!(results[1]["best_operator"], results[2]["best_operator"]);
+    assert!(results[1]["score_before_adaptation"].is_null() && results[2]["score_before_adaptation"].is_number());
 }
 
 #[test]
 fn single_site_results_are_reused_for_unchanged_sites_only() {
     let directory = tempfile::tempdir().unwrap();
-    let arguments = format!("--sites 4 --scale 0.01 --single-site {} {TINY_NIGHT}", directory.path().display());
+    let arguments = format!("--sites 4 --scale 0.01 --single-site {} {TINY_RUN}", directory.path().display());
     let count_results = || directory.path().read_dir().unwrap().count();
-    assert_eq!(run_night(&arguments)["best_single_site"], run_night(&arguments)["best_single_site"]);
+    assert_eq!(run_comparison(&arguments)["best_single_site"], run_comparison(&arguments)["best_single_site"]);
     assert_eq!(count_results(), 4);
-    run_night(&format!("{arguments} --scenario poor-exploring"));
+    run_comparison(&format!("{arguments} --scenario poor-exploring"));
     assert_eq!(count_results(), 5);
-    run_night(&format!("{arguments} --seed 1"));
+    run_comparison(&format!("{arguments} --seed 1"));
     assert_eq!(count_results(), 9);
 }
 
 #[test]
-fn field_night_reports_each_estimate_beside_the_truth() {
-    let night = run_night(
+fn field_run_reports_each_estimate_beside_the_truth() {
+    let result = run_comparison(
         "--form field --sites 4 --scale 0.3 --with dither --rounds 20 --scenario wrong-unit --poor 1 --alone",
     );
-    assert_eq!(night["faulty_sites"], 1);
-    for deployment in [&night, &night["alone"]] {
+    assert_eq!(result["faulty_sites"], 1);
+    for deployment in [&result, &result["alone"]] {
         let sites = deployment["sites"].as_array().unwrap();
         let changes = sites.iter().map(|site| get_number(site, "cost_change_percent"));
         assert_eq!(changes.reduce(f64::max), Some(get_number(deployment, "worst_plant_cost_change_percent")));
@@ -259,12 +259,12 @@ fn field_night_reports_each_estimate_beside_the_truth() {
 #[test]
 fn plant_without_a_site_policy_has_the_cost_of_its_own_operator() {
     let fleet = FieldFleet::new(FleetSettings { form: Form::Field, site_count: 2, ..Default::default() }).unwrap();
-    let evaluation = evaluate_site_policies(&Evaluator::from_field_fleet(&fleet), &[None, None]).unwrap();
+    let evaluation = evaluate_site_policies(&PolicyScorer::from_field_fleet(&fleet), &[None, None]).unwrap();
     assert_eq!((evaluation.score, evaluation.cost_change_percent), (evaluation.own_operators, 0.0));
 }
 
 #[test]
-fn night_without_a_trained_policy_fails() {
+fn run_without_a_trained_policy_fails() {
     let error = run_experiment("--sites 2 --scale 0.01 --no-reference-log --rounds 1").unwrap_err();
     assert!(error.to_string().contains("no trained policy"), "{error}");
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
 use pessimist_heating_sim::field::{Event, FieldFleet, LivePlant, SENSOR_NAMES, TASK_TEXT};
-use pessimist_heating_sim::{Evaluator, FleetSettings};
+use pessimist_heating_sim::{FleetSettings, PolicyScorer};
 use serde_json::json;
 
 #[derive(Parser)]
@@ -32,7 +32,7 @@ enum Command {
         /// Replace the plant's own operator with that of this site
         #[arg(long, value_name = "SITE_INDEX")]
         operator: Option<usize>,
-        /// Replace the plant's own operator with the ceiling controller
+        /// Replace the plant's own operator with the oracle policy
         #[arg(long)]
         ceiling: bool,
     },
@@ -47,7 +47,7 @@ fn main() -> Result<()> {
                 "task": TASK_TEXT,
                 "sites": fleet.sites,
                 "configs": (0..fleet.sites.len()).map(|index| fleet.format_site_config(index)).collect::<Vec<_>>(),
-                "best_site_index": Evaluator::from_field_fleet(&fleet).get_best_site_index(),
+                "best_site_index": PolicyScorer::from_field_fleet(&fleet).get_best_site_index(),
                 "reading_names": ([&SENSOR_NAMES[..], &["fuel_price", "cost_meter"]].concat()),
             });
             Ok(serde_json::to_writer(io::stdout(), &description)?)
@@ -67,12 +67,12 @@ fn main() -> Result<()> {
 ///
 /// The start and each step are answered with little-endian `f64`: the applied action, the cost, the comfort violation,
 /// the unmet demand and the demand, and then the next step's own action and the values of `reading_names`.
-fn serve_requests(mut plant: LivePlant, is_ceiling: bool) -> Result<()> {
+fn serve_requests(mut plant: LivePlant, uses_oracle: bool) -> Result<()> {
     // `Stdout` would split a reply at each newline byte.
     let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let mut write_reply = |plant: &LivePlant, applied: &[f32], outcome: [f32; 4]| {
         let row = plant.get_row();
-        let own_action = if is_ceiling { plant.compute_ceiling_action() } else { row.action };
+        let own_action = if uses_oracle { plant.compute_oracle_action() } else { row.action };
         let sensors = &row.observation[..SENSOR_NAMES.len()];
         let values = [applied, &outcome, &own_action, sensors, &[plant.get_fuel_price()]].concat();
         let values = values.into_iter().map(f64::from).chain([row.cost_meter]);

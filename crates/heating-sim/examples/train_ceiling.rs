@@ -1,9 +1,9 @@
-//! Optimises the ceiling controller, and compares it with the embedded one on generated fleets.
+//! Optimises the oracle policy, and compares it with the embedded one on generated fleets.
 
 use std::path::PathBuf;
 
 use clap::Parser;
-use pessimist_heating_sim::{CeilingSettings, Evaluator, Fleet, FleetSettings, train_ceiling};
+use pessimist_heating_sim::{Fleet, FleetSettings, OracleSettings, PolicyScorer, train_oracle};
 
 #[derive(Parser)]
 struct Arguments {
@@ -15,7 +15,7 @@ struct Arguments {
     /// Optimise for the plants of the fleet with this seed, instead of for random plants
     #[arg(long)]
     fleet_seed: Option<u64>,
-    /// Where to write the controller; the embedded one is crates/heating-sim/src/ceiling/ceiling.onnx
+    /// Where to write the controller; the embedded one is crates/heating-sim/src/oracle/oracle.onnx
     #[arg(long)]
     output: Option<PathBuf>,
 }
@@ -27,12 +27,12 @@ fn main() -> anyhow::Result<()> {
         Some(seed) => create_fleet(seed)?.sites.iter().map(|site| site.plant).collect(),
         None => Vec::new(),
     };
-    let policy = train_ceiling(&CeilingSettings { iteration_count: iterations, learning_rate, plants })?;
+    let policy = train_oracle(&OracleSettings { iteration_count: iterations, learning_rate, plants })?;
     if let Some(path) = output {
         std::fs::write(path, policy.to_onnx())?;
     }
     for seed in fleet_seed.map_or(vec![0, 1, 2], |seed| vec![seed]) {
-        let evaluation = Evaluator::new(&create_fleet(seed)?).evaluate_policy(&policy)?;
+        let evaluation = PolicyScorer::new(&create_fleet(seed)?).evaluate_policy(&policy)?;
         println!(
             "fleet seed {seed}: score {:.3}, embedded ceiling {:.3}, best operator {:.3}, headroom share {:.1}%",
             evaluation.score,

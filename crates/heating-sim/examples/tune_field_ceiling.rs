@@ -1,5 +1,5 @@
-//! Prints the contents of `src/field/ceiling.json`.
+//! Prints the contents of `src/field/oracle.json`.
 
 fn main() {
-    println!("{}", pessimist_heating_sim::field::tune_ceiling());
+    println!("{}", pessimist_heating_sim::field::tune_oracle());
 }

@@ -72,19 +72,19 @@ impl Fleet {
         simulator.build_log()
     }
 
-    /// Simulates the rows that a site adds while it runs `policy` after night `night_index`: a tenth of its history.
+    /// Simulates the rows that a site adds while it runs `policy` after run `run_index`: a tenth of its history.
     ///
     /// `exploration` is a factor on how far the site's operator departs from the rule, which is now `policy`.
-    pub fn generate_policy_log(&self, site_index: usize, night_index: usize, policy: &Policy, exploration: f32) -> Log {
+    pub fn generate_policy_log(&self, site_index: usize, run_index: usize, policy: &Policy, exploration: f32) -> Log {
         let site = &self.sites[site_index];
-        let rng = create_rng(self.settings.seed, Purpose::PolicyLog, night_index * self.sites.len() + site_index);
+        let rng = create_rng(self.settings.seed, Purpose::PolicyLog, run_index * self.sites.len() + site_index);
         let (row_count, exploration) = (site.row_count / 10, exploration * site.operator.exploration);
         let mut simulator = LogSimulator::new(self.settings.form, row_count, site.fault, rng);
-        simulator.log_policy(night_index, &site.plant, policy, exploration, row_count);
+        simulator.log_policy(run_index, &site.plant, policy, exploration, row_count);
         simulator.build_log()
     }
 
-    /// Changes every plant's energy prices, so that the best policy changes. The ceiling is not optimised again.
+    /// Changes every plant's energy prices, so that the best policy changes. The oracle policy is not optimised again.
     pub fn change_costs(&mut self) {
         self.sites.iter_mut().for_each(|site| site.plant.change_costs());
     }

@@ -18,8 +18,8 @@ use crate::{Fault, Form, Operator, Plant};
 const START_UNIX_SECONDS: usize = 1_735_689_600;
 /// The most steps in one control loop's series: two years.
 const LOOP_STEPS: usize = 2 * STEPS_PER_YEAR;
-/// The simulated time between consecutive nights, so that 30 nights cover the seasons.
-const STEPS_BETWEEN_NIGHTS: usize = 12 * STEPS_PER_DAY;
+/// The simulated time between consecutive runs, so that 30 runs cover the seasons.
+const STEPS_BETWEEN_RUNS: usize = 12 * STEPS_PER_DAY;
 const MAX_SEGMENT_COUNT: usize = 24;
 /// Unlogged steps before a segment, so that it does not start with the artificial initial state.
 const WARM_UP_STEPS: usize = 48;
@@ -61,18 +61,11 @@ impl LogSimulator {
         }
     }
 
-    /// Appends `row_count` rows under `policy`, later than the operator's rows and those of earlier nights.
-    pub fn log_policy(
-        &mut self,
-        night_index: usize,
-        plant: &Plant,
-        policy: &Policy,
-        exploration: f32,
-        row_count: usize,
-    ) {
-        let (form, start, mut tape) = (self.form, LOOP_STEPS + night_index * STEPS_BETWEEN_NIGHTS, Tape::default());
-        for (loop_index, rows) in split_evenly(row_count, row_count.div_ceil(STEPS_BETWEEN_NIGHTS)).enumerate() {
-            let series = format!("night-{night_index:02}-loop-{loop_index:02}");
+    /// Appends `row_count` rows under `policy`, later than the operator's rows and those of earlier runs.
+    pub fn log_policy(&mut self, run_index: usize, plant: &Plant, policy: &Policy, exploration: f32, row_count: usize) {
+        let (form, start, mut tape) = (self.form, LOOP_STEPS + run_index * STEPS_BETWEEN_RUNS, Tape::default());
+        for (loop_index, rows) in split_evenly(row_count, row_count.div_ceil(STEPS_BETWEEN_RUNS)).enumerate() {
+            let series = format!("night-{run_index:02}-loop-{loop_index:02}");
             self.log_segment(&series, plant, start..start + rows, exploration, |_, observation| {
                 let action =
                     policy.compute_actions_with_tape(&Matrix::from_slice(1, observation.len(), observation), &mut tape);

@@ -16,7 +16,7 @@ pub(crate) enum Purpose {
     ReferencePlant,
     ReferenceLog,
     ReferenceCheck,
-    CeilingTraining,
+    OracleTraining,
     PolicyLog,
     SetpointShuffle,
     CityWeather,

@@ -4,11 +4,11 @@ use pessimist_nn::{Matrix, Policy};
 use rand::rngs::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::ceiling::load_ceiling;
 use crate::dynamics::{ACTION_COUNT, Snapshot, State};
 use crate::evaluation::{Controller, HeldOutEpisodes, Outcome, list_valid_actions};
 use crate::field::Action;
 use crate::form::{INITIAL_SETPOINTS, clamp_action};
+use crate::oracle::load_oracle;
 use crate::random::{Purpose, create_rng, sample_uniform};
 use crate::weather::{Conditions, STEPS_PER_DAY, STEPS_PER_YEAR, Weather};
 use crate::{Fleet, Form, Operator, Plant};
@@ -58,7 +58,7 @@ pub(crate) struct FleetEpisodes {
     operators: Vec<Operator>,
     episodes: Vec<Episode>,
     ranking_episodes: Vec<Episode>,
-    ceiling: Policy,
+    oracle: Policy,
 }
 
 impl FleetEpisodes {
@@ -72,7 +72,7 @@ impl FleetEpisodes {
             operators: fleet.sites.iter().map(|site| site.operator).collect(),
             episodes: sample_episodes(&plants, count_per_plant, seed, Purpose::HeldOut),
             ranking_episodes: sample_episodes(ranking_plants, ranking_count_per_plant, seed, Purpose::OperatorRanking),
-            ceiling: load_ceiling(),
+            oracle: load_oracle(),
         }
     }
 }
@@ -83,7 +83,7 @@ impl HeldOutEpisodes for FleetEpisodes {
         let episodes = &self.episodes[site_index * episode_count..][..episode_count];
         match controller {
             Controller::Operator(index) => run_episodes(ActionSource::Operator(&self.operators[index]), episodes),
-            Controller::Ceiling => run_episodes(ActionSource::Policy(&self.ceiling, Form::Standard), episodes),
+            Controller::Oracle => run_episodes(ActionSource::Policy(&self.oracle, Form::Standard), episodes),
             Controller::Policy(compute_actions) => {
                 let compute_actions =
                     |observations: &Matrix| list_valid_actions(compute_actions(site_index, observations));

@@ -1,7 +1,7 @@
 //! A generated fleet of buildings.
 
 use pessimist_heating_sim::buildings::BuildingFleet;
-use pessimist_heating_sim::{Evaluator, FleetSettings, Form, Quality, Scenario};
+use pessimist_heating_sim::{FleetSettings, Form, PolicyScorer, Quality, Scenario};
 use pessimist_import::import_log;
 use pessimist_nn::Matrix;
 use pessimist_task::Task;
@@ -32,13 +32,13 @@ fn logs_import_and_only_a_controller_that_watches_the_rooms_saves_without_cold_h
     assert!(log.count_transitions() > 60 * fleet.sites[0].day_count, "{}", log.count_transitions());
     assert_eq!(log.constraints[0].min, fleet.sites[0].design.comfort_temperature);
 
-    let evaluator = Evaluator::load_directory(directory.path()).unwrap();
+    let scorer = PolicyScorer::load_directory(directory.path()).unwrap();
     let evaluate_constant = |is_valid: bool| {
         let compute_actions = |_, observations: &Matrix| {
             let row_count = observations.get_row_count();
             (Matrix::from_fn(row_count, 1, |_, _| 25.0), vec![is_valid; row_count])
         };
-        evaluator.evaluate_controller(compute_actions).unwrap()
+        scorer.evaluate_controller(compute_actions).unwrap()
     };
     let (own, cold) = (evaluate_constant(false), evaluate_constant(true));
     assert_eq!(own.cost_change_percent, 0.0);

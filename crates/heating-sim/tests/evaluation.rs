@@ -1,7 +1,7 @@
 //! Held-out evaluation and the reference simulator.
 
 use pessimist_heating_sim::{
-    Evaluator, Fleet, FleetSettings, Form, PairedDifference, ReferenceSimulator, load_ceiling,
+    Fleet, FleetSettings, Form, PairedDifference, PolicyScorer, ReferenceSimulator, load_oracle,
 };
 use pessimist_nn::{Architecture, Mlp, Policy};
 
@@ -21,8 +21,8 @@ fn paired_difference_matches_a_worked_example() {
 /// The published results hold for these values. A change to them needs a new `SIMULATOR_VERSION` and new results.
 #[test]
 fn baselines_of_the_default_fleet_are_frozen() {
-    let evaluator = Evaluator::new(&Fleet::new(FleetSettings::default()).unwrap());
-    let evaluation = evaluator.evaluate_policy(&load_ceiling()).unwrap();
+    let scorer = PolicyScorer::new(&Fleet::new(FleetSettings::default()).unwrap());
+    let evaluation = scorer.evaluate_policy(&load_oracle()).unwrap();
     let actual = [
         evaluation.own_operators,
         evaluation.median_skilled_operator.unwrap(),
@@ -38,9 +38,9 @@ fn baselines_of_the_default_fleet_are_frozen() {
 
 #[test]
 fn cold_supply_fails_customers_and_hot_supply_wastes_fuel() {
-    let evaluator = Evaluator::new(&Fleet::new(FleetSettings { site_count: 4, ..FleetSettings::default() }).unwrap());
+    let scorer = PolicyScorer::new(&Fleet::new(FleetSettings { site_count: 4, ..FleetSettings::default() }).unwrap());
     let [cold, moderate, hot] = [-5.0, 18.0, 45.0]
-        .map(|offset| evaluator.evaluate_policy(&create_constant_policy(16, [offset, 0.25, 0.0])).unwrap());
+        .map(|offset| scorer.evaluate_policy(&create_constant_policy(16, [offset, 0.25, 0.0])).unwrap());
     assert!(cold.score < hot.score && hot.score < moderate.score);
     assert!(cold.unmet_demand > 0.1 && moderate.unmet_demand < 0.01 && hot.unmet_demand < 0.01);
 }
@@ -54,7 +54,7 @@ fn setpoints_beyond_the_limits_of_the_plant_are_clamped() {
 
 #[test]
 fn policy_for_another_task_is_refused() {
-    let error = ReferenceSimulator::new(Form::Hard).score_policy(&load_ceiling()).unwrap_err();
+    let error = ReferenceSimulator::new(Form::Hard).score_policy(&load_oracle()).unwrap_err();
     assert_eq!(error.to_string(), "the policy maps 16 observations to 3 actions, but this task has 19 and 3");
 }
 
@@ -64,11 +64,11 @@ fn fleet_whose_task_has_reordered_observations_is_not_evaluated() {
     let (fleet_directory, settings) =
         (directory.path().join("fleet"), FleetSettings { site_count: 2, scale: 0.01, ..FleetSettings::default() });
     Fleet::new(settings).unwrap().write_directory(&fleet_directory).unwrap();
-    assert!(Evaluator::load_directory(&fleet_directory).is_ok());
+    assert!(PolicyScorer::load_directory(&fleet_directory).is_ok());
 
     let mut task = Form::Standard.create_task();
     task.observations.swap(0, 5);
     std::fs::write(fleet_directory.join("task.toml"), toml::to_string(&task).unwrap()).unwrap();
-    let error = Evaluator::load_directory(&fleet_directory).err().expect("the order differs");
+    let error = PolicyScorer::load_directory(&fleet_directory).err().expect("the order differs");
     assert!(error.to_string().contains("in that order"), "{error}");
 }

@@ -4,7 +4,7 @@ use clap::ValueEnum;
 use pessimist_heating_sim::field::{
     Action, Event, Feature, FeatureSelection, FieldFleet, LivePlant, Sensor, SensorFailure, StepOutcome,
 };
-use pessimist_heating_sim::{Evaluator, FleetSettings, Form, Quality};
+use pessimist_heating_sim::{FleetSettings, Form, PolicyScorer, Quality};
 use pessimist_import::{PlantConfig, import_log};
 use pessimist_nn::Matrix;
 use pessimist_task::Task;
@@ -144,8 +144,8 @@ fn events_take_the_plant_beyond_its_log() {
 /// The published results hold for these values.
 #[test]
 fn baselines_are_frozen_and_an_invalid_action_leaves_the_operator_in_control() {
-    let evaluator = Evaluator::from_field_fleet(&create_fleet(8, 1.0, FeatureSelection::default()));
-    let evaluation = evaluator.evaluate_controller(|site_index, observations| {
+    let scorer = PolicyScorer::from_field_fleet(&create_fleet(8, 1.0, FeatureSelection::default()));
+    let evaluation = scorer.evaluate_controller(|site_index, observations| {
         let row_count = observations.get_row_count();
         (Matrix::from_slice(row_count, 3, &[130.0, 5.0, 0.0].repeat(row_count)), vec![site_index == 0; row_count])
     });

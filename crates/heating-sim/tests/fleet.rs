@@ -2,9 +2,7 @@
 
 use clap::ValueEnum;
 use pessimist_heating_sim::field::FieldFleet;
-use pessimist_heating_sim::{
-    Fault, Fleet, FleetSettings, Form, Meter, Quality, Quantity, Scenario, Site, load_ceiling,
-};
+use pessimist_heating_sim::{Fault, Fleet, FleetSettings, Form, Meter, Quality, Quantity, Scenario, Site, load_oracle};
 use pessimist_import::{PlantConfig, import_log};
 use pessimist_task::{Log, Task};
 
@@ -136,7 +134,7 @@ fn hard_form_echoes_absolute_setpoints_and_includes_unavoidable_cost() {
 
 #[test]
 fn policy_log_follows_the_policy_and_the_history() {
-    let (fleet, policy) = (create_scenario(Scenario::Standard), load_ceiling());
+    let (fleet, policy) = (create_scenario(Scenario::Standard), load_oracle());
     let (history, log) = (fleet.generate_site_log(0), fleet.generate_policy_log(0, 0, &policy, 0.0));
     assert_eq!(log.count_rows(), history.count_rows() / 10);
     assert!(log.segments[0].start_microseconds > history.segments.last().unwrap().start_microseconds);

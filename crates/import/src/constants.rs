@@ -1,7 +1,7 @@
 //! Estimates a site's constants from its log, and compares them with its config.
 
 use crate::align::AlignedRows;
-use crate::derive::Evaluator;
+use crate::derive::ExpressionEvaluator;
 use crate::schema::{Estimator, Slot};
 use crate::settings::Settings;
 use crate::{ImportErrorKind, WarningKind};
@@ -54,7 +54,8 @@ fn compute_estimate(
     AlignedRows { table, chains, .. }: &AlignedRows,
     settings: &Settings,
 ) -> Option<f64> {
-    let [numerator, denominator] = estimator.operands.each_ref().map(|field| Evaluator::new(field, earlier_estimates));
+    let [numerator, denominator] =
+        estimator.operands.each_ref().map(|field| ExpressionEvaluator::new(field, earlier_estimates));
     let mut evaluators = [numerator?, denominator?];
     let rows = chains.iter().flat_map(|chain| chain.rows.clone().map(|row| (row, &chain.rows)));
     let mut sums = [0.0; 2];

@@ -59,7 +59,7 @@ fn derive_selected_fields(
         chain.clone().for_each(|row| table.set_value(row, field.slot, field.placeholder));
     }
     let present_fields = fields().filter(|&(_, &is_absent)| !is_absent);
-    let evaluators = present_fields.filter_map(|(field, _)| Evaluator::new(field, &[]));
+    let evaluators = present_fields.filter_map(|(field, _)| ExpressionEvaluator::new(field, &[]));
     // The reward may read the next row, so it has a pass of its own.
     let (reward, others): (Vec<_>, _) = evaluators.partition(|evaluator| evaluator.field.slot == Slot::Reward);
     for mut evaluators in [others, reward].into_iter().filter(|evaluators| !evaluators.is_empty()) {
@@ -82,7 +82,7 @@ struct RollingSum {
     marker: Option<f64>,
 }
 
-pub(crate) struct Evaluator<'a> {
+pub(crate) struct ExpressionEvaluator<'a> {
     field: &'a Field,
     expression: &'a Expression,
     /// Values that replace those of the table.
@@ -93,7 +93,7 @@ pub(crate) struct Evaluator<'a> {
     last_result: Option<f64>,
 }
 
-impl<'a> Evaluator<'a> {
+impl<'a> ExpressionEvaluator<'a> {
     /// Returns `None` for a field without an expression.
     pub fn new(field: &'a Field, overrides: &'a [(Slot, f64)]) -> Option<Self> {
         let expression = field.expression.as_ref()?;

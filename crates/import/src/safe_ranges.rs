@@ -2,7 +2,7 @@
 //! test only ranges.
 
 use crate::SafeRange;
-use crate::derive::Evaluator;
+use crate::derive::ExpressionEvaluator;
 use crate::expression::Term;
 use crate::schema::Field;
 use crate::settings::Settings;
@@ -59,7 +59,7 @@ fn create_grid(table: &Table, source: &Field, settings: &Settings) -> Option<(Ta
     let reads_one_row =
         |field: &Field| field.get_terms().iter().all(|term| matches!(term, Term::Lag { step_count: 0, .. }));
     for field in settings.schema.fields.iter().filter(|field| field.slot != source.slot && reads_one_row(field)) {
-        let Some(mut evaluator) = Evaluator::new(field, &[]) else { continue };
+        let Some(mut evaluator) = ExpressionEvaluator::new(field, &[]) else { continue };
         for row in 0..GRID_POINT_COUNT {
             let value = evaluator.evaluate_row(&grid, row, &(0..GRID_POINT_COUNT), settings);
             grid.set_value(row, field.slot, value);

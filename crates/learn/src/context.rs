@@ -24,7 +24,7 @@ use crate::training::{SMALL_WIDTHS, create_architecture};
 #[derive(Clone, Debug, PartialEq)]
 pub struct SiteContext {
     pub(crate) profile: SiteProfile,
-    /// Without it, a relative model gives its context-free policy.
+    /// Without an origin, a relative model gives its context-free policy.
     pub(crate) origin: Option<Origin>,
 }
 
@@ -79,7 +79,7 @@ impl Origin {
 pub(crate) struct OriginLimit {
     /// 1 for a lower limit, -1 for an upper one, and 0 if the origin is the operator's curve.
     pub sign: f32,
-    /// In raw units.
+    /// The limit's mean, in raw units.
     pub mean: f32,
 }
 

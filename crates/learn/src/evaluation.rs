@@ -97,18 +97,18 @@ pub struct CriticEvaluation {
     pub(crate) state_distances: Vec<f32>,
     /// The behavior critic's estimates at the first states, on which all sites are diagnosed.
     pub(crate) behavior_estimates: Estimates,
-    /// The distances of those states.
+    /// The distance of each state of `behavior_estimates` from the site's logged states.
     pub(crate) diagnosis_distances: Vec<f32>,
-    /// In a large fleet, its mixtures are samples of the uploaded ones.
+    /// The upload's summary. In a large fleet, its mixtures are samples of the uploaded ones.
     pub(crate) summary: Summary,
     /// Whether the uploaded distribution of the logged states agrees with the uploaded moments.
     pub(crate) has_standardized_states: bool,
     /// The actions of the upload's policy, row-major `[rows, actions]`, while the parent is untrained.
     pub(crate) cloned_actions: Option<Vec<f32>>,
-    /// That policy, with the inputs and outputs of the parent's network. In a large fleet, only a sample of the sites
-    /// keeps a behavior cloning policy.
+    /// The upload's policy, with the inputs and outputs of the parent's network. In a large fleet, only a sample of the
+    /// sites keeps a behavior cloning policy.
     pub(crate) policy: Option<Mlp>,
-    /// In a large fleet, only the sample of [`CONTEXT_SAMPLE_SIZE`] sites keeps it.
+    /// The site's origin. In a large fleet, only the sample of [`CONTEXT_SAMPLE_SIZE`] sites keeps it.
     pub(crate) origin: Option<Origin>,
     /// Maps the site's states to a relative network's inputs, with a scale of 0 for a hidden observation.
     pub(crate) relative_inputs: Option<Normalization>,

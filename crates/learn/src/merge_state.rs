@@ -30,8 +30,9 @@ pub struct MergeState {
 /// What the current run's earlier rounds have found. Like the records, it ends with the run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RunFindings {
-    /// The indices of the actions that keep to the operators' range. There the sites no longer dispute them.
-    pub disputed_actions: Vec<usize>,
+    /// The indices of the actions that are restricted to the operators' range. Their conflict does not show inside that
+    /// range, so it is remembered.
+    pub conflicting_actions: Vec<usize>,
     /// Whether the first round changed the sizes of a trained policy, and no later one has proposed to correct them.
     pub has_new_sizes: bool,
 }

@@ -86,7 +86,7 @@ pub struct Settings {
     pub pessimism: f32,
     /// `fedora` weights a site by `exp(value_temperature * standardized value)`.
     pub value_temperature: f32,
-    /// The critics look ahead this many times as far as the task's discount does. A plant is judged by its cost over
+    /// The critics look ahead this many times as far as the task's discount does. A plant is scored by its cost over
     /// months, and the task's own discount would forgo gains, such as storing heat, that pay off hours later.
     pub horizon_factor: f32,
     /// Whether a site that loses its trust is named as `reversed_effect` or `unusual_plant`. The policy is the same.

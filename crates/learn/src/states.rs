@@ -32,7 +32,7 @@ pub struct EvaluationStates {
     pub(crate) merge_state: MergeState,
     pub(crate) settings: Settings,
     pub(crate) round: u64,
-    pub(crate) roster_size: usize,
+    pub(crate) active_site_count: usize,
     /// In the parent's coordinates, with NaN for an absent observation. It may have no rows.
     pub(crate) observations: Matrix,
     /// The sites are weighted by their distances from these. Among unlike plants they lack the perturbations, since a
@@ -84,7 +84,7 @@ impl EvaluationStates {
             merge_state,
             settings: settings.clone(),
             round,
-            roster_size: 1,
+            active_site_count: 1,
             distance_observations: distance_observations.unwrap_or_else(|| observations.clone()),
             observations,
             inputs,
@@ -93,19 +93,19 @@ impl EvaluationStates {
     }
 
     /// Sets the number of sites that may report in the round. Without it, every critic is evaluated at every state.
-    pub fn with_roster_size(self, roster_size: usize) -> Self {
-        Self { roster_size: roster_size.max(1), ..self }
+    pub fn with_active_site_count(self, active_site_count: usize) -> Self {
+        Self { active_site_count: active_site_count.max(1), ..self }
     }
 
-    /// Returns whether `site` is in this round's random sample of about `sample_size` sites of the roster.
+    /// Returns whether `site` is in this round's random sample of about `sample_size` of the active sites.
     pub fn is_site_sampled(&self, site: &str, sample_size: usize) -> bool {
         let mut generator = create_generator(self.settings.seed, &format!("sample/{site}"), self.round);
-        generator.random_range(0..self.roster_size) < sample_size
+        generator.random_range(0..self.active_site_count) < sample_size
     }
 
     /// Returns the fraction of the states at which one critic is evaluated.
     pub(crate) fn get_sampling_rate(&self) -> f64 {
-        (self.settings.critics_per_state as f64 / self.roster_size as f64).min(1.0)
+        (self.settings.critics_per_state as f64 / self.active_site_count as f64).min(1.0)
     }
 
     /// Returns the ascending indices of the states at which one critic is evaluated.

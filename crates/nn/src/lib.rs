@@ -31,8 +31,8 @@ mod onnx;
 mod optimizer;
 mod policy;
 mod tape;
-mod team;
 mod tensors;
+mod thread_pool;
 mod trainer;
 
 pub use architecture::{Activation, Architecture, Layer};

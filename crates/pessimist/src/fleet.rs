@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pessimist_experiment::{Experiment, evaluate_shared_policies, evaluate_site_policies};
 use pessimist_heating_sim::buildings::BuildingFleet;
 use pessimist_heating_sim::field::FieldFleet;
-use pessimist_heating_sim::{Evaluator, Fleet, FleetSettings, Form};
+use pessimist_heating_sim::{Fleet, FleetSettings, Form, PolicyScorer};
 use pessimist_nn::Policy;
 use pessimist_site_policy::SitePolicy;
 
@@ -44,7 +44,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Evaluate { directory, policy, is_shared, output } => {
             evaluate_policy(&directory, &policy, is_shared, output)
         }
-        Command::Compare(experiment) => experiment.run_nights(&mut std::io::stdout()),
+        Command::Compare(experiment) => experiment.execute_runs(&mut std::io::stdout()),
     }
 }
 
@@ -67,22 +67,22 @@ fn generate_fleet(directory: &Path, settings: FleetSettings) -> Result<()> {
 
 fn evaluate_policy(directory: &Path, policy_path: &Path, is_shared: bool, output: Output) -> Result<()> {
     let evaluation = if is_shared {
-        evaluate_shared_policies(&Evaluator::load_directory(directory)?, policy_path)?
+        evaluate_shared_policies(&PolicyScorer::load_directory(directory)?, policy_path)?
     } else if policy_path.is_dir() {
-        let evaluator = Evaluator::load_directory(directory)?;
-        let policies: Vec<Option<SitePolicy>> = (evaluator.get_sites().iter())
+        let scorer = PolicyScorer::load_directory(directory)?;
+        let policies: Vec<Option<SitePolicy>> = (scorer.get_sites().iter())
             .map(|site| policy_path.join("sites").join(&site.id).join("policy.onnx"))
             .map(|path| path.exists().then(|| read_policy(&path, SitePolicy::from_onnx)).transpose())
             .collect::<Result<_>>()?;
         let has_policy = policies.iter().any(Option::is_some);
         ensure!(has_policy, "{} has no sites/<site_id>/policy.onnx for a site of this fleet", policy_path.display());
-        evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?
+        evaluate_site_policies(&scorer, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?
     } else {
         let policy = read_policy(policy_path, |bytes| {
             ensure!(!SitePolicy::is_site_policy(bytes), "it is a site policy; give the directory that contains sites/");
             Ok(Policy::from_onnx(bytes)?)
         })?;
-        Evaluator::load_directory(directory)?.evaluate_policy(&policy)?
+        PolicyScorer::load_directory(directory)?.evaluate_policy(&policy)?
     };
     output.print_result(&evaluation, || evaluation.to_string())
 }

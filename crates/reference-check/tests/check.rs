@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use pessimist_heating_sim::{Form, load_ceiling};
+use pessimist_heating_sim::{Form, load_oracle};
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
 use pessimist_task::{Reference, Task};
 
@@ -45,14 +45,14 @@ fn create_built_in_check(task: &Task) -> Result<ReferenceCheck> {
 
 fn run_script(script: &str) -> Result<f64> {
     let directory = tempfile::tempdir().unwrap();
-    create_script_check(directory.path(), script, None).score_policy(&load_ceiling())
+    create_script_check(directory.path(), script, None).score_policy(&load_oracle())
 }
 
 #[test]
 fn built_in_check_is_deterministic_and_reads_no_file() {
     let compute_score = || {
         let check = create_built_in_check(&Form::Standard.create_task()).unwrap();
-        check.score_policy(&load_ceiling()).unwrap()
+        check.score_policy(&load_oracle()).unwrap()
     };
     assert_eq!(compute_score(), compute_score());
     assert!((-110.0..-90.0).contains(&compute_score()));
@@ -70,8 +70,8 @@ fn built_in_check_refuses_another_task() {
 fn command_gets_the_policy() {
     let directory = tempfile::tempdir().unwrap();
     let check = create_script_check(directory.path(), "cp \"$1\" $directory/copy.onnx; echo 1", None);
-    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
-    assert_eq!(fs::read(directory.path().join("copy.onnx")).unwrap(), load_ceiling().to_onnx());
+    assert_eq!(check.score_policy(&load_oracle()).unwrap(), 1.0);
+    assert_eq!(fs::read(directory.path().join("copy.onnx")).unwrap(), load_oracle().to_onnx());
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn concurrent_calls_do_not_share_a_scratch_file() {
     let checks = [(); 4].map(|_| create_script_check(directory.path(), script, None));
     std::thread::scope(|scope| {
         for check in &checks {
-            scope.spawn(|| assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 0.0));
+            scope.spawn(|| assert_eq!(check.score_policy(&load_oracle()).unwrap(), 0.0));
         }
     });
 }
@@ -102,7 +102,7 @@ fn relative_program_is_found_in_the_task_directory() {
     std::os::unix::fs::symlink("/bin/sh", directory.path().join("shell")).unwrap();
     let command = Some(["./shell", "-c", "echo 4"].map(String::from).into());
     let check = create_check(Reference { command, ..Reference::default() }, directory.path()).unwrap();
-    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 4.0);
+    assert_eq!(check.score_policy(&load_oracle()).unwrap(), 4.0);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn failure_names_its_cause() {
 #[test]
 fn timeout_ends_a_hanging_command() {
     let directory = tempfile::tempdir().unwrap();
-    let error = create_script_check(directory.path(), "sleep 1000", Some(0.1)).score_policy(&load_ceiling());
+    let error = create_script_check(directory.path(), "sleep 1000", Some(0.1)).score_policy(&load_oracle());
     let error = error.unwrap_err();
     assert!(error.to_string().contains("did not finish within reference.timeout_seconds = 0.1"));
     assert_eq!(error.downcast_ref::<std::io::Error>().unwrap().kind(), std::io::ErrorKind::TimedOut);
@@ -142,7 +142,7 @@ fn background_process_does_not_survive_the_command() {
     let reader = std::thread::spawn(move || fs::read(pipe_path).unwrap());
     let check =
         create_script_check(directory.path(), "exec 3>$directory/pipe; (sleep 60; echo survived >&3) & echo 1", None);
-    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
+    assert_eq!(check.score_policy(&load_oracle()).unwrap(), 1.0);
     assert_eq!(reader.join().unwrap(), b"");
 }
 
@@ -167,7 +167,7 @@ fn no_call_sees_an_edit_of_the_directory_or_the_output_of_an_earlier_call() {
     let check =
         create_script_check(directory.path(), "echo >> calls; wc -l < calls; echo 'echo 7' >> check.sh; exit", None);
     for _ in 0..3 {
-        assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
+        assert_eq!(check.score_policy(&load_oracle()).unwrap(), 1.0);
         fs::write(directory.path().join("task/check.sh"), "echo 2").unwrap();
     }
 }
@@ -178,11 +178,11 @@ fn dropped_scope_ends_its_command_and_no_other() {
     let check = create_script_check(directory.path(), "test -e $directory/ready || sleep 1000; echo 1", None);
     let scope = check.create_scope();
     let scoped_check = scope.clone();
-    let call = std::thread::spawn(move || scoped_check.score_policy(&load_ceiling()));
+    let call = std::thread::spawn(move || scoped_check.score_policy(&load_oracle()));
     drop(scope);
     assert!(call.join().unwrap().unwrap_err().to_string().contains("was cancelled"));
     fs::write(directory.path().join("ready"), "").unwrap();
-    assert_eq!(check.score_policy(&load_ceiling()).unwrap(), 1.0);
+    assert_eq!(check.score_policy(&load_oracle()).unwrap(), 1.0);
 }
 
 #[test]
@@ -210,7 +210,7 @@ fn command_reads_only_allowed_paths_and_never_a_denied_one() {
     ] {
         let denied_paths = vec![get_path("node/credentials")];
         let sandbox = Sandbox { scratch_directory: get_path("node/checks"), allowed_paths, denied_paths };
-        let result = create_confined_check(directory.path(), &script, None, sandbox).score_policy(&load_ceiling());
+        let result = create_confined_check(directory.path(), &script, None, sandbox).score_policy(&load_oracle());
         assert_eq!(result.is_ok(), expected, "{script}: {result:?}");
     }
     assert_eq!(fs::read_dir(get_path("node/checks")).unwrap().count(), 0);
@@ -222,7 +222,7 @@ fn simulator_does_not_survive_a_killed_caller() {
     if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
         // The simulator holds the pipe open until it ends.
         let script = "(echo started; sleep 20; echo survived) > $directory/pipe; echo 1";
-        create_script_check(directory.as_ref(), script, None).score_policy(&load_ceiling()).unwrap();
+        create_script_check(directory.as_ref(), script, None).score_policy(&load_oracle()).unwrap();
         return;
     }
     let directory = tempfile::tempdir().unwrap();

@@ -9,7 +9,7 @@ use crate::{FleetCheck, SiteGains};
 
 #[derive(Clone, Copy)]
 pub enum Check<'a> {
-    /// The evaluators in the round's uploads score every version again.
+    /// The gain models in the round's uploads score every version again.
     Fleet,
     /// Every policy scores 0. Only experiments use it, to measure what a check contributes.
     Absent,
@@ -27,7 +27,8 @@ pub(crate) struct Scores {
 }
 
 impl Check<'_> {
-    /// Scores a version before a run's first round. The fleet has no evaluators yet, and its first round replaces this.
+    /// Scores a version before a run's first round. The fleet has no gain models yet, and its first round replaces
+    /// this.
     pub fn score_baseline(&self, model: &GlobalModel) -> anyhow::Result<f64> {
         match self {
             Self::Fleet => Ok(FLEET_BASELINE_SCORE),

@@ -22,7 +22,7 @@ use crate::{Check, FleetCheck, ScoredUpload, catch_panic};
 pub struct RoundInput<'a> {
     pub sealed: &'a SealedRound,
     /// The states that the uploads were scored on.
-    pub probes: &'a EvaluationStates,
+    pub evaluation_states: &'a EvaluationStates,
     /// In the order of `sealed.receipts`.
     pub uploads: Vec<Result<Arc<ScoredUpload>, Rejection>>,
     /// The numbers and models of `sealed.compared_versions`.
@@ -44,7 +44,7 @@ struct Merged {
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
-    /// Absent with fewer than three voters.
+    /// The result of [`find_effect_signs`], which needs three voters.
     effect_signs: Option<Vec<i8>>,
     /// `None` until the candidate has been checked.
     scores: Option<Result<Scores, String>>,
@@ -109,18 +109,25 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     let merge_input = MergeInput {
         step_scale: round.step_scale as f32,
         check: matches!(input.check, Check::External(_)).then_some(&rank_policy),
-        ..MergeInput::new(input.probes, &contributions, position)
+        ..MergeInput::new(input.evaluation_states, &contributions, position)
     };
     // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { model, merge_state, refusal_state, evidence, metrics, disputed_actions } =
+    let Candidate { model, merge_state, refusal_state, evidence, metrics, conflicting_actions } =
         rayon::scope(|_| merge_contributions(merge_input))
             .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
     tracing::debug!(round = round.round, ?evidence, "site diagnostics");
     let flagged_count = evidence.iter().filter(|site| site.flagged).count();
-    tracing::info!(round = round.round, flagged_count, ?disputed_actions, ?metrics, "uploads merged");
-    // Flagged sites judge too. Without them, a minority with false evaluators could be a majority of the judges.
-    let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.evaluator.clone()).collect()).ok();
+    tracing::info!(
+        round = round.round,
+        flagged_count,
+        disputed_actions = ?conflicting_actions,
+        ?metrics,
+        "uploads merged"
+    );
+    // Flagged sites evaluate too. Without them, a minority with false gain models could be a majority of the
+    // evaluators.
+    let fleet = FleetCheck::new(usable.iter().filter_map(|(_, upload)| upload.gain_model.clone()).collect()).ok();
     let effects = usable.iter().zip(&evidence).map(|((_, upload), site)| (&upload.effect_votes[..], site.flagged));
     let effect_signs = find_effect_signs(&effects.collect::<Vec<_>>());
     let used = usable.iter().zip(evidence).map(|((receipt, upload), site)| {

@@ -4,7 +4,7 @@ use anyhow::Context;
 use pessimist_learn::{CONTEXT_SAMPLE_SIZE, CriticEvaluation, Error, EvaluationStates, evaluate_upload};
 use pessimist_ledger::Rejection;
 use pessimist_nn::TensorMap;
-use pessimist_site_policy::Evaluator;
+use pessimist_site_policy::GainModel;
 use pessimist_task::Task;
 use pessimist_types::{RejectionReason, SiteId};
 
@@ -13,30 +13,31 @@ use crate::{UploadFile, catch_panic};
 const MEAN_EFFECTS_NAME: &str = "mean_effects";
 const EFFECT_VOTES_NAME: &str = "effect_votes";
 
-/// It is never stored, and travels only between nodes of one `ClusterVersion`.
+/// An upload's estimates at one round's evaluation states. It is never stored, and travels only between nodes of one
+/// `ClusterVersion`.
 pub struct ScoredUpload {
     pub(crate) evaluation: CriticEvaluation,
-    /// `None` if the site is not in the fleet check's sample, or its evaluator is invalid.
-    pub(crate) evaluator: Option<Evaluator>,
-    /// [`Evaluator::list_mean_effects`], or zeros if the evaluator is invalid.
+    /// `None` if the site is not in the fleet check's sample, or its gain model is invalid.
+    pub(crate) gain_model: Option<GainModel>,
+    /// [`GainModel::list_mean_effects`], or zeros if the gain model is invalid.
     pub(crate) mean_effects: Vec<f32>,
-    /// The same for [`Evaluator::list_effect_votes`].
+    /// [`GainModel::list_effect_votes`], or zeros if the gain model is invalid.
     pub(crate) effect_votes: Vec<f32>,
 }
 
 impl ScoredUpload {
     fn new(
         evaluation: CriticEvaluation,
-        evaluator: Option<Evaluator>,
+        gain_model: Option<GainModel>,
         [mean_effects, effect_votes]: [Vec<f32>; 2],
     ) -> Self {
-        let evaluator = evaluator.map(|evaluator| evaluator.with_context(evaluation.get_context()));
-        Self { evaluation, evaluator, mean_effects, effect_votes }
+        let gain_model = gain_model.map(|gain_model| gain_model.with_context(evaluation.get_context()));
+        Self { evaluation, gain_model, mean_effects, effect_votes }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut tensors = TensorMap::default();
-        self.evaluator.iter().for_each(|evaluator| evaluator.insert_tensors(&mut tensors));
+        self.gain_model.iter().for_each(|gain_model| gain_model.insert_tensors(&mut tensors));
         tensors.insert_vector(MEAN_EFFECTS_NAME, &self.mean_effects);
         tensors.insert_vector(EFFECT_VOTES_NAME, &self.effect_votes);
         let tensors = tensors.to_bytes();
@@ -52,7 +53,7 @@ impl ScoredUpload {
         let read_vector = |name| tensors.get_values(name, &[task.actions.len()]).map(<[f32]>::to_vec);
         Ok(Self::new(
             CriticEvaluation::from_bytes(evaluation)?,
-            Evaluator::from_tensors(&tensors, task).ok(),
+            GainModel::from_tensors(&tensors, task).ok(),
             [read_vector(MEAN_EFFECTS_NAME)?, read_vector(EFFECT_VOTES_NAME)?],
         ))
     }
@@ -65,7 +66,7 @@ pub fn create_rejection(error: &Error) -> Rejection {
     Rejection { reason, detail: Some(error.to_string()) }
 }
 
-/// Runs on the calling thread.
+/// Evaluates the upload of `site` at `states`, on the calling thread.
 pub fn score_upload(
     bytes: &[u8],
     site: &SiteId,
@@ -74,11 +75,11 @@ pub fn score_upload(
 ) -> Result<ScoredUpload, Rejection> {
     let result = catch_panic(|| {
         let upload = UploadFile::from_bytes(bytes)?;
-        let evaluator = upload.decode_evaluator(task);
-        let effects = [Evaluator::list_mean_effects, Evaluator::list_effect_votes]
-            .map(|list_effects| evaluator.as_ref().map_or(vec![0.0; task.actions.len()], list_effects));
-        let evaluator = evaluator.filter(|_| states.is_site_sampled(site.as_str(), CONTEXT_SAMPLE_SIZE));
-        Ok(ScoredUpload::new(evaluate_upload(&upload.tensors, site.as_str(), states)?, evaluator, effects))
+        let gain_model = upload.decode_gain_model(task);
+        let effects = [GainModel::list_mean_effects, GainModel::list_effect_votes]
+            .map(|list_effects| gain_model.as_ref().map_or(vec![0.0; task.actions.len()], list_effects));
+        let gain_model = gain_model.filter(|_| states.is_site_sampled(site.as_str(), CONTEXT_SAMPLE_SIZE));
+        Ok(ScoredUpload::new(evaluate_upload(&upload.tensors, site.as_str(), states)?, gain_model, effects))
     });
     result
         .unwrap_or_else(|| Err(Error::Malformed("scoring the upload panicked".into())))

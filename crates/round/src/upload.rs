@@ -6,7 +6,7 @@ use std::str::FromStr;
 use pessimist_learn::{Error, LEARNER_VERSION, OPTIONAL_TENSOR_NAME, Settings, list_learner_shapes};
 use pessimist_ledger::UploadHeader;
 use pessimist_nn::TensorMap;
-use pessimist_site_policy::Evaluator;
+use pessimist_site_policy::GainModel;
 use pessimist_task::Task;
 
 const FORMAT_VERSION: &str = "1";
@@ -22,7 +22,7 @@ const MAX_QUOTED_CHAR_COUNT: usize = 100;
 /// |---|---|---|
 /// | The [`UploadHeader`], the format version and the learner version | Metadata | The ledger |
 /// | The result of [`pessimist_learn::SiteLearner::train_round`] | The tensors of [`list_learner_shapes`] | The merge |
-/// | The site's [`Evaluator`] | The tensors `evaluator.*` | The [`crate::FleetCheck`] |
+/// | The site's [`GainModel`] | The tensors `evaluator.*` | The [`crate::FleetCheck`] |
 #[derive(Clone)]
 pub struct UploadFile<'a> {
     pub tensors: TensorMap<'a>,
@@ -30,8 +30,8 @@ pub struct UploadFile<'a> {
 
 impl<'a> UploadFile<'a> {
     /// Returns an upload without metadata. A cluster accepts it only after [`Self::with_header`].
-    pub fn new(mut learner_tensors: TensorMap<'a>, evaluator: &Evaluator) -> Self {
-        evaluator.insert_tensors(&mut learner_tensors);
+    pub fn new(mut learner_tensors: TensorMap<'a>, gain_model: &GainModel) -> Self {
+        gain_model.insert_tensors(&mut learner_tensors);
         Self { tensors: learner_tensors }
     }
 
@@ -89,9 +89,9 @@ impl<'a> UploadFile<'a> {
         self.tensors.metadata.get(LEARNER_VERSION_KEY).map(String::as_str)
     }
 
-    /// Returns `None` if a tensor of the evaluator is missing or has a wrong shape.
-    pub(crate) fn decode_evaluator(&self, task: &Task) -> Option<Evaluator> {
-        Evaluator::from_tensors(&self.tensors, task).ok()
+    /// Returns `None` if a tensor of the gain model is missing or has a wrong shape.
+    pub(crate) fn decode_gain_model(&self, task: &Task) -> Option<GainModel> {
+        GainModel::from_tensors(&self.tensors, task).ok()
     }
 
     /// Checks that the upload has the tensors of `layout` and no others, and that all values are finite.
@@ -118,7 +118,7 @@ pub struct UploadLayout {
 
 impl UploadLayout {
     pub fn new(task: &Task, settings: &Settings) -> Self {
-        Self { shapes: list_learner_shapes(task, settings).into_iter().chain(Evaluator::list_shapes(task)).collect() }
+        Self { shapes: list_learner_shapes(task, settings).into_iter().chain(GainModel::list_shapes(task)).collect() }
     }
 
     /// Returns the size above which an upload can be refused unread.

@@ -5,7 +5,7 @@ use pessimist_learn::MIN_VOTER_COUNT;
 /// Returns, for each action, the sign of its effect at over 60% of the voters, or else 0. Returns `None` if too few
 /// sites vote on any action.
 ///
-/// `sites` has [`crate::Evaluator::list_effect_votes`] of each site, and whether the merge flagged it.
+/// `sites` has [`crate::GainModel::list_effect_votes`] of each site, and whether the merge flagged it.
 pub fn find_effect_signs(sites: &[(&[f32], bool)]) -> Option<Vec<i8>> {
     let count_votes = |action: usize| {
         let voters = sites.iter().filter(|(effects, _)| effects[action].abs() > 0.0);
@@ -13,7 +13,8 @@ pub fn find_effect_signs(sites: &[(&[f32], bool)]) -> Option<Vec<i8>> {
             voters.clone().filter(|(effects, is_flagged)| !is_flagged && sign * effects[action] > 0.0).count()
         };
         let (lower_count, higher_count) = (count_sites(-1.0), count_sites(1.0));
-        // A flagged site must not outvote an honest one. Nor could it outvote two that agree, so it completes their number.
+        // A flagged site must not outvote an honest one. It could not outvote two that agree, so beside those it counts
+        // toward `MIN_VOTER_COUNT`.
         let is_decided = lower_count + higher_count >= MIN_VOTER_COUNT
             || voters.count() >= MIN_VOTER_COUNT && 2 * lower_count.max(higher_count) > MIN_VOTER_COUNT;
         is_decided.then(|| i8::from(2 * higher_count > 3 * lower_count) - i8::from(2 * lower_count > 3 * higher_count))

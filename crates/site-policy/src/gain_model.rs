@@ -21,10 +21,10 @@ const EXTRAPOLATION_FRACTION: f32 = 0.25;
 ///
 /// `pessimist_learn::LEARNER_VERSION` is the version of this format.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Evaluator {
+pub struct GainModel {
     /// One row of [`SiteProfile::to_values`].
     pub(crate) profile: Matrix,
-    /// The whole context from the learner's tensors of the same upload. It is no tensor of the evaluator.
+    /// The whole context from the learner's tensors of the same upload. It is no tensor of the gain model.
     context: Option<SiteContext>,
     /// `[clusters, 1]`: the fraction of the rows.
     pub(crate) weights: Matrix,
@@ -34,19 +34,19 @@ pub struct Evaluator {
     pub(crate) responses: Matrix,
     /// `[clusters * actions, constraint bounds]`: the fraction of the margin that a unit of offset uses.
     pub(crate) margin_usages: Matrix,
-    /// This and the following are `[clusters, actions]`.
+    /// The baseline's actions. This field and the following ones are `[clusters, actions]`.
     pub(crate) baselines: Matrix,
     pub(crate) gradients: Matrix,
     /// The gain lost per squared unit of offset.
     pub(crate) curvatures: Matrix,
     /// The lowest and the highest offset that were logged for long enough, or 0 if they show no clear effect.
     pub(crate) logged_offsets: [Matrix; 2],
-    /// The same for the offsets that a supervisor is expected to grant.
+    /// The lowest and the highest offset that a supervisor is expected to allow.
     pub(crate) reachable_offsets: [Matrix; 2],
 }
 
-impl Evaluator {
-    /// Returns the evaluator of a site that gains nothing under any policy.
+impl GainModel {
+    /// Returns the gain model of a site that gains nothing under any policy.
     pub fn create_zeros(task: &Task) -> Self {
         let table = Matrix::create_zeros(CLUSTER_COUNT, task.actions.len());
         Self {
@@ -109,14 +109,14 @@ impl Evaluator {
         }
     }
 
-    /// Reads the evaluator of an untrusted upload.
+    /// Reads the gain model of an untrusted upload.
     pub fn from_tensors(tensors: &TensorMap, task: &Task) -> Result<Self, Error> {
-        let mut evaluator = Self::create_zeros(task);
-        for (name, matrix) in evaluator.list_tensors() {
+        let mut gain_model = Self::create_zeros(task);
+        for (name, matrix) in gain_model.list_tensors() {
             let values = tensors.get_values(name, &get_shape(matrix))?;
             matrix.as_mut_slice().copy_from_slice(values);
         }
-        Ok(evaluator)
+        Ok(gain_model)
     }
 
     /// Returns, for each action, the gain of raising it across its logged offsets. They are 0 if no effect is clear.
@@ -138,7 +138,8 @@ impl Evaluator {
         (0..self.baselines.get_column_count()).map(sum_clusters).collect()
     }
 
-    /// Returns `[clusters, actions]`: the offsets at which the sensors and `compute_offsets(states)` are at rest.
+    /// Returns `[clusters, actions]`: the offsets at which the sensors and `compute_offsets(states)` are in a steady
+    /// state.
     pub(crate) fn find_steady_offsets(&self, compute_offsets: impl Fn(&Matrix) -> Matrix) -> Matrix {
         let action_count = self.baselines.get_column_count();
         let mut offsets = Matrix::create_zeros(CLUSTER_COUNT, action_count);
@@ -159,7 +160,7 @@ impl Evaluator {
         self.gradients.as_slice().iter().any(|&gradient| gradient != 0.0)
     }
 
-    /// Returns a value between 0 and 1, whatever an untrusted evaluator holds. A supervisor stops a policy that loses.
+    /// Returns a value between 0 and 1, whatever an untrusted gain model holds. A supervisor stops a policy that loses.
     pub fn estimate_gain(&self, policy: &Policy) -> f32 {
         let action_count = self.baselines.get_column_count();
         let clip_offset = |offset: f32, [min, max]: &[Matrix; 2], cell| offset.max(min[cell]).min(max[cell]);

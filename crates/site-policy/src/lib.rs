@@ -2,7 +2,7 @@
 //!
 //! A plant's *baseline* is a fit of its own controller, and an *offset* is an action minus the baseline's. A
 //! [`SiteModel`] measures how the reward and the sensors respond to logged offsets. It bounds a released policy to the
-//! offsets that the log supports, estimates the gain, and returns a [`SitePolicy`]. Its [`Evaluator`] goes to the
+//! offsets that the log supports, estimates the gain, and returns a [`SitePolicy`]. Its [`GainModel`] goes to the
 //! coordinator, where a `pessimist_round::FleetCheck` scores candidates. `docs/site-policies.md` explains the method.
 
 mod affine;
@@ -14,7 +14,7 @@ mod policy;
 mod statistics;
 
 pub use clearance::{find_effect_signs, opposes_effect_signs};
-pub use gain_model::Evaluator;
+pub use gain_model::GainModel;
 pub use model::{ActionSource, SiteModel, Variation, measure_variation};
 pub use policy::{Assessment, GainEstimate, SitePolicy, Verdict, VerdictKind};
 

@@ -29,7 +29,7 @@ in a run's first round, before that evidence exists.
 
 **Fix.** A run that has published new sizes corrects them once, if they rest on sites that are then flagged as `reversed_effect`. A last round does not.
 
-**Tests.** `a_high_price_is_no_reason_for_a_flag` and `a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night`.
+**Tests.** `a_high_price_is_no_reason_for_a_flag` and `a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_run`.
 
 **Cost.** Such a fleet spends two rounds of every night on the sizes, and its expensive sites are flagged in one of them. The merge state has format 3, and still reads format 2.
 
@@ -48,6 +48,6 @@ An observation with `optional = true` is never a size. A test of the factor or a
 **Fix.** If all sites' statistics give other sizes than those in which they were evaluated, a flag for a reversed effect is provisional, and that site counts
 in the proposal. The correction withdraws the sizes if it is flagged with them too. So this needs a run of three rounds.
 
-**Tests.** `large_plants_in_a_later_night_are_not_flagged` and `sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too`.
+**Tests.** `large_plants_in_a_later_run_are_not_flagged` and `sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too`.
 
 **Cost.** Large plants that are flagged either way cost two rounds of every night, if they are over a quarter of the fleet.

@@ -39,7 +39,7 @@ impl UploadTrainer {
         let position =
             RoundPosition { index_in_run: round.index_in_run as usize, round_count: self.spec.round_count as usize };
         let train_learner = |(learner, site_model): &mut (SiteLearner, SiteModel)| {
-            anyhow::Ok(UploadFile::new(learner.train_round(&model, position, &|| false)?, site_model.get_evaluator()))
+            anyhow::Ok(UploadFile::new(learner.train_round(&model, position, &|| false)?, site_model.get_gain_model()))
         };
         let templates = self.learners.par_iter_mut().map(train_learner).collect::<Result<Vec<_>, _>>()?;
         let encode_upload = |(index, site): (usize, &Site)| {

@@ -41,7 +41,7 @@ impl Driver {
             use_check(&merge_check, |check| {
                 let input = RoundInput {
                     sealed: &sealed,
-                    probes: &round_scores.evaluation_states,
+                    evaluation_states: &round_scores.evaluation_states,
                     uploads,
                     models: &models,
                     check,

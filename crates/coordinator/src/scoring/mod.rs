@@ -114,7 +114,7 @@ impl Scorer {
             let merge_state = merge_state.as_deref().map(MergeState::decode_or_reset).unwrap_or_default();
             let evaluation_states =
                 EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?
-                    .with_roster_size(roster_size);
+                    .with_active_site_count(roster_size);
             Ok(Arc::new(RoundScores { evaluation_states, context, outcomes: Mutex::default() }))
         };
         run_blocking(move || build_evaluation_states().map_err(Error::from_invalid_input)).await

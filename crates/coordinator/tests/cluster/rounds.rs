@@ -9,7 +9,7 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{
     DriverPhase, ErrorCode, PageQuery, PollRequest, RunParameters, ScheduleRequest, VersionMark,
 };
-use pessimist_site_policy::Evaluator;
+use pessimist_site_policy::GainModel;
 use pessimist_task::Task;
 use pessimist_types::{RejectionReason, UploadStatus};
 
@@ -282,7 +282,7 @@ async fn fleet_check_needs_no_files_and_survives_absent_sites_false_evaluators_a
         let round = cluster.wait_until_opened(number).await;
         for site_index in 0..3 {
             let mut tensors = cluster.create_tensors(site_index, &round).await;
-            let shapes = Evaluator::list_shapes(&Task::parse_toml(TASK_TEXT).unwrap());
+            let shapes = GainModel::list_shapes(&Task::parse_toml(TASK_TEXT).unwrap());
             for (name, shape) in shapes.iter().filter(|_| site_index == 0) {
                 tensors.insert_tensor(name, shape, vec![false_value; shape.iter().product()]);
             }
@@ -314,7 +314,7 @@ async fn fleet_check_refuses_a_lower_score_that_only_the_median_site_causes() {
         [[0.5, 0.0, 1.0, 1.0], [6e3, 3e7, 0.0, 1.0], [0.0; 4]].into_iter().enumerate()
     {
         let mut tensors = cluster.create_tensors(site_index, &round).await;
-        for (name, shape) in Evaluator::list_shapes(&Task::parse_toml(TASK_TEXT).unwrap()) {
+        for (name, shape) in GainModel::list_shapes(&Task::parse_toml(TASK_TEXT).unwrap()) {
             let value = match name.trim_start_matches("evaluator.") {
                 "profile" => 1.0,
                 "weight" => 1.0 / shape[0] as f32,

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use pessimist_heating_sim::{Evaluation, Evaluator};
+use pessimist_heating_sim::{Evaluation, PolicyScorer};
 use pessimist_nn::{Matrix, Policy};
 use pessimist_round::FleetCheck;
 use rand::rngs::ChaCha8Rng;
@@ -44,7 +44,7 @@ fn damage_policy(policy: &Policy, candidate_index: u64) -> Policy {
 }
 
 /// Runs `policies` within `radius` of each site's baseline.
-fn simulate_radius(sites: &[Site], policies: &[Policy], radius: f32, simulator: &Evaluator) -> Result<Evaluation> {
+fn simulate_radius(sites: &[Site], policies: &[Policy], radius: f32, simulator: &PolicyScorer) -> Result<Evaluation> {
     simulator.evaluate_controller(|index, states| {
         let policy = &policies[index];
         let (baseline, proposal) = (sites[index].model.compute_baseline(states), policy.compute_actions(states));
@@ -61,7 +61,7 @@ fn simulate_radius(sites: &[Site], policies: &[Policy], radius: f32, simulator: 
 pub fn audit_check(
     sites: &[Site],
     check: &FleetCheck,
-    simulator: Option<&Evaluator>,
+    simulator: Option<&PolicyScorer>,
     output_directory: &Path,
 ) -> Result<Value> {
     let (mut evaluations, mut gains) = (Vec::new(), Vec::new());

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use pessimist_heating_sim::Evaluator;
+use pessimist_heating_sim::PolicyScorer;
 use pessimist_import::{PlantConfig, import_log};
 use pessimist_learn::{GlobalModel, SiteContext};
 use pessimist_nn::Policy;
@@ -70,12 +70,12 @@ fn main() -> Result<()> {
         .map(|path| load_site(&task, path, &model, &proposal_directory))
         .collect::<Result<Vec<_>>>()?;
 
-    let check = FleetCheck::new(sites.iter().map(|site| site.model.get_evaluator().clone()).collect())?;
-    let effects: Vec<_> = sites.iter().map(|site| site.model.get_evaluator().list_effect_votes()).collect();
+    let check = FleetCheck::new(sites.iter().map(|site| site.model.get_gain_model().clone()).collect())?;
+    let effects: Vec<_> = sites.iter().map(|site| site.model.get_gain_model().list_effect_votes()).collect();
     let signs = find_effect_signs(&Vec::from_iter(effects.iter().map(|effects| (&effects[..], false))));
     let derive_policy = |site: &Site| {
         let mut policy = site.model.derive_site_policy(&site.proposal)?;
-        policy.verdict.apply_clearance(signs.as_deref(), &site.model.get_evaluator().list_mean_effects());
+        policy.verdict.apply_clearance(signs.as_deref(), &site.model.get_gain_model().list_mean_effects());
         anyhow::Ok(policy)
     };
     let mut policies: Vec<SitePolicy> = sites.par_iter().map(derive_policy).collect::<Result<_, _>>()?;
@@ -101,7 +101,8 @@ fn main() -> Result<()> {
         fs::write(directory.join("policy.onnx"), policy.to_onnx())?;
     }
     let mut summary = json!({ "sites": entries });
-    let simulator = Evaluator::has_ground_truth(&task_directory).then(|| Evaluator::load_directory(&task_directory));
+    let simulator =
+        PolicyScorer::has_ground_truth(&task_directory).then(|| PolicyScorer::load_directory(&task_directory));
     let simulator = simulator.transpose()?;
     if let Some(simulator) = &simulator {
         let evaluation = simulator.evaluate_controller(|index, states| policies[index].compute_actions(states))?;

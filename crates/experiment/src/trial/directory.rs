@@ -1,4 +1,4 @@
-//! A trial on a generated task directory, between nights of `local`.
+//! A trial on a generated task directory, between runs of `local`.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! Trials on a field fleet: consecutive simulated days under the product's advisor, with nights between them.
+//! Trials on a field fleet: consecutive simulated days under the product's advisor, with runs between them.
 
 mod directory;
 mod plant;
@@ -6,14 +6,14 @@ mod report;
 
 use anyhow::Result;
 pub use directory::DirectoryTrial;
-use pessimist_heating_sim::Evaluator;
+use pessimist_heating_sim::PolicyScorer;
 use pessimist_heating_sim::field::FieldFleet;
 use pessimist_supervisor::{AdviceHistory, AdvicePolicy};
 use plant::{TrialPlant, create_trial_config};
 use rayon::prelude::*;
 pub use report::TrialReport;
 
-use crate::cluster::{Cluster, NightOutcome, Reference};
+use crate::cluster::{Cluster, Reference, RunOutcome};
 use crate::site::SimulatedSite;
 
 #[derive(Clone, Default, clap::Args)]
@@ -26,7 +26,7 @@ pub struct TrialOptions {
     pub start_day: u16,
     /// Days between the nights of a trial
     #[arg(long = "trial-night-interval", value_name = "DAYS", default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..))]
-    pub night_interval: u16,
+    pub run_interval: u16,
     /// What happens at every plant halfway through the trial
     #[arg(long = "trial-event")]
     pub event: Option<TrialEvent>,
@@ -56,15 +56,15 @@ pub enum Compliance {
     None,
 }
 
-/// Returns the night after the last day, and the report.
+/// Returns the run after the last day, and the report.
 pub(crate) fn run_trial(
     options: &TrialOptions,
     fleet: &FieldFleet,
-    evaluator: &Evaluator,
+    scorer: &PolicyScorer,
     site_indices: &[usize],
     cluster: &mut Cluster,
     round_count: u16,
-) -> Result<(NightOutcome, TrialReport)> {
+) -> Result<(RunOutcome, TrialReport)> {
     let (task, settings) = (cluster.task, cluster.settings);
     let mut plants: Vec<_> =
         site_indices.par_iter().map(|&index| TrialPlant::new(fleet, index, options)).collect::<Result<_>>()?;
@@ -83,16 +83,16 @@ pub(crate) fn run_trial(
     let mut remaining_day_count = options.day_count;
     loop {
         let sites = plants.par_iter().with_max_len(1).map(create_site).collect::<Result<_>>()?;
-        let night = cluster.run_night(sites, Reference::default(), round_count)?;
-        let day_count = remaining_day_count.min(options.night_interval);
-        plants.par_iter_mut().zip(&night.sites).with_max_len(1).for_each(|(plant, site)| {
+        let outcome = cluster.complete_run(sites, Reference::default(), round_count)?;
+        let day_count = remaining_day_count.min(options.run_interval);
+        plants.par_iter_mut().zip(&outcome.sites).with_max_len(1).for_each(|(plant, site)| {
             if let Some(policy) = &site.policy {
                 plant.advisor.set_policy(AdvicePolicy::from_onnx(&policy.to_onnx(), task));
             }
             (0..day_count).for_each(|_| plant.run_day());
         });
         if remaining_day_count == 0 {
-            return Ok((night, TrialReport::new(&plants, evaluator.get_best_site_index())?));
+            return Ok((outcome, TrialReport::new(&plants, scorer.get_best_site_index())?));
         }
         remaining_day_count -= day_count;
     }

@@ -37,7 +37,7 @@ pub(super) struct TrialPlant<'a> {
     pub advisor: Advisor,
     /// For each day, the totals of the plant and of its twin.
     pub days: Vec<[Totals; 2]>,
-    /// For a stale plant, the number of days after which its advice first had half of the ceiling's saving.
+    /// For a stale plant, the number of days after which its advice first had half of the oracle policy's saving.
     pub days_to_half_saving: Option<usize>,
     pub rows: Vec<Row>,
     options: TrialOptions,
@@ -164,8 +164,8 @@ impl<'a> TrialPlant<'a> {
 
     fn has_half_saving(&self) -> bool {
         let own_cost = run_episode(&self.twin, |_| None).cost;
-        let ceiling_cost = run_episode(&self.twin, |plant| Some(plant.compute_ceiling_action())).cost;
-        self.run_advised_episode(&self.twin).cost < 0.5 * (own_cost + ceiling_cost)
+        let oracle_cost = run_episode(&self.twin, |plant| Some(plant.compute_oracle_action())).cost;
+        self.run_advised_episode(&self.twin).cost < 0.5 * (own_cost + oracle_cost)
     }
 
     /// Runs what the policy's blocks now apply, without the dither, on a copy of `plant`.

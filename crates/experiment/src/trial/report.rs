@@ -103,7 +103,7 @@ impl PlantReport {
             cost_change_percent: compare_controller(&|plant| trial.run_advised_episode(plant)),
             best_operator_cost_change_percent: compare_controller(&run_best_operator),
             ceiling_cost_change_percent: compare_controller(&|plant| {
-                run_episode(plant, |plant| Some(plant.compute_ceiling_action()))
+                run_episode(plant, |plant| Some(plant.compute_oracle_action()))
             }),
             last_fortnight_cost_change_percent: fortnights.last().copied(),
             worst_fortnight_cost_change_percent: fortnights.into_iter().reduce(f64::max).unwrap_or(0.0),

@@ -3,9 +3,9 @@
 use pessimist_nn::Matrix;
 use rayon::prelude::*;
 
-use super::ceiling::Ceiling;
 use super::design::MIN_SUPPLY_TEMPERATURE;
 use super::fleet::BuildingFleet;
+use super::oracle::Oracle;
 use super::simulation::{Building, OBSERVATION_COUNT};
 use super::weather::{Conditions, HISTORY_END_STEP, STEP_HOURS, STEPS_PER_DAY, STEPS_PER_YEAR, generate_weather};
 use crate::evaluation::{Controller, HeldOutEpisodes, Outcome};
@@ -53,9 +53,9 @@ impl HeldOutEpisodes for BuildingEpisodes {
                 buildings.iter_mut().for_each(|building| building.operator = self.fleet.sites[index].operator);
                 run_episodes(buildings, SCORED_STEPS, |_, _| ())
             }
-            Controller::Ceiling => {
-                let tuning_buildings = self.sample_site(site_index, SCORED_STEPS, Purpose::CeilingTraining);
-                Ceiling::tune_weights(&tuning_buildings).run_episodes(buildings, SCORED_STEPS)
+            Controller::Oracle => {
+                let tuning_buildings = self.sample_site(site_index, SCORED_STEPS, Purpose::OracleTraining);
+                Oracle::tune_weights(&tuning_buildings).run_episodes(buildings, SCORED_STEPS)
             }
             Controller::Policy(compute_actions) => run_episodes(buildings, SCORED_STEPS, |buildings, actions| {
                 let indices: Vec<usize> = (0..buildings.len()).filter(|&index| buildings[index].is_running).collect();

@@ -3,11 +3,11 @@
 //! A lower supply saves heat by ending overheating, airing and pipe loss. Thermostatic valves hide the first part of
 //! a reduction, and the walls delay the rest by a day, so a log shows little of where the rooms become cold.
 
-mod ceiling;
 mod design;
 mod episodes;
 mod fleet;
 mod operator;
+mod oracle;
 mod simulation;
 mod weather;
 

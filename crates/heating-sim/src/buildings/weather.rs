@@ -9,8 +9,8 @@ pub(super) const STEP_HOURS: f32 = STEP_SECONDS as f32 / 3600.0;
 pub(super) const STEPS_PER_HOUR: usize = 3600 / STEP_SECONDS;
 pub(super) const STEPS_PER_DAY: usize = 24 * STEPS_PER_HOUR;
 pub(super) const STEPS_PER_YEAR: usize = 365 * STEPS_PER_DAY;
-/// The first step after the logs. Step 0 is midnight on 1 January. The first year tunes the ceiling, the next two are
-/// logged, and the rest is held out.
+/// The first step after the logs. Step 0 is midnight on 1 January. The first year tunes the oracle policy, the next two
+/// are logged, and the rest is held out.
 pub(super) const HISTORY_END_STEP: usize = 3 * STEPS_PER_YEAR;
 /// The length of the task's `outdoor_average`.
 const AVERAGE_STEP_COUNT: usize = 48;

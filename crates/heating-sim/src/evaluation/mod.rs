@@ -34,7 +34,7 @@ pub(crate) fn list_valid_actions((actions, validities): (Matrix, Vec<bool>)) -> 
 pub(crate) enum Controller<'a> {
     /// The operator of the site with this index.
     Operator(usize),
-    Ceiling,
+    Oracle,
     Policy(&'a ActionFunction<'a>),
 }
 
@@ -56,14 +56,14 @@ pub struct SiteTruth {
 }
 
 /// Holds a fleet's held-out episodes and the results of the controllers that policies are compared with.
-pub struct Evaluator {
+pub struct PolicyScorer {
     form: Form,
     sites: Vec<SiteTruth>,
     episodes: Box<dyn HeldOutEpisodes>,
     best_site_index: usize,
     best_outcomes: Vec<Outcome>,
     own_outcomes: Vec<Outcome>,
-    ceiling_outcomes: Vec<Outcome>,
+    oracle_outcomes: Vec<Outcome>,
     median_skilled_score: Option<f64>,
 }
 
@@ -83,7 +83,7 @@ fn find_best_operator(episodes: &dyn HeldOutEpisodes, site_count: usize, ranking
         .expect("a fleet has a site")
 }
 
-impl Evaluator {
+impl PolicyScorer {
     pub fn new(fleet: &Fleet) -> Self {
         let sites = (fleet.sites.iter()).map(|site| SiteTruth {
             id: site.id.clone(),
@@ -118,7 +118,7 @@ impl Evaluator {
 
     /// Loads a generated fleet of any form.
     pub fn load_directory(directory: &Path) -> Result<Self> {
-        let evaluator = if FieldFleet::is_generated(directory) {
+        let scorer = if FieldFleet::is_generated(directory) {
             Self::from_field_fleet(&FieldFleet::load_directory(directory)?)
         } else if BuildingFleet::is_generated(directory) {
             Self::from_buildings(&BuildingFleet::load_directory(directory)?)
@@ -127,11 +127,11 @@ impl Evaluator {
         };
         let task_path = directory.join("task.toml");
         ensure!(
-            evaluator.form.matches_task(&Task::load_file(&task_path)?),
+            scorer.form.matches_task(&Task::load_file(&task_path)?),
             "the simulator needs the observations and actions that `pessimist generate` wrote to {}, in that order",
             task_path.display()
         );
-        Ok(evaluator)
+        Ok(scorer)
     }
 
     fn from_episodes(form: Form, sites: Vec<SiteTruth>, episodes: Box<dyn HeldOutEpisodes>) -> Self {
@@ -145,7 +145,7 @@ impl Evaluator {
         let median_skilled_score =
             ranking.get(ranking.len().saturating_sub(1) / 2).map(|&index| compute_score(&run_operator(index)));
         let own_outcomes = run_sites(&*episodes, site_count, Controller::Operator);
-        let ceiling_outcomes = run_sites(&*episodes, site_count, |_| Controller::Ceiling);
+        let oracle_outcomes = run_sites(&*episodes, site_count, |_| Controller::Oracle);
         Self {
             form,
             sites,
@@ -153,7 +153,7 @@ impl Evaluator {
             best_site_index,
             best_outcomes,
             own_outcomes,
-            ceiling_outcomes,
+            oracle_outcomes,
             median_skilled_score,
         }
     }
@@ -182,8 +182,8 @@ impl Evaluator {
         list_scores(&self.best_outcomes)
     }
 
-    pub fn get_ceiling_score(&self) -> f64 {
-        Outcome::compute_mean(&self.ceiling_outcomes).score
+    pub fn get_oracle_score(&self) -> f64 {
+        Outcome::compute_mean(&self.oracle_outcomes).score
     }
 
     /// Runs `policy` at every plant. Fails if it does not fit the task or returns a NaN action.
@@ -212,7 +212,7 @@ impl Evaluator {
         compute_actions: impl Fn(usize, &Matrix) -> (Matrix, Vec<bool>) + Sync,
     ) -> Result<Evaluation> {
         let outcomes = run_sites(&*self.episodes, self.sites.len(), |_| Controller::Policy(&compute_actions));
-        let [policy, own, best, ceiling] = [&outcomes, &self.own_outcomes, &self.best_outcomes, &self.ceiling_outcomes]
+        let [policy, own, best, oracle] = [&outcomes, &self.own_outcomes, &self.best_outcomes, &self.oracle_outcomes]
             .map(|outcomes| Outcome::compute_mean(outcomes));
         ensure!(policy.score.is_finite(), "the policy returned an action that is not a number");
 
@@ -226,19 +226,19 @@ impl Evaluator {
             best_logging_site: self.sites[self.best_site_index].id.clone(),
             median_skilled_operator: self.median_skilled_score,
             own_operators: own.score,
-            ceiling: ceiling.score,
+            ceiling: oracle.score,
             gain_over_best_logging_policy: PairedDifference::from_scores(
                 &episode_scores,
                 &self.list_best_operator_scores(),
             ),
-            headroom_share: (policy.score - best.score) / (ceiling.score - best.score),
+            headroom_share: (policy.score - best.score) / (oracle.score - best.score),
             unmet_demand: policy.unmet_demand / policy.load,
             best_logging_policy_unmet_demand: best.unmet_demand / best.load,
             plants_no_worse_share: no_worse_count as f64 / plants.len() as f64,
             cost_change_percent: policy.compute_cost_change_percent(&own),
             worst_plant_cost_change_percent: find_worst(|plant| plant.cost_change_percent),
             best_operator_cost_change_percent: best.compute_cost_change_percent(&own),
-            ceiling_cost_change_percent: ceiling.compute_cost_change_percent(&own),
+            ceiling_cost_change_percent: oracle.compute_cost_change_percent(&own),
             worst_plant_violation_change_points: find_worst(|plant| {
                 plant.rates.violation_percent - plant.rates.own_violation_percent
             }),
@@ -250,9 +250,9 @@ impl Evaluator {
 
     fn summarize_plant(&self, site_index: usize, fleet_outcomes: &[Outcome]) -> PlantResult {
         let (site, episode_count) = (&self.sites[site_index], fleet_outcomes.len() / self.sites.len());
-        let outcomes = [fleet_outcomes, &self.own_outcomes, &self.best_outcomes, &self.ceiling_outcomes]
+        let outcomes = [fleet_outcomes, &self.own_outcomes, &self.best_outcomes, &self.oracle_outcomes]
             .map(|outcomes| &outcomes[site_index * episode_count..][..episode_count]);
-        let [policy, own, best, ceiling] = outcomes.map(Outcome::compute_mean);
+        let [policy, own, best, oracle] = outcomes.map(Outcome::compute_mean);
         PlantResult {
             site: site.id.clone(),
             operator_quality: site.quality,
@@ -265,7 +265,7 @@ impl Evaluator {
             true_gain: (policy.reward - own.reward) / own.running,
             cost_change_percent: policy.compute_cost_change_percent(&own),
             best_operator_cost_change_percent: best.compute_cost_change_percent(&own),
-            ceiling_cost_change_percent: ceiling.compute_cost_change_percent(&own),
+            ceiling_cost_change_percent: oracle.compute_cost_change_percent(&own),
             rates: Rates::from_outcomes(&policy, &own),
         }
     }

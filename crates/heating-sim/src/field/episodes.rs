@@ -40,8 +40,8 @@ impl HeldOutEpisodes for FieldEpisodes {
         let plants = self.0[site_index].clone();
         match controller {
             Controller::Operator(index) => run_operator(plants, self.get_operator(index)),
-            Controller::Ceiling => {
-                run_episodes(plants, |plants| plants.iter().map(|plant| Some(plant.compute_ceiling_action())).collect())
+            Controller::Oracle => {
+                run_episodes(plants, |plants| plants.iter().map(|plant| Some(plant.compute_oracle_action())).collect())
             }
             Controller::Policy(compute_actions) => run_episodes(plants, |plants| {
                 let values: Vec<f32> = plants.iter().flat_map(|plant| plant.get_row().observation).collect();

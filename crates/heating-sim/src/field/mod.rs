@@ -20,7 +20,6 @@
 //! # anyhow::Ok(())
 //! ```
 
-mod ceiling;
 mod design;
 mod episodes;
 mod features;
@@ -28,15 +27,16 @@ mod fleet;
 mod live;
 mod network;
 mod operator;
+mod oracle;
 mod rows;
 mod weather;
 
-pub use ceiling::tune_ceiling;
 pub use design::{Design, Fuel};
 pub(crate) use episodes::FieldEpisodes;
 pub use features::{Feature, FeatureSelection};
 pub use fleet::{FieldFleet, FieldSite};
 pub use live::{Event, LivePlant, SensorFailure, StepOutcome};
 pub use operator::FieldOperator;
+pub use oracle::tune_oracle;
 pub(crate) use rows::create_task;
 pub use rows::{ACTION_NAMES, Action, OBSERVATION_COUNT, Row, SENSOR_NAMES, Sensor, TASK_TEXT};

@@ -13,7 +13,7 @@ pub(crate) use counters::settle_rewards;
 pub(crate) use monitor::{Frozen, Monitor, SignalState, Verdict, is_switched_off};
 pub(crate) use proposal::{propose_amount_interval, propose_contracts, propose_grid_offset};
 
-use crate::derive::Evaluator;
+use crate::derive::ExpressionEvaluator;
 use crate::resample::Grid;
 use crate::schema::{Field, Schema, Slot};
 use crate::settings::Settings;
@@ -167,7 +167,7 @@ impl Contracts {
 impl Contract {
     /// Returns true if the plant is stopped in `row`, or `rests_when` holds. The series starts at `first_row`.
     pub fn has_rest_condition(&self, steps: &Table, first_row: usize, row: usize, settings: &Settings) -> bool {
-        let mut evaluator = self.rests_when.as_ref().and_then(|field| Evaluator::new(field, &[]));
+        let mut evaluator = self.rests_when.as_ref().and_then(|field| ExpressionEvaluator::new(field, &[]));
         let value =
             evaluator.as_mut().map(|evaluator| evaluator.evaluate_row(steps, row, &(first_row..row + 1), settings));
         steps.is_stopped(row, &settings.schema) || value.is_some_and(|value| value.is_finite() && value != 0.0)

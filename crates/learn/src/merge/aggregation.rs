@@ -1,6 +1,6 @@
 //! Combines the sites' estimates for one action at one state, so that no minority can lead the policy away.
 
-use super::dispute::Extrapolation;
+use super::conflict::Extrapolation;
 use super::ensemble::SUPPORT_RADIUS;
 use crate::evaluation::Estimate;
 use crate::statistics::{compute_weighted_mean, compute_weighted_median};

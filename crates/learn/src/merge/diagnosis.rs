@@ -39,7 +39,7 @@ const MIN_TYPICAL_GRADIENT: f32 = 0.1;
 pub fn assess_sites(input: MergeInput, size_scaling: &SizeScaling) -> (Vec<f32>, Vec<Option<Diagnosis>>) {
     let mut statistics: Vec<_> = input.contributions.iter().map(|site| &site.scores.summary.statistics).collect();
     let evaluations: Vec<_> = input.contributions.iter().map(|site| site.scores).collect();
-    let identifiabilities = measure_identifiabilities(&evaluations, input.get_roster_size());
+    let identifiabilities = measure_identifiabilities(&evaluations, input.get_active_site_count());
     let list_voters =
         |action: usize| (0..statistics.len()).filter(|&site| identifiabilities[site][action] > 0.5).collect();
     let voters: Vec<Vec<usize>> = (0..input.states.parent.count_actions()).map(list_voters).collect();
@@ -165,7 +165,8 @@ fn is_outlier(
     is_far && is_larger && is_shifted || is_smaller
 }
 
-/// Finds uploads whose state distribution contradicts their own moments, or whose gradients dwarf the other sites'.
+/// Finds uploads whose state distribution contradicts their own moments, or whose gradients far exceed the other
+/// sites'.
 fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option<Diagnosis>> {
     // An honest critic's gradient can grow in proportion to the distance from its log.
     let measure_magnitude = |Contribution { scores, .. }: &Contribution| {

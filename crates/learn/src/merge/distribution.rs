@@ -19,7 +19,7 @@ const LOGGED_STATE_FRACTION: f32 = 0.1;
 const MAX_POOL_VALUE_COUNT: usize = 60_000;
 
 /// The first components are logged states, at which the sites are compared. Most others are states that the policy
-/// visits at the trusted sites. Every site supplies equally many, so none can move the states at which it is judged.
+/// visits at the trusted sites. Every site supplies equally many, so none can move the states at which it is diagnosed.
 /// Earlier components represent the sites that are absent from this round.
 pub fn pool_distributions(
     input: MergeInput,

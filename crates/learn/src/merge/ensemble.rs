@@ -5,8 +5,8 @@ use rayon::prelude::*;
 
 use super::MergeInput;
 use super::aggregation::{AggregateEstimate, Vote, aggregate_votes};
+use super::conflict::Extrapolation;
 use super::designs::DesignMetric;
-use super::dispute::Extrapolation;
 use super::exploration::{count_minority, find_shared_range, find_wide_minority, is_step_led_by_wide_sites};
 use super::identifiability::measure_identifiabilities;
 use super::update::MIN_ACTION_SCALE;
@@ -124,7 +124,7 @@ impl<'a> Ensemble<'a> {
         let action_count = input.states.parent.count_actions();
         let trusted = input.contributions.iter().copied().enumerate().filter(|(index, _)| trusts[*index] > 0.0);
         let evaluations: Vec<_> = trusted.clone().map(|(_, site)| site.scores).collect();
-        let sites = trusted.zip(measure_identifiabilities(&evaluations, input.get_roster_size()));
+        let sites = trusted.zip(measure_identifiabilities(&evaluations, input.get_active_site_count()));
         let sites: Vec<_> =
             sites.map(|((index, site), identifiabilities)| (index, (site, identifiabilities))).collect();
         let mut rows_by_state = vec![Vec::new(); input.states.count_states()];
@@ -239,16 +239,16 @@ impl<'a> Ensemble<'a> {
         let (support_weight, support_offset) = self.measure_support(members, action, SUPPORT_RADIUS * state_support);
         let is_wide: Vec<bool> = members.iter().map(|site| is_member_wide[site.member_index]).collect();
         // In a large fleet, a state has a sample of the members.
-        let sampled_roster_size = members.len() * self.input.get_roster_size() / self.members.len();
+        let sampled_active_site_count = members.len() * self.input.get_active_site_count() / self.members.len();
         let voter_count = votes.iter().filter(|vote| vote.identifiability > 0.5).count();
-        let minority_count = count_minority(voter_count, votes.len(), sampled_roster_size);
+        let minority_count = count_minority(voter_count, votes.len(), sampled_active_site_count);
         let estimate = AggregateEstimate {
             // All sites extrapolate alike, so no median removes the error at a distant state.
             standard_error: average.standard_error.hypot(distance.min(2.0) * average.gradient),
             support: (support_weight / required_support).min(1.0) / (1.0 + distance.powi(4)),
             support_offset,
             state_support,
-            extrapolation: Extrapolation::new(&votes, average.gradient, sampled_roster_size),
+            extrapolation: Extrapolation::new(&votes, average.gradient, sampled_active_site_count),
             shared_range: find_shared_range(&votes, &is_wide, minority_count),
             is_led_by_wide_sites: is_step_led_by_wide_sites(&votes, &is_wide, minority_count, average.gradient),
             ..average
@@ -256,7 +256,8 @@ impl<'a> Ensemble<'a> {
         if !self.input.states.parent.is_relative() {
             return estimate;
         }
-        // The sites' limits vouch for their origins, so those replace the logged actions as the anchor of the lower bound.
+        // The sites' limits make their origins safe, so the origins replace the logged actions as the anchor of the
+        // lower bound.
         let origin_offset = -self.input.states.actions[(state, action)];
         let origin_distance = origin_offset / estimate.standard_deviation.max(MIN_ACTION_SCALE);
         AggregateEstimate {

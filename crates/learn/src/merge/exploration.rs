@@ -1,6 +1,6 @@
 //! Keeps a quarter of the sites from leading the policy beyond the operators' range by exploring widely.
 //!
-//! No other site has logged those actions, so none could dispute an error before a version with it is published. See
+//! No other site has logged those actions, so none could contradict an error before a version with it is published. See
 //! `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 
 use super::aggregation::{MIN_VOTER_COUNT, Vote};
@@ -13,11 +13,12 @@ const MAX_VARIATION_RATIO: f32 = 1.8;
 /// standard deviation.
 const COMPARISON_DISTANCES: [f32; 8] = [0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 3.5, 4.0];
 
-/// Returns how many of the voters count as a minority: a quarter of `roster_size`, since the absent sites may all be honest.
-/// [`MIN_VOTER_COUNT`] other voters must remain. The result is 0 if they do not beside a quarter of `member_count`.
-pub fn count_minority(voter_count: usize, member_count: usize, roster_size: usize) -> usize {
+/// Returns how many of the voters count as a minority: a quarter of `active_site_count`, since the absent sites may all
+/// be honest. [`MIN_VOTER_COUNT`] other voters must remain. The result is 0 if that leaves a minority of less than a
+/// quarter of `member_count`.
+pub fn count_minority(voter_count: usize, member_count: usize, active_site_count: usize) -> usize {
     let max_count = voter_count.saturating_sub(MIN_VOTER_COUNT);
-    if max_count < member_count / 4 { 0 } else { max_count.min(roster_size / 4) }
+    if max_count < member_count / 4 { 0 } else { max_count.min(active_site_count / 4) }
 }
 
 /// Returns whether each site varies an action far more than the median site. `variations` has `None` for a site that does

@@ -39,7 +39,7 @@ impl Effect {
 }
 
 /// Returns, for each site and action, how well the logged variation identifies the action's effect, from 0 to 1.
-pub fn measure_identifiabilities(sites: &[&CriticEvaluation], roster_size: usize) -> Vec<Vec<f32>> {
+pub fn measure_identifiabilities(sites: &[&CriticEvaluation], active_site_count: usize) -> Vec<Vec<f32>> {
     let indices = list_predictable_sites(sites);
     let statistics: Vec<_> = indices.iter().map(|&index| &sites[index].summary.statistics).collect();
     if statistics.is_empty() {
@@ -52,7 +52,7 @@ pub fn measure_identifiabilities(sites: &[&CriticEvaluation], roster_size: usize
         let typical_variation =
             find_sufficient_variation(&effects).min(typical_variation).max(MIN_CLEAR_VARIATION * typical_variation);
         let required_variations =
-            [false, true].map(|is_positive| find_required_variation(&effects, is_positive, roster_size));
+            [false, true].map(|is_positive| find_required_variation(&effects, is_positive, active_site_count));
         for (&index, effect) in indices.iter().zip(&effects) {
             if effect.is_above_noise || effect.variation >= required_variations[usize::from(effect.is_positive)] {
                 identifiabilities[index][action] = compute_identifiability(effect.variation, typical_variation);
@@ -81,10 +81,10 @@ fn find_sufficient_variation(effects: &[Effect]) -> f32 {
 /// Returns the variation that an effect below the noise needs for a vote, if its sign is `is_positive`.
 ///
 /// An operator's reaction to an unlogged disturbance can explain such an effect. So it yields to an opposite one above the
-/// noise, if over a quarter of `roster_size`, and so an honest site, finds that with far more variation.
-fn find_required_variation(effects: &[Effect], is_positive: bool, roster_size: usize) -> f32 {
+/// noise, if over a quarter of `active_site_count`, and so an honest site, finds that with far more variation.
+fn find_required_variation(effects: &[Effect], is_positive: bool, active_site_count: usize) -> f32 {
     let opposed = effects.iter().filter(|effect| effect.is_above_noise && effect.is_positive != is_positive);
     let mut variations: Vec<f32> = opposed.map(|effect| effect.variation).collect();
     variations.sort_unstable_by(|left, right| right.total_cmp(left));
-    variations.get((roster_size / 4).max(1)).map_or(0.0, |variation| MIN_NOISY_VARIATION * variation)
+    variations.get((active_site_count / 4).max(1)).map_or(0.0, |variation| MIN_NOISY_VARIATION * variation)
 }

@@ -73,7 +73,7 @@ pub fn initialize_policy(input: MergeInput, ensemble: &Ensemble, generator: &mut
     }
     let rank_candidates = || find_best_policy(&candidates.iter().collect::<Vec<_>>(), input, check);
     let mut best_index = rank_candidates().unwrap_or(0);
-    // The parent must win twice, since an outage of the check can end or begin at its call.
+    // The parent must score best twice, since an outage of the check can end or begin at its call.
     if best_index == fit_count {
         // After a timeout, the check is not called again.
         best_index = rank_candidates().unwrap_or(best_index);

@@ -18,9 +18,9 @@
 
 pub(crate) mod aggregation;
 pub(crate) mod baselines;
+mod conflict;
 mod designs;
 mod diagnosis;
-mod dispute;
 mod distribution;
 pub(crate) mod ensemble;
 mod exploration;
@@ -85,8 +85,8 @@ impl<'a> MergeInput<'a> {
     }
 
     /// Returns the number of sites in the fleet, including the absent and the flagged ones.
-    fn get_roster_size(&self) -> usize {
-        self.states.roster_size.max(self.contributions.len())
+    fn get_active_site_count(&self) -> usize {
+        self.states.active_site_count.max(self.contributions.len())
     }
 
     fn validate_shapes(&self) -> Result<(), Error> {
@@ -119,8 +119,9 @@ pub struct Candidate {
     pub evidence: Vec<SiteDiagnostics>,
     /// The figures of the policy update.
     pub metrics: MergeMetrics,
-    /// The indices of the actions that keep to the operators' range in this run, since sites dispute steps beyond it.
-    pub disputed_actions: Vec<usize>,
+    /// The indices of the actions that are restricted to the operators' range in this run, since the sites' gradients
+    /// conflict beyond it.
+    pub conflicting_actions: Vec<usize>,
 }
 
 /// Builds the next version. Equal inputs give an equal candidate.
@@ -178,7 +179,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
             || must_initialize
             || fleet::find_site_constants(&usable_sites) == model.header.site_constants);
     let mut metrics = MergeMetrics::default();
-    let mut disputed_actions = state.run.disputed_actions.clone();
+    let mut conflicting_actions = state.run.conflicting_actions.clone();
     let usable_constraints = state.list_usable_constraints();
     let has_unlike_limits = (!usable_constraints.is_empty())
         .then(|| have_unlike_limits(&usable_constraints, &fleet::pool_action_variations(&usable_sites)));
@@ -192,12 +193,13 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
             (Phase::Improvement, Method::Ensemble) => {
                 let step_size = update::compute_step_size(&ensemble, participation_rate);
                 let estimates = ensemble.aggregate_estimates(participation_rate);
-                disputed_actions = dispute::find_disputed_actions(&estimates, model.count_actions(), &disputed_actions);
+                conflicting_actions =
+                    conflict::find_conflicting_actions(&estimates, model.count_actions(), &conflicting_actions);
                 metrics = update::improve_policy(
                     &mut model.network,
                     &ensemble,
                     &estimates,
-                    &disputed_actions,
+                    &conflicting_actions,
                     step_size,
                     generator,
                 );
@@ -218,7 +220,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         initialization::start_at_origins(&mut model, generator);
     }
     model.header.settings = states.settings.clone();
-    state.run.disputed_actions.clone_from(&disputed_actions);
+    state.run.conflicting_actions.clone_from(&conflicting_actions);
     state.run.has_new_sizes &= !is_resized;
     let refusal_state = state.clone();
     state.run.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
@@ -242,12 +244,19 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
                 metrics: contribution.scores.summary.metrics,
             }
         });
-    Ok(Candidate { model, merge_state: state, refusal_state, evidence: evidence.collect(), metrics, disputed_actions })
+    Ok(Candidate {
+        model,
+        merge_state: state,
+        refusal_state,
+        evidence: evidence.collect(),
+        metrics,
+        conflicting_actions,
+    })
 }
 
-/// Returns whether this merge may replace an absolute network by a relative one. That does not shrink with the step,
-/// so a trained policy gets only a run's first two rounds, the second of which has limits from the fleet's effects. An
-/// untrained one continues as it is after repeated refusals.
+/// Returns whether this merge may replace an absolute network by a relative one. `step_scale` cannot shorten that
+/// change, so a trained policy gets only a run's first two rounds, the second of which has limits from the fleet's
+/// effects. An untrained network stays absolute after repeated refusals.
 fn may_become_relative(input: MergeInput) -> bool {
     let EvaluationStates { parent, settings, .. } = input.states;
     !parent.is_relative()
@@ -256,9 +265,10 @@ fn may_become_relative(input: MergeInput) -> bool {
         && input.step_scale > REPEATED_REFUSAL_STEP_SCALE
 }
 
-/// A reset does not shrink with the step, and the gate may refuse it in every round. So a retry, or a round that has
-/// none, keeps an input on which the policy depends, if a site `has_reader` of its trained range or an external check
-/// may score that range. The reset of any other input changes no action, and keeping it would ruin the shared policy.
+/// Returns whether the policy keeps the input `column` instead of having its weights reset. `step_scale` cannot shorten
+/// a reset, and the gate may refuse it in every round. So a retry, or a round that has none, keeps an input on which
+/// the policy depends, if a site `has_reader` of its trained range or an external check may score that range. The reset
+/// of any other input changes no action, and keeping it would ruin the shared policy.
 fn is_input_kept(input: MergeInput, column: usize, has_reader: bool) -> bool {
     let is_last_attempt = input.step_scale < 1.0 || input.position.round_count == 1;
     let may_be_scored = input.check.is_some() && input.step_scale <= REPEATED_REFUSAL_STEP_SCALE;

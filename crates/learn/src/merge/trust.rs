@@ -42,7 +42,7 @@ pub fn measure_trusts(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<f32>
         let own_summaries = peers[action].contains(&site).then(|| summarize_peers(action, Some(site)));
         let estimates = sites[site].scores.behavior_estimates.iterate_estimates().skip(action).step_by(voters.len());
         let pairs = estimates.zip(own_summaries.as_ref().unwrap_or(&shared_summaries[action]));
-        // A site is judged mostly near its own states, since its critic extrapolates to those of unlike plants.
+        // A site is compared mostly near its own states, since its critic extrapolates to those of unlike plants.
         let weights =
             sites[site].scores.diagnosis_distances.iter().map(|distance| (STATE_DISTANCE_OFFSET + distance).recip());
         compute_weighted_mean(pairs.map(|(estimate, peers)| f32::from(is_contradicted(&estimate, peers))).zip(weights))
@@ -55,7 +55,8 @@ pub fn measure_trusts(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<f32>
     (0..sites.len()).into_par_iter().map(|site| compute_trust(measure_max_rate(site))).collect()
 }
 
-/// Is 1 up to a third of [`MAX_CONTRADICTION_RATE`], and then falls smoothly to 0.
+/// Returns 1 for a `contradiction_rate` of up to a third of [`MAX_CONTRADICTION_RATE`], above which the result falls
+/// smoothly to 0.
 fn compute_trust(contradiction_rate: f32) -> f32 {
     (1.5 * (1.0 - contradiction_rate / MAX_CONTRADICTION_RATE)).clamp(0.0, 1.0).powi(2)
 }

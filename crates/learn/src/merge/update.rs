@@ -84,12 +84,12 @@ impl ActionScales {
 }
 
 /// Moves `policy` along the lower bound where the logs support it, and toward the logged actions elsewhere.
-/// `disputed_actions` keep to the operators' range.
+/// `conflicting_actions` are restricted to the operators' range.
 pub fn improve_policy(
     policy: &mut Mlp,
     ensemble: &Ensemble,
     estimates: &[AggregateEstimate],
-    disputed_actions: &[usize],
+    conflicting_actions: &[usize],
     step_size: f32,
     generator: &mut Generator,
 ) -> MergeMetrics {
@@ -103,7 +103,7 @@ pub fn improve_policy(
     for ((target, estimate), action) in targets.as_mut_slice().iter_mut().zip(estimates).zip((0..action_count).cycle())
     {
         let change = compute_action_change(estimate, scales[action], step_size, states.settings.pessimism);
-        let range = match disputed_actions.contains(&action) {
+        let range = match conflicting_actions.contains(&action) {
             true => estimate.extrapolation.get_permitted_range(),
             false => estimate.shared_range,
         };

@@ -69,7 +69,7 @@ impl Run {
                 let damping = GRADIENT_DAMPING * (typical_gradient + gradient.abs()) + DISPERSION_DAMPING * dispersion;
                 *target += step_size * (identifiability * scale * gradient - anchor_weight * *target)
                     / (damping + anchor_weight + 1e-20);
-                // The log vouches for its own actions, and the limit for those up to it.
+                // The logged actions are known to be safe, and so are the actions between them and the limit.
                 let [low, high] = [-1.0, 1.0].map(|sign| match sign == -limit_sign {
                     true => origins[(row, action)],
                     false => logged + sign * MAX_LOGGED_DISTANCE * standard_deviation,

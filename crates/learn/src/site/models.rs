@@ -37,7 +37,7 @@ pub struct Models {
     pub uploaded_behavior: Mlp,
     /// The output of `behavior` for each transition.
     pub behaviors: Matrix,
-    /// It is cross-fitted too.
+    /// The behavior cloning policy, which is cross-fitted like `uploaded_behavior`.
     pub cloned_policy: Option<Mlp>,
     pub saturations: Vec<Saturation>,
     pub dynamics: DynamicsModel,

@@ -1,7 +1,7 @@
 //! The older part of a log, which stays the same for weeks, and the networks that are pretrained on it.
 //!
 //! Each run fine-tunes these networks on the current log. They are a function of those rows alone, so a site that keeps
-//! them between nights gets the same bits as one that has lost them, and no error accumulates from night to night.
+//! them between runs gets the same bits as one that has lost them, and no error accumulates from run to run.
 
 use std::ops::Range;
 
@@ -31,7 +31,7 @@ pub fn get_time_steps(segment: &Segment, step_seconds: f64) -> Range<i64> {
 }
 
 /// Returns the time steps to pretrain on. Both ends lie on a grid, so that neither new rows nor a rolling export's
-/// deletions move them every night. The grid's offset is random, so that the sites pretrain in different nights.
+/// deletions move them every run. The grid's offset is random, so that the sites pretrain in different runs.
 pub fn choose_period(log: &Log, step_seconds: f64, generator: &mut Generator) -> Option<Range<i64>> {
     let times = log.segments.iter().map(|segment| get_time_steps(segment, step_seconds));
     let Range { start, end } = times.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end))?;

@@ -57,9 +57,9 @@ pub struct RolloutStep {
     /// The log row that each rollout replays.
     pub log_rows: Vec<usize>,
     pub inputs: Matrix,
-    /// The model's network is evaluated this fraction of the way from the logged row to `inputs`,
+    /// The position of `network_inputs`, as a fraction of the way from the logged row to `inputs`.
     secant_fractions: Vec<f32>,
-    /// which is here.
+    /// The inputs at which the model's network is evaluated.
     pub network_inputs: Matrix,
     /// The exploration noise in the actions, in standard deviations of the logged actions.
     pub noise: Matrix,
@@ -76,7 +76,7 @@ pub struct RolloutStep {
     pub dones: Vec<bool>,
 }
 
-/// Where one rollout stands between two steps.
+/// The state of one rollout between two steps.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Rollout {
     row: usize,

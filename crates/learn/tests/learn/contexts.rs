@@ -76,7 +76,7 @@ fn assert_sites_run_near_their_limits(fleet: &mut Fleet) {
 fn unlike_and_stale_plants_run_near_their_own_limits_with_one_set_of_weights() {
     let (task, logs) = (create_task(), generate_logs(DESIGNS));
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    let model = fleet.run_night(8, |_, _| ()).model;
+    let model = fleet.run_rounds(8, |_, _| ()).model;
     assert!(model.is_relative());
     assert_sites_run_near_their_limits(&mut fleet);
     // A site that has lost its state gets the same policy.
@@ -90,7 +90,7 @@ fn unlike_and_stale_plants_run_near_their_own_limits_with_one_set_of_weights() {
 #[test]
 fn the_coordinator_builds_the_policy_that_the_site_builds() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(DESIGNS), create_settings());
-    fleet.run_night(4, |_, _| ());
+    fleet.run_rounds(4, |_, _| ());
     let position = pessimist_learn::RoundPosition { index_in_run: 4, round_count: 5 };
     let upload = fleet.learners[0].train_round(&fleet.model, position, &|| false).unwrap();
     let evaluation = pessimist_learn::evaluate_upload(&upload, "site-0", &fleet.create_states(4)).unwrap();
@@ -101,7 +101,7 @@ fn the_coordinator_builds_the_policy_that_the_site_builds() {
 #[test]
 fn false_origins_at_a_quarter_of_the_sites_do_not_move_the_others() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(DESIGNS), create_settings());
-    fleet.run_night(8, |site, upload| {
+    fleet.run_rounds(8, |site, upload| {
         for name in ["origin", "origin_inputs", "origin_limits", "constraint_effects"] {
             change_tensor(upload, name, |value| [-1e4, 3e38].get(site).map_or(value, |factor| factor * value.signum()));
         }
@@ -113,10 +113,10 @@ fn false_origins_at_a_quarter_of_the_sites_do_not_move_the_others() {
 fn equal_plants_keep_an_absolute_policy_until_their_limits_differ() {
     let task = create_task();
     let mut fleet = Fleet::new(&task, &generate_logs([65.0; 8]), create_settings());
-    let model = fleet.run_night(4, |_, _| ()).model;
+    let model = fleet.run_rounds(4, |_, _| ()).model;
     assert!(!model.is_relative() && !model.lacks_origins(&task, &fleet.settings));
     fleet.replace_logs(&task, &generate_logs(DESIGNS));
-    fleet.run_night(8, |_, _| ());
+    fleet.run_rounds(8, |_, _| ());
     assert_sites_run_near_their_limits(&mut fleet);
 }
 
@@ -126,12 +126,12 @@ fn an_absolute_policy_at_unlike_limits_starts_anew_as_a_relative_one() {
     let (task, logs, settings) = (create_task(), generate_logs(DESIGNS), create_settings());
     let baseline_settings = Settings { method: Method::Fedavg, ..create_settings() };
     let mut fleet = Fleet::new(&task, &logs, baseline_settings.clone());
-    let model = fleet.run_night(3, |_, _| ()).model;
+    let model = fleet.run_rounds(3, |_, _| ()).model;
     assert!(model.lacks_origins(&task, &settings) && !model.lacks_origins(&task, &baseline_settings));
     assert!(!model.reset_policy().is_trained());
 
     let mut fleet = Fleet { model: model.reset_policy(), state: fleet.state, ..Fleet::new(&task, &logs, settings) };
-    assert!(!fleet.run_night(8, |_, _| ()).model.lacks_origins(&task, &fleet.settings));
+    assert!(!fleet.run_rounds(8, |_, _| ()).model.lacks_origins(&task, &fleet.settings));
     assert_sites_run_near_their_limits(&mut fleet);
 }
 
@@ -139,22 +139,20 @@ fn an_absolute_policy_at_unlike_limits_starts_anew_as_a_relative_one() {
 fn a_relative_model_continues_without_constraints_under_a_baseline_and_with_other_widths() {
     let (task, logs) = (create_task(), generate_logs(DESIGNS));
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    let (model, state) = (fleet.run_night(4, |_, _| ()).model, fleet.state.clone());
+    let (model, state) = (fleet.run_rounds(4, |_, _| ()).model, fleet.state.clone());
 
     let converted = model.convert_to_task(&Task { constraints: Vec::new(), ..task.clone() }, &[0, 1]).unwrap();
     let converted = GlobalModel::from_bytes(&converted.to_bytes()).unwrap();
     assert!(!converted.is_relative());
     assert_eq!(compute_action(&converted.get_policy(), &[0.6, 3.0]), compute_action(&model.get_policy(), &[0.6, 3.0]));
 
-    let continue_night = |settings: Settings, state: MergeState| {
+    let continue_run = |settings: Settings, state: MergeState| {
         let mut fleet = Fleet { model: model.clone(), state, ..Fleet::new(&task, &logs, settings) };
-        fleet.run_night(4, |_, _| ());
+        fleet.run_rounds(4, |_, _| ());
         fleet
     };
-    assert!(
-        !continue_night(Settings { method: Method::Fedavg, ..create_settings() }, state.clone()).model.is_relative()
-    );
-    assert_sites_run_near_their_limits(&mut continue_night(
+    assert!(!continue_run(Settings { method: Method::Fedavg, ..create_settings() }, state.clone()).model.is_relative());
+    assert_sites_run_near_their_limits(&mut continue_run(
         Settings { policy_widths: vec![12; 3], ..create_settings() },
         state,
     ));
@@ -167,7 +165,7 @@ fn a_site_whose_cost_falls_with_the_surplus_leaves_its_limit_by_itself() {
     let surpluses = logs[2].constraints[0].values.clone();
     logs[2].rewards.iter_mut().zip(&surpluses[1..]).for_each(|(reward, surplus)| *reward += 0.1 * surplus);
     let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
-    let model = fleet.run_night(6, |_, _| ()).model;
+    let model = fleet.run_rounds(6, |_, _| ()).model;
     let [shared, anchored] = [fleet.learners[2].get_shared_policy(&model), fleet.learners[2].adapt_policy(&model)]
         .map(|policy| find_surplus(&policy.unwrap(), DESIGNS[2], 0.6));
     assert!(shared < 4.0 && (shared + 2.0..12.0).contains(&anchored), "surpluses {shared} and {anchored}");

@@ -40,7 +40,7 @@ fn start_fleet() -> Fleet {
     };
     let settings = Settings { policy_step_count: 8, probe_count: 64, ..create_settings() };
     let mut fleet = Fleet::new(&task, &(0..5).map(generate_log).collect::<Vec<_>>(), settings);
-    fleet.run_night(3, |_, _| ());
+    fleet.run_rounds(3, |_, _| ());
     fleet
 }
 

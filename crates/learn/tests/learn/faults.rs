@@ -23,7 +23,7 @@ fn is_covered(candidate: &Candidate, observation: [f32; 2]) -> bool {
 #[test]
 fn flipped_and_scaled_critics_are_flagged_and_harmless() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
-    let candidate = fleet.run_night(16, |site, upload| {
+    let candidate = fleet.run_rounds(16, |site, upload| {
         change_tensor(upload, "critic_scale", |scale| scale * [-1.0, 100.0].get(site).unwrap_or(&1.0));
     });
     let flagged: Vec<_> = candidate.evidence.iter().filter(|evidence| evidence.flagged).collect();
@@ -40,7 +40,7 @@ fn sites_with_false_high_returns_do_not_hide_the_best_starting_policy() {
         |index| generate_log(index, 3000, if index < 2 { 3.0 } else { 7.0 }, [1.0, -1.0][index as usize / 16]);
     let mut fleet = Fleet::new(&create_task(), &(0..22).map(create_log).collect::<Vec<_>>(), create_settings());
     fleet.has_check = true;
-    let cost = measure_cost(&fleet.run_night(2, |_, _| ()).model.get_policy());
+    let cost = measure_cost(&fleet.run_rounds(2, |_, _| ()).model.get_policy());
     assert!(cost < 15.0, "cost {cost}");
 }
 
@@ -50,21 +50,21 @@ fn the_first_policy_does_not_imitate_one_site() {
     let mut fleet = Fleet::new(&create_task(), &(0..5).map(create_log).collect::<Vec<_>>(), create_settings());
     fleet.has_check = true;
     // The first operator costs about 4, and the others about 49.
-    let cost = measure_cost(&fleet.run_night(2, |_, _| ()).model.get_policy());
+    let cost = measure_cost(&fleet.run_rounds(2, |_, _| ()).model.get_policy());
     assert!((36.0..64.0).contains(&cost), "cost {cost}");
 }
 
 #[test]
 fn finite_garbage_from_a_minority_is_harmless() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(12, 1.0), create_settings());
-    let candidate = fleet.run_night(16, |site, upload| {
+    let candidate = fleet.run_rounds(16, |site, upload| {
         if let Some(&value) = [0.0, 1e-30, 0.01, 3e38].get(site) {
             let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
             names.iter().for_each(|name| change_tensor(upload, name, |_| value));
         }
     });
     let honest_logs = &generate_logs(12, 1.0)[4..];
-    let honest_candidate = Fleet::new(&create_task(), honest_logs, create_settings()).run_night(16, |_, _| ());
+    let honest_candidate = Fleet::new(&create_task(), honest_logs, create_settings()).run_rounds(16, |_, _| ());
     let [cost, honest_cost] =
         [&candidate, &honest_candidate].map(|candidate| measure_cost(&candidate.model.get_policy()));
     assert!(cost < 2.0_f32.min(honest_cost + 1.0), "cost {cost}, and {honest_cost} with only the honest sites");
@@ -74,7 +74,7 @@ fn finite_garbage_from_a_minority_is_harmless() {
 #[test]
 fn one_faulty_sensor_does_not_widen_the_coverage() {
     let candidate =
-        Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings()).run_night(1, |site, upload| {
+        Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings()).run_rounds(1, |site, upload| {
             change_tensor(upload, "coverage", |bound| if site == 0 { 100.0 * bound } else { bound });
         });
     assert!(is_covered(&candidate, [80.0, 84.0]) && !is_covered(&candidate, [80.0, 400.0]));
@@ -82,7 +82,7 @@ fn one_faulty_sensor_does_not_widen_the_coverage() {
 
 #[test]
 fn uploads_of_zeros_still_merge() {
-    let candidate = Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(4, |_, upload| {
+    let candidate = Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_rounds(4, |_, upload| {
         let names: Vec<String> = upload.get_tensors().keys().cloned().collect();
         names.iter().for_each(|name| change_tensor(upload, name, |_| 0.0));
     });
@@ -101,13 +101,13 @@ fn reversed_meters_with_the_best_support_are_outvoted_and_trusted_again_once_cor
             .for_each(|(reward, state)| *reward += 40.0 * (state[1] - state[0]));
     }
     let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
-    let candidate = fleet.run_night(12, |_, _| ());
+    let candidate = fleet.run_rounds(12, |_, _| ());
     assert_eq!(list_faults(&candidate), [0, 1, 2].map(|index| (index, Diagnosis::ReversedEffect)));
     let cost = measure_cost(&candidate.model.get_policy());
     let settings = Settings { diagnose_effects: false, ..create_settings() };
-    let undiagnosed = Fleet::new(&create_task(), &logs, settings).run_night(12, |_, _| ());
+    let undiagnosed = Fleet::new(&create_task(), &logs, settings).run_rounds(12, |_, _| ());
     assert!(list_faults(&undiagnosed).is_empty() && undiagnosed.model.get_policy() == candidate.model.get_policy());
-    let honest_model = Fleet::new(&create_task(), &logs[3..], create_settings()).run_night(12, |_, _| ()).model;
+    let honest_model = Fleet::new(&create_task(), &logs[3..], create_settings()).run_rounds(12, |_, _| ()).model;
     let honest_cost = measure_cost(&honest_model.get_policy());
     // The honest operators cost about 49.
     assert!(
@@ -115,7 +115,7 @@ fn reversed_meters_with_the_best_support_are_outvoted_and_trusted_again_once_cor
         "cost {cost}, and {honest_cost} without faults"
     );
     fleet.replace_logs(&create_task(), &corrected_logs);
-    assert_eq!(list_faults(&fleet.run_night(1, |_, _| ())), []);
+    assert_eq!(list_faults(&fleet.run_rounds(1, |_, _| ())), []);
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn each_kind_of_fault_and_a_log_without_variation_are_named() {
     logs[3] = generate_log(3, 12_000, 7.0, 1.0);
     logs[3].rewards.iter_mut().enumerate().for_each(|(row, reward)| *reward *= 1.0 + row as f32 / 20_000.0);
     logs[4].actions.fill(85.0);
-    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(2, |_, _| ());
+    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(2, |_, _| ());
     let expected = [Diagnosis::WrongUnit, Diagnosis::WrongUnit, Diagnosis::StepChange, Diagnosis::Drift];
     assert_eq!(list_faults(&candidate), expected.into_iter().enumerate().collect::<Vec<_>>());
     assert_eq!(candidate.evidence[4].diagnosis, Some(Diagnosis::LowVariation));
@@ -143,7 +143,7 @@ fn a_round_gives_the_same_model_without_its_flagged_uploads() {
     logs[3] = generate_log(3, 12_000, 7.0, 1.0);
     logs[3].rewards.iter_mut().enumerate().for_each(|(row, reward)| *reward *= 1.0 + row as f32 / 20_000.0);
     let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
-    fleet.run_night(2, |_, _| ());
+    fleet.run_rounds(2, |_, _| ());
 
     let (position, states) = (RoundPosition { index_in_run: 2, round_count: 4 }, fleet.create_states(2));
     let evaluations: Vec<_> = (fleet.learners.iter_mut().enumerate())
@@ -174,7 +174,7 @@ fn a_site_stays_flagged_in_a_round_with_too_few_sites_for_a_comparison() {
             _ => logs[0].rewards[1500..].iter_mut().for_each(|reward| *reward *= 1.5),
         }
         let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
-        assert_eq!(list_faults(&fleet.run_night(3, |_, _| ())), [(0, expected)]);
+        assert_eq!(list_faults(&fleet.run_rounds(3, |_, _| ())), [(0, expected)]);
 
         for index_in_run in 3..5 {
             let (position, states) =
@@ -200,7 +200,7 @@ fn a_constant_gain_error_changes_neither_the_flags_nor_the_policy() {
     let costs = [1.0, 1.5].map(|gain| {
         let logs = [gain, 1.0, 1.0, 1.0].into_iter().zip(0..).map(|(gain, seed)| generate_log(seed, 3000, 5.0, gain));
         let candidate =
-            Fleet::new(&create_task(), &logs.collect::<Vec<_>>(), create_settings()).run_night(4, |_, _| ());
+            Fleet::new(&create_task(), &logs.collect::<Vec<_>>(), create_settings()).run_rounds(4, |_, _| ());
         assert_eq!(list_faults(&candidate), []);
         measure_cost(&candidate.model.get_policy())
     });
@@ -209,7 +209,7 @@ fn a_constant_gain_error_changes_neither_the_flags_nor_the_policy() {
 }
 
 #[test]
-fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
+fn the_coverage_and_the_roles_recover_after_a_run_of_wrong_logs() {
     let mut logs: Vec<_> = (0..4).map(|seed| generate_log(seed, 400, 4.0, 1.0)).collect();
     logs.iter_mut().flat_map(|log| &mut log.observations).for_each(|value| *value = 1.8 * *value + 32.0);
     let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
@@ -219,10 +219,10 @@ fn the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs() {
             .as_f64()
             .unwrap()
     };
-    let candidate = fleet.run_night(3, |_, _| ());
+    let candidate = fleet.run_rounds(3, |_, _| ());
     assert!(is_covered(&candidate, [176.0, 183.0]) && read_effect_on_demand(&candidate) == 1.0);
     fleet.replace_logs(&create_task(), &generate_logs(4, 1.0));
-    let candidate = fleet.run_night(24, |_, _| ());
+    let candidate = fleet.run_rounds(24, |_, _| ());
     assert!(is_covered(&candidate, [80.0, 84.0]) && !is_covered(&candidate, [150.0, 84.0]));
     assert!(read_effect_on_demand(&candidate) < 0.002);
     let cost = measure_cost(&candidate.model.get_policy());
@@ -242,7 +242,7 @@ fn a_higher_flow_is_a_wrong_unit_only_if_low_setpoints_cannot_explain_it() {
             let factor = if site == 0 { flow_factor } else { 1.0 };
             log.observations.chunks_mut(2).for_each(|state| state[1] = factor * 30.0 / (state[1] - 35.0));
         }
-        let candidate = Fleet::new(&task, &logs, create_settings()).run_night(1, |_, _| ());
+        let candidate = Fleet::new(&task, &logs, create_settings()).run_rounds(1, |_, _| ());
         list_faults(&candidate).contains(&(0, Diagnosis::WrongUnit))
     };
     let cases = [(-22.0, 1.0), (4.0, 2.2), (-22.0, 3.6), (-22.0, 0.01)];
@@ -275,7 +275,7 @@ fn a_wide_or_unrelated_action_does_not_explain_a_temperature_in_fahrenheit() {
     for parameters in [[5.0, 60.0, 2.5], [1.0, 30.0, 2.5]] {
         let logs =
             [0, 1, 2, 3, 4, 5].map(|site| generate_log(site, if site == 0 { parameters } else { [1.0, 60.0, 1.0] }));
-        let candidate = Fleet::new(&task, &logs, create_settings()).run_night(1, |_, _| ());
+        let candidate = Fleet::new(&task, &logs, create_settings()).run_rounds(1, |_, _| ());
         assert_eq!(
             candidate.evidence[0].diagnosis,
             Some(Diagnosis::WrongUnit),
@@ -301,34 +301,34 @@ fn generate_logs_with_wrong_optimum(margin: f32, optimum_error: f32) -> Vec<Log>
 fn a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators() {
     for optimum_error in [0.0, 12.0] {
         let logs = generate_logs_with_wrong_optimum(1.0, optimum_error);
-        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ());
+        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |_, _| ());
         let cost = measure_cost(&candidate.model.get_policy());
         assert!(cost < 16.0, "the policy loses to the operators with optimum_error {optimum_error}: cost {cost}");
-        assert_eq!(candidate.disputed_actions.is_empty(), optimum_error == 0.0);
+        assert_eq!(candidate.conflicting_actions.is_empty(), optimum_error == 0.0);
     }
 }
 
 /// See `journal/bugs/fixed/learner/bug-absent-site-disables-shared-range.md`.
 #[test]
-fn a_faulty_quarter_is_disputed_while_honest_sites_are_absent() {
+fn a_faulty_quarter_causes_a_conflict_while_honest_sites_are_absent() {
     for (absent_sites, optimum_error) in [(&[4][..], 12.0), (&[5, 6, 7, 11], 12.0), (&[5, 6, 7, 11], 0.0)] {
         let logs = generate_logs_with_wrong_optimum(1.0, optimum_error);
-        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |index, upload| {
+        let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |index, upload| {
             if absent_sites.contains(&index) {
                 *upload = TensorMap::default();
             }
         });
         let cost = measure_cost(&candidate.model.get_policy());
         assert!(cost < 16.0, "the policy loses to the operators without sites {absent_sites:?}: cost {cost}");
-        assert_eq!(candidate.disputed_actions.is_empty(), optimum_error == 0.0);
+        assert_eq!(candidate.conflicting_actions.is_empty(), optimum_error == 0.0);
     }
 }
 
 #[test]
-fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
+fn a_gradient_conflict_outlasts_a_refusal_and_ends_with_its_run() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs_with_wrong_optimum(1.0, 12.0), create_settings());
-    let candidate = fleet.run_night(16, |_, _| ());
-    assert_eq!(candidate.disputed_actions, [0]);
+    let candidate = fleet.run_rounds(16, |_, _| ());
+    assert_eq!(candidate.conflicting_actions, [0]);
 
     fleet.state = candidate.refusal_state;
     fleet.replace_logs(&create_task(), &generate_logs_with_wrong_optimum(1.0, 0.0));
@@ -342,17 +342,17 @@ fn a_dispute_outlasts_a_refusal_and_ends_with_its_run() {
             (site, scores)
         })
         .collect();
-    let list_disputed_actions = |index_in_run| {
-        fleet.merge_scores(&states, &scores, RoundPosition { index_in_run, round_count: 20 }).disputed_actions
+    let list_conflicting_actions = |index_in_run| {
+        fleet.merge_scores(&states, &scores, RoundPosition { index_in_run, round_count: 20 }).conflicting_actions
     };
-    assert_eq!([16, 0].map(list_disputed_actions), [vec![0], vec![]]);
+    assert_eq!([16, 0].map(list_conflicting_actions), [vec![0], vec![]]);
 }
 
 /// See `journal/bugs/open/bug-quarter-errs-near-the-policy.md`.
 #[test]
 fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators() {
     let logs = generate_logs_with_wrong_optimum(-6.0, 12.0);
-    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |_, _| ()).model;
     let cost = measure_cost(&model.get_policy());
     assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }
@@ -361,7 +361,7 @@ fn a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_o
 #[test]
 fn a_quarter_with_a_small_error_leaves_the_policy_above_the_honest_operators() {
     let logs = generate_logs_with_wrong_optimum(-3.0, 6.0);
-    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |_, _| ()).model;
     let cost = measure_cost(&model.get_policy());
     assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }
@@ -373,7 +373,7 @@ fn a_quarter_with_a_small_error_leaves_the_policy_above_the_honest_operators() {
 fn a_quarter_beside_noisy_honest_rewards_leaves_the_policy_above_the_honest_operators() {
     let (mut logs, mut rng) = (generate_logs_with_wrong_optimum(-6.0, 12.0), ChaCha8Rng::seed_from_u64(0));
     logs[3..].iter_mut().flat_map(|log| &mut log.rewards).for_each(|reward| *reward += rng.random_range(-150.0..150.0));
-    let model = Fleet::new(&create_task(), &logs, create_settings()).run_night(16, |_, _| ()).model;
+    let model = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |_, _| ()).model;
     let cost = measure_cost(&model.get_policy());
     assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }

@@ -1,4 +1,4 @@
-//! A small control task with a known optimum, and an in-process night.
+//! A small control task with a known optimum, and an in-process run.
 //!
 //! A valve moves a temperature, and the reward is highest when the temperature equals a drifting demand.
 
@@ -122,7 +122,7 @@ impl Fleet {
     pub fn create_states(&self, round: usize) -> EvaluationStates {
         EvaluationStates::new(&self.model, &self.state, None, &self.settings, round as u64)
             .unwrap()
-            .with_roster_size(self.learners.len())
+            .with_active_site_count(self.learners.len())
     }
 
     pub fn merge_scores(
@@ -141,9 +141,13 @@ impl Fleet {
         merge_contributions(input).unwrap()
     }
 
-    /// Runs a night in which every value crosses its byte format, and returns the last candidate.
+    /// Runs a run in which every value crosses its byte format, and returns the last candidate.
     /// `change_upload` gets each site's index and upload. Uploads that scoring refuses are left out.
-    pub fn run_night(&mut self, round_count: usize, change_upload: impl Fn(usize, &mut TensorMap) + Sync) -> Candidate {
+    pub fn run_rounds(
+        &mut self,
+        round_count: usize,
+        change_upload: impl Fn(usize, &mut TensorMap) + Sync,
+    ) -> Candidate {
         let mut last_candidate = None;
         for index_in_run in 0..round_count {
             let (position, states) = (RoundPosition { index_in_run, round_count }, self.create_states(index_in_run));

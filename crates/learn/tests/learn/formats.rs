@@ -14,7 +14,7 @@ const POSITION: RoundPosition = RoundPosition { index_in_run: 3, round_count: 8 
 /// Returns a one-site fleet that has merged three rounds.
 fn start_fleet() -> Fleet {
     let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], create_settings());
-    fleet.run_night(3, |_, _| ());
+    fleet.run_rounds(3, |_, _| ());
     fleet
 }
 
@@ -34,7 +34,7 @@ fn scoring_refuses_networks_that_overflow() {
 fn scoring_refuses_a_first_policy_whose_actions_overflow() {
     let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], create_settings());
     // The first round only collects the states at which the next one evaluates the policies.
-    fleet.run_night(1, |_, _| ());
+    fleet.run_rounds(1, |_, _| ());
     assert!(!fleet.model.is_trained());
     let mut upload = train_upload(&mut fleet);
     evaluate_upload(&upload, "a", &fleet.create_states(1)).unwrap();
@@ -142,7 +142,7 @@ fn an_upload_has_16_bit_networks_and_no_policy_once_the_global_one_is_trained() 
     let settings = Settings { critic_widths: vec![128, 128], ..create_settings() };
     let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], settings);
     assert!(train_upload(&mut fleet).get_tensor("policy").is_ok());
-    fleet.run_night(2, |_, _| ());
+    fleet.run_rounds(2, |_, _| ());
     let upload = train_upload(&mut fleet);
     let (bytes, parameter_count) = (upload.to_bytes(), upload.get_tensor("critic").unwrap().get_values().len());
     assert!(upload.get_tensor("policy").is_err() && bytes.len() < 3 * parameter_count, "{} bytes", bytes.len());
@@ -173,7 +173,7 @@ fn a_policy_is_trained_from_the_second_round_and_survives_a_lost_merge_state() {
     let mut fleet = start_fleet();
     assert_eq!(fleet.models.iter().map(GlobalModel::is_trained).collect::<Vec<_>>(), [false, true, true]);
     fleet.state = MergeState::default();
-    fleet.run_night(2, |_, _| ());
+    fleet.run_rounds(2, |_, _| ());
     let [before, kept, improved] =
         [2, 3, 4].map(|index| compute_action(&fleet.models[index].get_policy(), &[80.0, 84.0]));
     assert!((kept - before).abs() < 0.01 && improved < kept - 0.1, "actions {before}, {kept} and {improved}");

@@ -1,4 +1,4 @@
-//! Whole nights on tasks with known optima.
+//! Whole runs on tasks with known optima.
 
 use pessimist_learn::{Method, Settings, SiteContext};
 use pessimist_nn::Matrix;
@@ -13,7 +13,7 @@ use crate::fixture::{Fleet, compute_action, create_settings, create_task, genera
 fn the_policy_beats_every_operator_at_any_reward_scale() {
     for reward_factor in [1e-6, 1.0, 1e6] {
         let mut fleet = Fleet::new(&create_task(), &generate_logs(4, reward_factor), create_settings());
-        let candidate = fleet.run_night(16, |_, _| ());
+        let candidate = fleet.run_rounds(16, |_, _| ());
         let cost = measure_cost(&candidate.model.get_policy());
         assert!(cost < 2.0, "cost {cost} at reward_factor {reward_factor}");
         assert!((candidate.evidence.iter().map(|evidence| evidence.weight).sum::<f32>() - 1.0).abs() < 1e-3);
@@ -26,10 +26,10 @@ fn other_policy_widths_keep_what_the_policy_has_learned() {
     for (method, policy_widths) in [(Method::Ensemble, vec![24]), (Method::Fedavg, vec![24, 24])] {
         let (task, logs) = (create_task(), generate_logs(4, 1.0));
         let mut fleet = Fleet::new(&task, &logs, Settings { method, ..create_settings() });
-        let earlier_cost = measure_cost(&fleet.run_night(4, |_, _| ()).model.get_policy());
+        let earlier_cost = measure_cost(&fleet.run_rounds(4, |_, _| ()).model.get_policy());
         fleet.settings.policy_widths = policy_widths;
         fleet.replace_logs(&task, &logs);
-        let policy = fleet.run_night(1, |_, _| ()).model.get_policy();
+        let policy = fleet.run_rounds(1, |_, _| ()).model.get_policy();
         assert_eq!(policy.get_network().get_architecture().hidden_widths, fleet.settings.policy_widths);
         let cost = measure_cost(&policy);
         assert!(cost < earlier_cost, "{method:?}: cost {cost} after {earlier_cost}");
@@ -42,7 +42,7 @@ fn the_policy_halves_the_best_operators_cost_on_several_seeds_with_fewer_gradien
         let settings = Settings { seed, dynamics_step_count: 150, critic_step_count: 100, ..create_settings() };
         let logs = [0, 1, 2, 3].map(|site| generate_log(4 * seed + site, 3000, 4.0 + site as f32, 1.0));
         let cost =
-            measure_cost(&Fleet::new(&create_task(), &logs, settings).run_night(16, |_, _| ()).model.get_policy());
+            measure_cost(&Fleet::new(&create_task(), &logs, settings).run_rounds(16, |_, _| ()).model.get_policy());
         // The best operator costs about 16.
         assert!(cost < 8.0, "cost {cost} on seed {seed}");
     }
@@ -52,7 +52,7 @@ fn the_policy_halves_the_best_operators_cost_on_several_seeds_with_fewer_gradien
 #[should_panic(expected = "the site trained no policy")]
 fn each_of_several_equal_plants_trains_a_policy_of_its_own() {
     let mut fleet = Fleet::new(&create_task(), &generate_logs(4, 1.0), create_settings());
-    let model = fleet.run_night(3, |_, _| ()).model;
+    let model = fleet.run_rounds(3, |_, _| ()).model;
     let policy = fleet.learners[0].adapt_policy(&model).unwrap();
     assert!(policy != model.get_policy(), "the site trained no policy");
     assert!(measure_cost(&policy) <= measure_cost(&model.get_policy()));
@@ -62,7 +62,7 @@ fn each_of_several_equal_plants_trains_a_policy_of_its_own() {
 fn the_best_version_of_every_baseline_beats_the_operators() {
     for method in [Method::EnsembleMin, Method::EnsembleMean, Method::Fedavg, Method::Fedora, Method::SingleSite] {
         let mut fleet = Fleet::new(&create_task(), &generate_logs(3, 1.0), Settings { method, ..create_settings() });
-        fleet.run_night(16, |_, _| ());
+        fleet.run_rounds(16, |_, _| ());
         let cost = fleet.models.iter().map(|model| measure_cost(&model.get_policy())).fold(f32::MAX, f32::min);
         assert!(cost < 4.0, "{method} costs {cost}");
     }
@@ -72,13 +72,13 @@ fn the_best_version_of_every_baseline_beats_the_operators() {
 fn the_policy_stays_near_the_data() {
     // The optimum is 10 standard deviations below the logged setpoints.
     let logs: Vec<Log> = (0..3).map(|seed| generate_log(seed, 3000, 40.0, 1.0)).collect();
-    let policy = Fleet::new(&create_task(), &logs, create_settings()).run_night(20, |_, _| ()).model.get_policy();
+    let policy = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(20, |_, _| ()).model.get_policy();
     let margin = policy.compute_actions(&Matrix::from_slice(1, 2, &[80.0, 112.0]))[(0, 0)] - 80.0;
     assert!((24.0..38.0).contains(&margin), "margin {margin}");
 }
 
 #[test]
-fn tiny_and_constant_logs_finish_a_night() {
+fn tiny_and_constant_logs_finish_a_run() {
     let build_constant_log = |row_count, is_terminal| {
         let mut builder = LogBuilder::new(&create_task());
         builder.start_segment("loop", 0);
@@ -91,7 +91,7 @@ fn tiny_and_constant_logs_finish_a_night() {
         build_constant_log(1, true),
         build_constant_log(900, false),
     ] {
-        let candidate = Fleet::new(&create_task(), &[log], create_settings()).run_night(4, |_, _| ());
+        let candidate = Fleet::new(&create_task(), &[log], create_settings()).run_rounds(4, |_, _| ());
         assert!(measure_cost(&candidate.model.get_policy()).is_finite());
     }
 }
@@ -100,7 +100,7 @@ fn tiny_and_constant_logs_finish_a_night() {
 fn roles_are_inferred_and_declared_ones_are_kept() {
     let (mut task, logs) = (create_task(), [generate_log(0, 5000, 4.0, 1.0)]);
     let infer_roles =
-        |task: &Task| Fleet::new(task, &logs, create_settings()).run_night(1, |_, _| ()).model.get_roles().unwrap();
+        |task: &Task| Fleet::new(task, &logs, create_settings()).run_rounds(1, |_, _| ()).model.get_roles().unwrap();
     assert_eq!(infer_roles(&task), [Role::Disturbance, Role::Controlled]);
     task.observations[0].role = Some(Role::Controlled);
     assert_eq!(infer_roles(&task), [Role::Controlled, Role::Controlled]);
@@ -130,7 +130,7 @@ fn the_policy_learns_to_avoid_termination() {
         builder.build_log()
     };
     let logs: Vec<Log> = (0..3).map(generate_log).collect();
-    let policy = Fleet::new(&task, &logs, create_settings()).run_night(16, |_, _| ()).model.get_policy();
+    let policy = Fleet::new(&task, &logs, create_settings()).run_rounds(16, |_, _| ()).model.get_policy();
     for mut position in [-0.7, 0.7] {
         for _ in 0..200 {
             position =
@@ -160,7 +160,7 @@ fn learn_speeds(get_level: fn(u8) -> Option<f32>, level_range: f32) -> [f32; 2] 
         Log { is_observation_absent: vec![false, get_level(index).is_none()], ..builder.build_log() }
     };
     let logs: Vec<Log> = (0..6).map(generate_site_log).collect();
-    let model = Fleet::new(&task, &logs, create_settings()).run_night(12, |_, _| ()).model;
+    let model = Fleet::new(&task, &logs, create_settings()).run_rounds(12, |_, _| ()).model;
     [&logs[0], &logs[5]]
         .map(|log| compute_action(&model.get_site_policy(&SiteContext::from_log(log)), &[0.25, log.observations[1]]))
 }
@@ -179,7 +179,7 @@ fn an_optional_observation_far_from_zero_is_learned_with_and_without_its_sensor(
     assert!((speeds[0] - 0.25).abs() < 0.1 && (speeds[1] - 0.75).abs() < 0.1, "speeds {speeds:?}");
 }
 
-/// Runs a night in which `dither_count` of `site_count` sites dither a speed that is 0.15 above the best. The others vary
+/// Runs a run in which `dither_count` of `site_count` sites dither a speed that is 0.15 above the best. The others vary
 /// it `variation_ratio` times less, partly in reaction to a disturbance that is not logged and raises the reward.
 /// Returns the policy's error, which is 0.15 for the operators, and the number of flagged sites.
 fn train_with_dithering_sites(site_count: u64, dither_count: u64, variation_ratio: f32) -> (f32, usize) {
@@ -201,7 +201,7 @@ fn train_with_dithering_sites(site_count: u64, dither_count: u64, variation_rati
         builder.build_log()
     };
     let logs: Vec<Log> = (0..site_count).map(generate_site_log).collect();
-    let candidate = Fleet::new(&task, &logs, create_settings()).run_night(6, |_, _| ());
+    let candidate = Fleet::new(&task, &logs, create_settings()).run_rounds(6, |_, _| ());
     let error = compute_error(compute_action(&candidate.model.get_policy(), &[0.5]), 0.5);
     (error, candidate.evidence.iter().filter(|site| site.flagged).count())
 }

@@ -1,4 +1,4 @@
-//! What a site keeps between nights saves time, and changes no result.
+//! What a site keeps between runs saves time, and changes no result.
 
 use std::ops::Range;
 
@@ -8,7 +8,7 @@ use pessimist_task::{Log, Role, Segment, Task};
 use crate::fixture::{create_settings, create_task, generate_log};
 
 const ROWS_PER_DAY: usize = 288;
-const FIRST_NIGHT_ROW_COUNT: usize = 20_000;
+const FIRST_RUN_ROW_COUNT: usize = 20_000;
 
 fn create_task_with_roles() -> Task {
     let mut task = create_task();
@@ -34,15 +34,15 @@ fn train_first_round(log: &Log, seed: u64, saved_state: &[u8]) -> (Vec<u8>, Vec<
 }
 
 #[test]
-fn consecutive_nights_mostly_reuse_the_pretraining_and_end_with_the_upload_of_a_new_site() {
+fn consecutive_runs_mostly_reuse_the_pretraining_and_end_with_the_upload_of_a_new_site() {
     let log = generate_log(0, 30_000, 4.0, 1.0);
     for deleted_rows_per_day in [0, ROWS_PER_DAY] {
-        let get_log = |day| copy_rows(&log, day * deleted_rows_per_day..FIRST_NIGHT_ROW_COUNT + day * ROWS_PER_DAY);
+        let get_log = |day| copy_rows(&log, day * deleted_rows_per_day..FIRST_RUN_ROW_COUNT + day * ROWS_PER_DAY);
         let (mut upload, mut state, mut reuse_count) = (Vec::new(), Vec::new(), 0);
         for day in 0..12 {
-            let night = train_first_round(&get_log(day), 0, &state);
-            assert_ne!(night.0, upload, "day {day} has new rows");
-            (upload, state, reuse_count) = (night.0, night.1, reuse_count + usize::from(night.2));
+            let run = train_first_round(&get_log(day), 0, &state);
+            assert_ne!(run.0, upload, "day {day} has new rows");
+            (upload, state, reuse_count) = (run.0, run.1, reuse_count + usize::from(run.2));
             if day >= 10 {
                 assert_eq!(upload, train_first_round(&get_log(day), 0, &[]).0, "day {day}");
             }
@@ -54,7 +54,7 @@ fn consecutive_nights_mostly_reuse_the_pretraining_and_end_with_the_upload_of_a_
 
 #[test]
 fn a_corrected_row_other_settings_or_an_unreadable_state_repeat_the_pretraining() {
-    let log = generate_log(0, FIRST_NIGHT_ROW_COUNT, 4.0, 1.0);
+    let log = generate_log(0, FIRST_RUN_ROW_COUNT, 4.0, 1.0);
     let (expected, state, _) = train_first_round(&log, 0, &[]);
     let mut wrong_log = log.clone();
     wrong_log.rewards[5000] = 1e3;

@@ -12,7 +12,7 @@ fn create_sampled_settings() -> Settings {
 fn a_sampled_fleet_learns_and_diagnoses_every_site() {
     let mut logs = generate_logs(16, 1.0);
     logs.extend((16..19).map(|seed| generate_log(seed, 3000, 5.0, -1.0)));
-    let candidate = Fleet::new(&create_task(), &logs, create_sampled_settings()).run_night(12, |_, _| ());
+    let candidate = Fleet::new(&create_task(), &logs, create_sampled_settings()).run_rounds(12, |_, _| ());
     let cost = measure_cost(&candidate.model.get_policy());
     assert!(cost < 3.0, "cost {cost}");
     let (honest, faulty) = candidate.evidence.split_at(16);
@@ -28,10 +28,10 @@ fn each_critic_of_a_sampled_fleet_changes_the_policy() {
         &generate_logs(1, 1.0),
         Settings { diagnose_effects: false, ..create_sampled_settings() },
     );
-    fleet.run_night(3, |_, _| ());
+    fleet.run_rounds(3, |_, _| ());
     let position = RoundPosition { index_in_run: 3, round_count: 8 };
     let upload = fleet.learners[0].train_round(&fleet.model, position, &|| false).unwrap();
-    let states = fleet.create_states(3).with_roster_size(40);
+    let states = fleet.create_states(3).with_active_site_count(40);
     let merge_uploads = |negated_site: Option<usize>| {
         let evaluate_site = |index: usize| {
             let (mut upload, site) = (upload.clone(), format!("site-{index}"));

@@ -46,7 +46,7 @@ fn generate_log(site: usize) -> Log {
 #[test]
 fn a_level_that_no_log_has_does_not_move_a_setpoint_from_its_limit() {
     let mut fleet = Fleet::new(&create_task(), &[0, 1, 2, 3].map(generate_log), create_settings());
-    let model = fleet.run_night(4, |_, _| ()).model;
+    let model = fleet.run_rounds(4, |_, _| ()).model;
     assert!(model.is_relative());
     for (learner, design) in fleet.learners.iter_mut().zip(DESIGNS) {
         let policy = learner.get_shared_policy(&model).unwrap();
@@ -60,7 +60,7 @@ fn the_shared_policy_keeps_a_sites_own_limits() {
     let mut logs = [0, 1, 2, 3].map(generate_log);
     logs[0].action_limits[0].range.min = 48.0;
     let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
-    let model = fleet.run_night(3, |_, _| ()).model;
+    let model = fleet.run_rounds(3, |_, _| ()).model;
     let policy = fleet.learners[0].get_shared_policy(&model).unwrap();
     assert_eq!(compute_action(&policy, &[0.3, 3.0, 0.5]), 48.0);
     assert!((54.0..62.0).contains(&compute_action(&policy, &[0.85, 3.0, 0.5])));

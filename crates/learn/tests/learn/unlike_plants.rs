@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::fixture::{Fleet, change_tensor, compute_action, create_settings, create_task, generate_logs, measure_cost};
 
 fn train_model(task: &Task, logs: &[Log]) -> GlobalModel {
-    let candidate = Fleet::new(task, logs, create_settings()).run_night(12, |_, _| ());
+    let candidate = Fleet::new(task, logs, create_settings()).run_rounds(12, |_, _| ());
     assert!(candidate.evidence.iter().all(|site| !site.flagged), "{:?}", candidate.evidence);
     candidate.model
 }
@@ -56,7 +56,7 @@ fn generate_sensor_log(task: &Task, seed: u64, sensor_range: Option<[f32; 2]>) -
 fn model_keeps_its_policies_in_a_task_with_added_reordered_or_newly_required_observations() {
     let task = create_pump_task("");
     let logs = [2.0, 6.0, 20.0, 60.0, 200.0].map(|size| generate_pump_log(&task, size as u64, size, size > 10.0));
-    let model = Fleet::new(&task, &logs, create_settings()).run_night(5, |_, _| ()).model;
+    let model = Fleet::new(&task, &logs, create_settings()).run_rounds(5, |_, _| ()).model;
     for is_wind_optional in [true, false] {
         let observations = vec![
             Variable { optional: true, ..Variable::new("sun", 0.0, 9.0) },
@@ -84,11 +84,11 @@ fn model_keeps_its_policies_in_a_task_with_added_reordered_or_newly_required_obs
 fn inherited_policy_learns_to_use_a_wider_action_range() {
     let (task, logs) = (create_task(), generate_logs(4, 1.0));
     let earlier_task = Task { actions: vec![Variable::new("setpoint", 90.0, 200.0)], ..task.clone() };
-    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_night(4, |_, _| ()).model;
+    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_rounds(4, |_, _| ()).model;
     let mut fleet = Fleet::new(&task, &logs, create_settings());
     fleet.model = GlobalModel::from_bytes(&earlier.convert_to_task(&task, &[0, 1]).unwrap().to_bytes()).unwrap();
     assert_eq!(measure_cost(&fleet.model.get_policy()), measure_cost(&earlier.get_policy()));
-    let policy = fleet.run_night(12, |_, _| ()).model.get_policy();
+    let policy = fleet.run_rounds(12, |_, _| ()).model.get_policy();
     assert_eq!(policy.get_action_min(), [0.0]);
     assert!(measure_cost(&policy) < 16.0, "cost {}, expected less than the best operator's", measure_cost(&policy));
 }
@@ -97,12 +97,12 @@ fn inherited_policy_learns_to_use_a_wider_action_range() {
 fn inherited_range_is_kept_in_the_first_round_and_after_repeated_refusals() {
     let (task, logs) = (create_task(), generate_logs(4, 1.0));
     let earlier_task = Task { actions: vec![Variable::new("setpoint", 90.0, 200.0)], ..task.clone() };
-    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_night(3, |_, _| ());
+    let earlier = Fleet::new(&earlier_task, &logs, create_settings()).run_rounds(3, |_, _| ());
     for (step_scale, expected) in [(0.25, &[90.0, 90.0][..]), (0.5, &[90.0, 80.0]), (1.0, &[90.0, 0.0]), (1.0, &[0.0])]
     {
         let (model, state) = (earlier.model.convert_to_task(&task, &[0, 1]).unwrap(), earlier.merge_state.clone());
         let mut fleet = Fleet { model, state, step_scale, ..Fleet::new(&task, &logs, create_settings()) };
-        fleet.run_night(expected.len(), |_, _| ());
+        fleet.run_rounds(expected.len(), |_, _| ());
         let minima: Vec<f32> = fleet.models.iter().map(|model| model.get_policy().get_action_min()[0]).collect();
         assert_eq!(minima, expected, "step_scale {step_scale}");
     }
@@ -144,7 +144,7 @@ fn a_wrong_unit_at_a_quarter_of_the_plants_is_no_size() {
     for (site_count, faulty_count) in [(3, 1), (8, 2)] {
         let generate_log = |site| generate_pump_log(&task, site, if site < faulty_count { 1000.0 } else { 1.0 }, true);
         let logs: Vec<Log> = (0..site_count).map(generate_log).collect();
-        let evidence = Fleet::new(&task, &logs, create_settings()).run_night(3, |_, _| ()).evidence;
+        let evidence = Fleet::new(&task, &logs, create_settings()).run_rounds(3, |_, _| ()).evidence;
         assert!((0..).zip(&evidence).all(|(index, site)| site.flagged == (index < faulty_count)), "{evidence:?}");
     }
 }
@@ -237,7 +237,7 @@ fn a_site_keeps_its_own_constraint_and_a_stale_one_follows_the_fleet() {
     task.constraints =
         serde_json::from_str(r#"[{"name": "margin", "expression": "temperature - demand", "min": 3}]"#).unwrap();
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    let model = fleet.run_night(12, |_, _| ()).model;
+    let model = fleet.run_rounds(12, |_, _| ()).model;
     // The rounds that a site has trained do not change its policy.
     assert_eq!(fleet.learners[0].adapt_policy(&model), adapt_policy(&task, &logs[0], "site-0", &model, &[]));
     let temperatures = [0, 1, 2, 3, 4, 5]
@@ -327,7 +327,7 @@ fn a_site_policy_that_reaches_a_constraint_keeps_its_saving() {
     let task = Task::parse_toml(text).unwrap();
     let assert_policy_saves = |seed| {
         let mut fleet = Fleet::new(&task, &[generate_trial_log(&task, seed)], Settings { seed, ..Settings::default() });
-        let model = fleet.run_night(2, |_, _| ()).model;
+        let model = fleet.run_rounds(2, |_, _| ()).model;
         let (policy, mut offset) = (fleet.learners[0].adapt_policy(&model).unwrap(), 0.0);
         for step in 0..1300 {
             let load = compute_load(step);
@@ -366,11 +366,11 @@ fn a_fleet_gets_a_first_policy_although_sizes_and_flags_depend_on_each_other() {
     for (site_count, round_count) in [(6, 6), (5, 6), (6, 2)] {
         let logs = generate_price_logs(&task, site_count);
         let mut fleet = Fleet::new(&task, &logs, create_settings());
-        fleet.run_night(round_count, |_, _| ());
+        fleet.run_rounds(round_count, |_, _| ());
         let first_index = fleet.models.iter().position(GlobalModel::is_trained);
         assert!(matches!(first_index, Some(1 | 2)), "{first_index:?} with {site_count} sites and {round_count} rounds");
         for _ in 0..2 {
-            let model = fleet.run_night(6, |_, _| ()).model;
+            let model = fleet.run_rounds(6, |_, _| ()).model;
             let speed = compute_action(&model.get_site_policy(&SiteContext::from_log(&logs[2])), &[10.0, 0.5]);
             assert!(speed > 0.7, "speed {speed} with {site_count} sites and {round_count} rounds");
         }
@@ -383,12 +383,12 @@ fn a_high_price_is_no_reason_for_a_flag() {
     let task = create_pump_task("");
     let logs = generate_price_logs(&task, 6);
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    fleet.run_night(6, |_, _| ());
-    for night in 2..5 {
-        let Candidate { model, evidence, .. } = fleet.run_night(6, |_, _| ());
-        assert!(evidence.iter().all(|site| !site.flagged), "a site is flagged in night {night}: {evidence:?}");
+    fleet.run_rounds(6, |_, _| ());
+    for run in 2..5 {
+        let Candidate { model, evidence, .. } = fleet.run_rounds(6, |_, _| ());
+        assert!(evidence.iter().all(|site| !site.flagged), "a site is flagged in run {run}: {evidence:?}");
         let speeds = [10.0, 30.0].map(|price| compute_action(&model.get_policy(), &[price, 0.5]));
-        assert!(speeds[0] > 0.7 && speeds[1] < 0.3, "speeds {speeds:?} in night {night}");
+        assert!(speeds[0] > 0.7 && speeds[1] < 0.3, "speeds {speeds:?} in run {run}");
     }
 }
 
@@ -399,7 +399,7 @@ fn a_high_price_is_no_reason_for_a_flag() {
 fn a_high_price_that_reverses_no_gradient_is_no_size() {
     let task = create_pump_task("");
     let logs = generate_logs_with_price_effect(&task, 6, |speed, price| speed - 1.2 + 0.02 * price);
-    let policy = Fleet::new(&task, &logs, create_settings()).run_night(12, |_, _| ()).model.get_policy();
+    let policy = Fleet::new(&task, &logs, create_settings()).run_rounds(12, |_, _| ()).model.get_policy();
     let speeds = [10.0, 30.0].map(|price| compute_action(&policy, &[price, 0.5]));
     assert!(speeds[0] - speeds[1] > 0.1, "the shared policy ignores the price: speeds {speeds:?}");
 }
@@ -410,18 +410,18 @@ fn create_resized_fleet(sizes: [f32; 7], change_logs: fn(&mut [Log])) -> (Fleet,
     let [earlier_logs, mut logs]: [Vec<Log>; 2] = [[20.0; 7], sizes]
         .map(|sizes| (0..).zip(sizes).map(|(seed, size)| generate_pump_log(&task, seed, size, true)).collect());
     let mut fleet = Fleet::new(&task, &earlier_logs, create_settings());
-    fleet.run_night(3, |_, _| ());
+    fleet.run_rounds(3, |_, _| ());
     change_logs(&mut logs);
     fleet.replace_logs(&task, &logs);
     (fleet, logs)
 }
 
 #[test]
-fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
+fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_run() {
     let (mut fleet, logs) = create_resized_fleet([20.0, 5.0, 10.0, 20.0, 30.0, 50.0, 80.0], |logs| {
         logs[0].rewards.iter_mut().for_each(|reward| *reward = -*reward)
     });
-    let Candidate { model, evidence, .. } = fleet.run_night(12, |_, _| ());
+    let Candidate { model, evidence, .. } = fleet.run_rounds(12, |_, _| ());
     assert!((0..).zip(&evidence).all(|(index, site)| site.flagged == (index == 0)), "{evidence:?}");
     let speed = compute_action(&model.get_site_policy(&SiteContext::from_log(&logs[6])), &[20.0, 0.5]);
     assert!((speed - 0.25).abs() < 0.06, "speed {speed} at a quarter of the load");
@@ -429,9 +429,9 @@ fn a_reversed_meter_does_not_undo_the_new_sizes_of_a_later_night() {
 
 /// See journal/bugs/open/bug-first-policy-never-initialized.md.
 #[test]
-fn large_plants_in_a_later_night_are_not_flagged() {
+fn large_plants_in_a_later_run_are_not_flagged() {
     let (mut fleet, _) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
-    let evidence = fleet.run_night(6, |_, _| ()).evidence;
+    let evidence = fleet.run_rounds(6, |_, _| ()).evidence;
     assert!(evidence.iter().all(|site| !site.flagged), "a large plant is flagged: {evidence:?}");
 }
 
@@ -439,7 +439,7 @@ fn large_plants_in_a_later_night_are_not_flagged() {
 fn sizes_are_withdrawn_if_the_large_plants_are_flagged_with_them_too() {
     let (mut fleet, logs) = create_resized_fleet([20.0, 20.0, 20.0, 20.0, 20.0, 280.0, 330.0], |_| ());
     let upload_count = AtomicUsize::new(0);
-    fleet.run_night(4, |index, upload| {
+    fleet.run_rounds(4, |index, upload| {
         if upload_count.fetch_add(1, Ordering::Relaxed) >= logs.len() && index >= 5 {
             change_tensor(upload, "critic_scale", |scale| -scale);
         }
@@ -462,19 +462,19 @@ fn a_site_that_misses_the_first_round_does_not_change_the_sizes() {
     let logs: Vec<_> = (0..).zip(sizes).map(|(seed, size)| generate_pump_log(&task, seed, size, true)).collect();
     let has_sizes = |model: &GlobalModel| has_sizes(model, &logs);
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
-    assert!(has_sizes(&fleet.run_night(3, |_, _| ()).model));
+    assert!(has_sizes(&fleet.run_rounds(3, |_, _| ()).model));
+    assert!(has_sizes(&fleet.run_rounds(3, |_, _| ()).model));
     let is_late = AtomicBool::new(true);
     let omit_first_upload = |index, upload: &mut TensorMap| {
         if index == 6 && is_late.swap(false, Ordering::Relaxed) {
             *upload = TensorMap::default();
         }
     };
-    assert!(has_sizes(&fleet.run_night(3, omit_first_upload).model), "the sizes depend on the first round's sites");
+    assert!(has_sizes(&fleet.run_rounds(3, omit_first_upload).model), "the sizes depend on the first round's sites");
 
-    // Sites that have left keep the sizes for one night only.
+    // Sites that have left keep the sizes for one run only.
     fleet.replace_logs(&task, &logs[..5]);
-    assert_eq!([(); 2].map(|()| has_sizes(&fleet.run_night(3, |_, _| ()).model)), [true, false]);
+    assert_eq!([(); 2].map(|()| has_sizes(&fleet.run_rounds(3, |_, _| ()).model)), [true, false]);
 }
 
 #[test]
@@ -491,10 +491,10 @@ fn plants_keep_their_policies_when_the_holders_of_an_optional_sensor_change() {
         let [earlier_logs, later_logs] =
             offsets.map(|offset| [generate_log(0, offset), generate_log(1, None), generate_log(2, None)]);
         let mut fleet = Fleet::new(&task, &earlier_logs, create_settings());
-        let earlier = fleet.run_night(4, |_, _| ()).model;
+        let earlier = fleet.run_rounds(4, |_, _| ()).model;
         fleet.replace_logs(&task, &later_logs);
         fleet.step_scale = 1.0 / 16.0;
-        let later = fleet.run_night(1, |_, _| ()).model;
+        let later = fleet.run_rounds(1, |_, _| ()).model;
         for log in &earlier_logs[..2] {
             let [expected, actual] = [&earlier, &later].map(|model| {
                 compute_action(&model.get_site_policy(&SiteContext::from_log(log)), log.get_observation(0))
@@ -517,7 +517,7 @@ fn first_policy_imitates_the_plants_that_lack_an_optional_sensor() {
             Log { observations, observation_count: 3, is_observation_absent, ..log }
         };
         let logs: Vec<_> = generate_logs(4, 1.0).into_iter().enumerate().map(add_column).collect();
-        let model = Fleet::new(&task, &logs, create_settings()).run_night(2, |_, _| ()).model;
+        let model = Fleet::new(&task, &logs, create_settings()).run_rounds(2, |_, _| ()).model;
         let policy = model.get_site_policy(&SiteContext::from_log(&logs[3]));
         // The operators keep margins of 4 to 7.
         for demand in [76.0, 80.0, 84.0] {
@@ -539,10 +539,10 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
     // The stuck sensor is repaired, or a second plant gets a working one.
     for ranges in [[repaired_range, None], [stuck_range, repaired_range]] {
         let mut fleet = Fleet::new(&task, &generate_fleet_logs([stuck_range, None]), create_settings());
-        fleet.run_night(8, |_, _| ());
+        fleet.run_rounds(8, |_, _| ());
         let logs = generate_fleet_logs(ranges);
         fleet.replace_logs(&task, &logs);
-        let model = fleet.run_night(3, |_, _| ()).model;
+        let model = fleet.run_rounds(3, |_, _| ()).model;
         // The ONNX file reads an absent observation as the offset.
         let mut cases = vec![(model.get_policy(), model.get_policy().get_observation_offset()[1])];
         for log in &logs[..3] {
@@ -559,16 +559,16 @@ fn policies_stay_accurate_after_the_repair_of_a_stuck_optional_sensor() {
 
 /// See `journal/bugs/fixed/learner/bug-absent-sensor-shifts-policies.md`.
 #[test]
-fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round() {
+fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_run_of_one_round() {
     let mut task = create_pump_task("");
     task.observations[1].max = 100.0;
     let mut logs = [0, 1, 2, 3].map(|seed| generate_sensor_log(&task, seed, (seed == 0).then_some([0.0, 0.01])));
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    fleet.run_night(8, |_, _| ());
+    fleet.run_rounds(8, |_, _| ());
     logs[1] = generate_sensor_log(&task, 1, Some([42.0, 48.0]));
     fleet.replace_logs(&task, &logs);
-    fleet.run_night(1, |_, _| ());
-    let policy = fleet.run_night(2, |_, _| ()).model.get_policy();
+    fleet.run_rounds(1, |_, _| ());
+    let policy = fleet.run_rounds(2, |_, _| ()).model.get_policy();
     for load in [0.2, 0.5, 0.8] {
         let speed = compute_action(&policy, &[load, 45.0]);
         assert!(
@@ -578,7 +578,7 @@ fn shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_nig
     }
 }
 
-/// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a night at `step_scale` after a
+/// Trains a fleet in which one plant's best speed is its wind, from 0 to 1, and runs a run at `step_scale` after a
 /// plant with a wind of 50 to 51 has joined. Returns the shared policy's slope in the wind, relative to that before,
 /// and whether its network still reads the wind.
 fn measure_remaining_sensor_effect(
@@ -608,12 +608,12 @@ fn measure_remaining_sensor_effect(
     };
     let mut logs = vec![generate_log(0, Some(0.0)), generate_log(1, None)];
     let mut fleet = Fleet::new(&task, &logs, create_settings());
-    let earlier_slope = measure_slope(&fleet.run_night(20, |_, _| ()).model);
+    let earlier_slope = measure_slope(&fleet.run_rounds(20, |_, _| ()).model);
     assert!(earlier_slope > 0.1, "the policy did not learn the sensor: slope {earlier_slope}");
     logs.extend([generate_log(2, None), generate_log(3, Some(50.0))]);
     fleet.replace_logs(&task, &logs[usize::from(!is_holder_present)..]);
     (fleet.has_check, fleet.step_scale) = (has_check, step_scale);
-    let Candidate { model, evidence, .. } = fleet.run_night(round_count, |_, _| ());
+    let Candidate { model, evidence, .. } = fleet.run_rounds(round_count, |_, _| ());
     assert!(model.get_policy().get_observation_offset()[1] > 20.0, "the pooled mean did not move: {evidence:?}");
     let policy = model.get_policy();
     let layer = policy.get_network().get_architecture().iterate_layers().next().unwrap();

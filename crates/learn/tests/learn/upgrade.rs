@@ -32,7 +32,7 @@ fn a_version_1_or_damaged_merge_state_is_reset() {
 #[test]
 fn a_version_2_or_3_merge_state_keeps_its_distribution_and_records() {
     let state =
-        Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_night(1, |_, _| ()).merge_state;
+        Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_rounds(1, |_, _| ()).merge_state;
     let bytes = state.to_bytes();
     // Versions 3 and 4 each append an empty collection and a flag.
     for (version, suffix) in [(3, &[0; 2][..]), (2, &[0; 4])] {

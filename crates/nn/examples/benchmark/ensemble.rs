@@ -1,4 +1,4 @@
-//! Evaluates many critic heads on one set of probes, starting from their safetensors bytes.
+//! Evaluates many critic heads on one set of states, starting from their safetensors bytes.
 
 use std::time::Instant;
 
@@ -22,7 +22,7 @@ pub fn measure_scoring(
     });
     let uploads: Vec<Vec<u8>> = uploads.collect::<anyhow::Result<_>>()?;
     let mut rng = SmallRng::seed_from_u64(0);
-    let probes = Matrix::from_fn(row_count, head.input_width, |_, _| rng.random_range(-2.0..2.0));
+    let states = Matrix::from_fn(row_count, head.input_width, |_, _| rng.random_range(-2.0..2.0));
 
     let start = Instant::now();
     uploads.par_iter().try_for_each(|bytes| {
@@ -34,7 +34,7 @@ pub fn measure_scoring(
     let start = Instant::now();
     let values = uploads.par_iter().with_max_len(1).map(|bytes| {
         let tensors = TensorMap::from_bytes(bytes)?;
-        Ok(tensors.get_network("critic", head)?.predict_output(&probes, &mut Tape::new(precision)).clone())
+        Ok(tensors.get_network("critic", head)?.predict_output(&states, &mut Tape::new(precision)).clone())
     });
     std::hint::black_box(values.collect::<anyhow::Result<Vec<Matrix>>>()?);
     let seconds = start.elapsed().as_secs_f64();

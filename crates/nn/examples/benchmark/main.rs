@@ -49,7 +49,7 @@ enum Benchmark {
     Score {
         #[arg(long, default_value_t = 240)]
         head_count: usize,
-        /// The default is 1,024 probe states with 5 actions each
+        /// The default is 1,024 states with 5 actions each
         #[arg(long, default_value_t = 5120)]
         row_count: usize,
     },

@@ -12,7 +12,7 @@ use crate::OBSERVATION_COUNT;
 
 const BATCH_SIZE: usize = 128;
 const ROW_COUNT: usize = 1 << 14;
-const PROBE_COUNT: usize = 1024;
+const STATE_COUNT: usize = 1024;
 /// The step of the first action, whose range is -1 to 1.
 const ACTION_STEP: f32 = 0.1;
 
@@ -29,8 +29,8 @@ fn compute_rms_difference(left: &[f32], right: &[f32]) -> f32 {
 pub fn measure_fit(architecture: Architecture, precision: Precision, step_count: usize) -> anyhow::Result<Value> {
     let mut rng = SmallRng::seed_from_u64(0);
     let width = architecture.input_width;
-    let [inputs, probes] =
-        [ROW_COUNT, PROBE_COUNT].map(|row_count| Matrix::from_fn(row_count, width, |_, _| rng.random_range(-1.0..1.0)));
+    let [inputs, states] =
+        [ROW_COUNT, STATE_COUNT].map(|row_count| Matrix::from_fn(row_count, width, |_, _| rng.random_range(-1.0..1.0)));
     let targets: Vec<f32> = inputs.iterate_rows().map(compute_value).collect();
     let learning_rate = 0.5 / architecture.hidden_widths.iter().fold(64, |largest, &width| width.max(largest)) as f32;
     let mut network = Mlp::new(architecture, &mut rng)?;
@@ -48,16 +48,16 @@ pub fn measure_fit(architecture: Architecture, precision: Precision, step_count:
     }
     let rate = step_count as f64 / start.elapsed().as_secs_f64();
 
-    let mut stepped = probes.clone();
+    let mut stepped = states.clone();
     stepped.iterate_rows_mut().for_each(|row| row[OBSERVATION_COUNT] += ACTION_STEP);
     let expected: Vec<f32> = stepped
         .iterate_rows()
-        .zip(probes.iterate_rows())
+        .zip(states.iterate_rows())
         .map(|(to, from)| compute_value(to) - compute_value(from))
         .collect();
     let [(f32_differences, f32_slopes), (bf16_differences, bf16_slopes)] =
-        [Precision::F32, Precision::Bf16].map(|precision| estimate_advantages(&network, &probes, &stepped, precision));
-    let scale = compute_rms_difference(&expected, &[0.0; PROBE_COUNT]);
+        [Precision::F32, Precision::Bf16].map(|precision| estimate_advantages(&network, &states, &stepped, precision));
+    let scale = compute_rms_difference(&expected, &[0.0; STATE_COUNT]);
     // Each error is relative to the root mean square of the true advantages.
     Ok(json!({
         "steps_per_second": rate.round(),
@@ -70,11 +70,11 @@ pub fn measure_fit(architecture: Architecture, precision: Precision, step_count:
 }
 
 /// Returns the advantages as differences of outputs, and as the input gradient times the step.
-fn estimate_advantages(network: &Mlp, probes: &Matrix, stepped: &Matrix, precision: Precision) -> (Vec<f32>, Vec<f32>) {
+fn estimate_advantages(network: &Mlp, states: &Matrix, stepped: &Matrix, precision: Precision) -> (Vec<f32>, Vec<f32>) {
     let (mut tape, mut input_gradient) = (Tape::new(precision), Matrix::default());
     let mut differences = network.predict_output(stepped, &mut tape).as_slice().to_vec();
-    differences.iter_mut().zip(network.run_forward(probes, &mut tape).as_slice()).for_each(|(to, from)| *to -= from);
-    let steps = Matrix::from_vec(PROBE_COUNT, 1, vec![ACTION_STEP; PROBE_COUNT]);
+    differences.iter_mut().zip(network.run_forward(states, &mut tape).as_slice()).for_each(|(to, from)| *to -= from);
+    let steps = Matrix::from_vec(STATE_COUNT, 1, vec![ACTION_STEP; STATE_COUNT]);
     network.run_backward(&mut tape, &steps, None, Some(&mut input_gradient));
     (differences, input_gradient.iterate_rows().map(|row| row[OBSERVATION_COUNT]).collect())
 }

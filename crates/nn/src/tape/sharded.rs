@@ -12,7 +12,7 @@ use super::bf16::{Direction, PackedOperands};
 use super::forward::{apply_activation, create_bias_epilogue};
 use super::layout::{AlignedBuffer, LayerLayout, compute_layouts};
 use crate::kernels::{Kernels, PanelRows, Product};
-use crate::team::Team;
+use crate::thread_pool::ThreadPool;
 use crate::{Activation, Adam, Architecture, Matrix, Mlp, Trainer};
 
 /// The granularity of a shard's units: a multiple of the rows of every kernel's tile.
@@ -22,7 +22,7 @@ pub struct ShardedTrainer {
     kernels: Kernels,
     /// Indexed by layer, then by shard.
     layers: Vec<Vec<Shard>>,
-    team: Team,
+    thread_pool: ThreadPool,
     workspaces: Vec<Workspace>,
     input_panels: AlignedBuffer,
     output: Matrix,
@@ -68,7 +68,7 @@ impl ShardedTrainer {
         Self {
             kernels,
             layers: compute_layouts(architecture, &kernels, precision).enumerate().map(split_layer).collect(),
-            team: Team::new(shard_count),
+            thread_pool: ThreadPool::new(shard_count),
             workspaces: (0..shard_count).map(|_| Workspace::default()).collect(),
             input_panels: AlignedBuffer::default(),
             output: Matrix::default(),
@@ -94,7 +94,7 @@ impl Trainer for ShardedTrainer {
         }
         for index in 0..self.layers.len() {
             let (input, shards) = LayerInput::split_layers(&self.input_panels, &mut self.layers, index);
-            self.team.run_phase(shards.iter_mut().zip(&mut self.workspaces), |(shard, workspace)| {
+            self.thread_pool.run_phase(shards.iter_mut().zip(&mut self.workspaces), |(shard, workspace)| {
                 shard.compute_values(&kernels, network.get_parameters(), input, panel_rows.len(), workspace);
             });
         }
@@ -115,7 +115,7 @@ impl Trainer for ShardedTrainer {
         }
         for index in (0..last_index).rev() {
             let (earlier, later) = self.layers.split_at_mut(index + 1);
-            self.team.run_phase(earlier[index].iter_mut().zip(&mut self.workspaces), |(shard, workspace)| {
+            self.thread_pool.run_phase(earlier[index].iter_mut().zip(&mut self.workspaces), |(shard, workspace)| {
                 shard.compute_deltas(&kernels, network.get_parameters(), &later[0], panel_count, workspace);
             });
         }
@@ -127,7 +127,7 @@ impl Trainer for ShardedTrainer {
             let (weights, biases) = parameters.split_at_mut(layer.get_weight_range().len());
             let parameters = weights.chunks_mut(unit_count * layer.input_width).zip(biases.chunks_mut(unit_count));
             let jobs = shards.iter_mut().zip(&mut self.workspaces).zip(parameters);
-            self.team.run_phase(jobs, |((shard, workspace), parameters)| {
+            self.thread_pool.run_phase(jobs, |((shard, workspace), parameters)| {
                 (shard.weight_optimizer.learning_rate, shard.bias_optimizer.learning_rate) =
                     (learning_rate, learning_rate);
                 shard.update_parameters(&kernels, parameters, input, panel_count, workspace);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use pessimist_experiment::{DirectoryTrial, TrialOptions};
 use pessimist_heating_sim::field::{FieldFleet, FieldSite};
-use pessimist_heating_sim::{Evaluator, FleetSettings, Form};
+use pessimist_heating_sim::{FleetSettings, Form, PolicyScorer};
 use pessimist_supervisor::PercentEstimate;
 
 use super::night::run_night;
@@ -34,7 +34,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         settings: None,
         release_uncompared: false,
     };
-    if Evaluator::has_ground_truth(&arguments.task_directory) {
+    if PolicyScorer::has_ground_truth(&arguments.task_directory) {
         return run_local(&arguments);
     }
     eprintln!("Simulating the logs of {SITE_COUNT} unlike heating plants in {}", arguments.task_directory.display());
@@ -61,7 +61,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
         eprintln!("{}", format_pooled_saving(&outputs.sites)?);
     }
     let header = ["plant", "size", "operator", "site policy", "measured saving (90%)", "true saving at the end"];
-    let report = trial.create_report(Evaluator::from_field_fleet(&fleet).get_best_site_index())?;
+    let report = trial.create_report(PolicyScorer::from_field_fleet(&fleet).get_best_site_index())?;
     let table = format_table(
         header,
         fleet

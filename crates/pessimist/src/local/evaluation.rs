@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use pessimist_experiment::{evaluate_shared_policies, evaluate_site_policies};
-use pessimist_heating_sim::{Evaluation, Evaluator, Fleet, ReferenceSimulator, SiteTruth};
+use pessimist_heating_sim::{Evaluation, Fleet, PolicyScorer, ReferenceSimulator, SiteTruth};
 use pessimist_nn::Policy;
 use pessimist_report::Benchmarks;
 use pessimist_site_policy::SitePolicy;
@@ -25,21 +25,20 @@ impl NightEvaluation {
         shared_onnx: &[u8],
     ) -> Result<Self> {
         let TaskDirectory { path, task, .. } = task_directory;
-        let evaluator = Evaluator::load_directory(path)?;
+        let scorer = PolicyScorer::load_directory(path)?;
         // A site that has not derived the release has no context.
-        let shared_policy = evaluate_shared_policies(&evaluator, output_directory)
-            .or_else(|_| evaluator.evaluate_policy(&Policy::from_onnx(shared_onnx)?))?;
+        let shared_policy = evaluate_shared_policies(&scorer, output_directory)
+            .or_else(|_| scorer.evaluate_policy(&Policy::from_onnx(shared_onnx)?))?;
         let load_policy = |site: &SiteTruth| {
             let path = output_directory.join("sites").join(&site.id).join(POLICY_FILE);
             Ok(if path.exists() { Some(SitePolicy::from_onnx(&std::fs::read(path)?)?) } else { None })
         };
-        let policies: Vec<_> = evaluator.get_sites().iter().map(load_policy).collect::<Result<_>>()?;
-        let site_policies =
-            evaluate_site_policies(&evaluator, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?;
+        let policies: Vec<_> = scorer.get_sites().iter().map(load_policy).collect::<Result<_>>()?;
+        let site_policies = evaluate_site_policies(&scorer, &policies.iter().map(Option::as_ref).collect::<Vec<_>>())?;
         let mut best_plant_reference_score = None;
         if Fleet::is_generated(path) && task.reference.get_builtin().is_some_and(|name| name.starts_with("heating")) {
             let fleet = Fleet::load_directory(path)?;
-            let best_operator = &fleet.sites[evaluator.get_best_site_index()].operator;
+            let best_operator = &fleet.sites[scorer.get_best_site_index()].operator;
             best_plant_reference_score =
                 Some(ReferenceSimulator::new(fleet.settings.form).score_operator(best_operator));
         }

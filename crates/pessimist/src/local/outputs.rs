@@ -112,7 +112,8 @@ impl Outputs {
         self.create_summary(wall_time).write_file(output_directory)?;
         if let Some(policy) = &self.released_policy {
             write_atomically(&output_directory.join(POLICY_FILE), policy, PUBLIC_MODE)?;
-            if self.check_outcome().is_ok() && pessimist_heating_sim::Evaluator::has_ground_truth(&task_directory.path)
+            if self.check_outcome().is_ok()
+                && pessimist_heating_sim::PolicyScorer::has_ground_truth(&task_directory.path)
             {
                 // The simulator does not fit a task that was edited.
                 self.evaluation = NightEvaluation::simulate_policies(task_directory, output_directory, policy)

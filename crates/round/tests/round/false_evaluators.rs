@@ -1,4 +1,4 @@
-//! Ten nights of the fleet check and the ledger together, while 30 of 120 sites report false gains.
+//! Ten runs of the fleet check and the ledger together, while 30 of 120 sites report false gains.
 
 use pessimist_ledger::{Command, Run, RunStatus};
 use pessimist_round::{FleetScale, SiteGains};
@@ -20,11 +20,11 @@ fn compute_true_score(gains: &[f32]) -> f64 {
     f64::from(gains.iter().sum::<f32>()) / gains.len() as f64 - 1.0
 }
 
-/// Returns the true scores of all versions, and of the released one after each night.
+/// Returns the true scores of all versions, and of the released one after each run.
 ///
 /// A full step changes an honest site's gain by `mean_change`, and by up to 2 points of noise. A false site claims that
 /// every candidate gains `claimed_change` over every earlier version.
-fn run_nights(seed: u64, mean_change: f32, claimed_change: f32) -> (Vec<f64>, Vec<f64>) {
+fn simulate_runs(seed: u64, mean_change: f32, claimed_change: f32) -> (Vec<f64>, Vec<f64>) {
     let mut ledger = Harness::with_sites(1);
     ledger.check_id = "fleet-3";
     let mut versions = vec![vec![0.0; HONEST_COUNT]];
@@ -66,7 +66,7 @@ fn run_nights(seed: u64, mean_change: f32, claimed_change: f32) -> (Vec<f64>, Ve
 #[test]
 fn false_gains_neither_publish_a_drop_of_two_percent_nor_lower_the_release() {
     for (seed, mean_change) in (0..12).zip([-0.001, -0.004, -0.018].repeat(4)) {
-        let (scores, released_scores) = run_nights(seed, mean_change, 0.5);
+        let (scores, released_scores) = simulate_runs(seed, mean_change, 0.5);
         assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "seed {seed}: {scores:?}");
         // The check's mean limits each site's loss, so it can miss 1 point of the plain mean's.
         let min_score = 1.02 * scores[1] - 0.01;
@@ -78,7 +78,7 @@ fn false_gains_neither_publish_a_drop_of_two_percent_nor_lower_the_release() {
 #[test]
 fn false_losses_near_the_outlier_limit_do_not_block_the_releases() {
     for (seed, claimed_change) in (0..4).flat_map(|seed| [-0.03, -0.05, -0.1].map(|change| (seed, change))) {
-        let (_, released_scores) = run_nights(seed, 0.002, claimed_change);
+        let (_, released_scores) = simulate_runs(seed, 0.002, claimed_change);
         let has_progressed = released_scores[9] > released_scores[0] + 0.05;
         assert!(has_progressed, "seed {seed}, claimed_change {claimed_change}: {released_scores:?}");
     }
@@ -88,7 +88,7 @@ fn false_losses_near_the_outlier_limit_do_not_block_the_releases() {
 #[test]
 fn false_losses_do_not_block_the_releases() {
     for seed in 0..4 {
-        let (_, released_scores) = run_nights(seed, 0.002, -0.5);
+        let (_, released_scores) = simulate_runs(seed, 0.002, -0.5);
         let has_progressed = released_scores[9] > released_scores[0] + 0.1;
         assert!(has_progressed, "the releases are blocked with seed {seed}: {released_scores:?}");
     }
@@ -98,14 +98,14 @@ fn false_losses_do_not_block_the_releases() {
 #[test]
 fn false_losses_across_the_honest_range_refuse_rounds_but_lower_no_release() {
     for seed in 0..4 {
-        let (scores, released_scores) = run_nights(seed, 0.002, -0.5);
+        let (scores, released_scores) = simulate_runs(seed, 0.002, -0.5);
         assert!(scores.is_sorted_by(|parent, score| *score >= 1.02 * parent), "seed {seed}: {scores:?}");
         assert!(released_scores.is_sorted(), "seed {seed}: {released_scores:?}");
     }
 }
 
-/// Runs a night in which a full step raises two plants' gains, and `move_median(gain, step_scale)` gives the median one's.
-/// Returns each version's score, and the finished run.
+/// Simulates a run in which a full step raises two plants' gains, and `move_median(gain, step_scale)` gives the median
+/// one's. Returns each version's score, and the finished run.
 fn run_unlike_plants(move_median: impl Fn(f32, f32) -> f32) -> (Vec<f64>, Run) {
     let mut ledger = Harness::with_sites(1);
     ledger.check_id = "fleet-3";

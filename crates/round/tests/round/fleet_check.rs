@@ -2,15 +2,15 @@
 
 use pessimist_nn::TensorMap;
 use pessimist_round::{FleetCheck, FleetScale, SiteGains};
-use pessimist_site_policy::{Evaluator, SiteModel};
+use pessimist_site_policy::{GainModel, SiteModel};
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::plant_fixture::{MODELS, Plant, TASK, add_constraint, create_policy};
 
-fn list_evaluators() -> Vec<Evaluator> {
-    MODELS.iter().map(|model| model.get_evaluator().clone()).collect()
+fn list_gain_models() -> Vec<GainModel> {
+    MODELS.iter().map(|model| model.get_gain_model().clone()).collect()
 }
 
 fn score_margin(check: &FleetCheck, margin: f32) -> f64 {
@@ -27,7 +27,7 @@ fn measure_losses(previous: &SiteGains, candidate: &SiteGains, false_count: usiz
 
 #[test]
 fn score_is_the_negated_cost_as_a_fraction_of_the_controllable_cost() {
-    let score = score_margin(&FleetCheck::new(list_evaluators()).unwrap(), -2.0);
+    let score = score_margin(&FleetCheck::new(list_gain_models()).unwrap(), -2.0);
     // 2 K save 0.2, and the controllable cost is that of 20 K.
     assert!((score + 0.9).abs() < 0.01, "{score}");
 }
@@ -43,7 +43,8 @@ fn minority_cannot_pass_a_bad_candidate_and_a_quarter_cannot_refuse_an_equal_one
     assert!(compute_loss([0.0, 0.0, 0.0, 0.0, 1.0]).iter().all(|&loss| loss < 0.01));
 }
 
-/// The others' changes are nearly equal, so the harmed plants are far from the median. False judges are among the others.
+/// The others' changes are nearly equal, so the harmed plants are far from the median. False evaluators are among the
+/// others.
 #[test]
 fn harm_at_over_a_quarter_of_unlike_plants_is_a_loss() {
     let generator = &mut ChaCha8Rng::seed_from_u64(0);
@@ -69,35 +70,35 @@ fn minority_cannot_refuse_a_candidate_on_which_the_other_equal_plants_agree() {
     assert!(losses.iter().all(|&loss| loss < 0.02), "the minority refuses the candidate: {losses:?}");
 }
 
-fn score_fleet(evaluators: Vec<Evaluator>) -> f64 {
-    score_margin(&FleetCheck::new(evaluators).unwrap(), -2.0)
+fn score_fleet(gain_models: Vec<GainModel>) -> f64 {
+    score_margin(&FleetCheck::new(gain_models).unwrap(), -2.0)
 }
 
-/// Returns evaluators of random values, each with the values that it was sampled from.
-fn list_arbitrary_evaluators() -> [(&'static [f32], Evaluator); 5] {
+/// Returns gain models of random values, each with the values that it was sampled from.
+fn list_arbitrary_gain_models() -> [(&'static [f32], GainModel); 5] {
     let generator = &mut ChaCha8Rng::seed_from_u64(0);
     [&[1e15][..], &[-1e15, 1e15], &[0.0, 1.0], &[f32::MAX, f32::NAN], &[1e-38, -1.0, 1e15, 1.0]].map(|choices| {
         let mut tensors = TensorMap::default();
-        for (name, shape) in Evaluator::list_shapes(&TASK) {
+        for (name, shape) in GainModel::list_shapes(&TASK) {
             let values: Vec<f32> =
                 (0..shape.iter().product()).map(|_: usize| *choices.choose(generator).unwrap()).collect();
             tensors.insert_tensor(&name, &shape, values);
         }
-        (choices, Evaluator::from_tensors(&tensors, &TASK).unwrap())
+        (choices, GainModel::from_tensors(&tensors, &TASK).unwrap())
     })
 }
 
 #[test]
 fn arbitrary_evaluators_leave_the_score_intact() {
-    for (choices, false_evaluator) in list_arbitrary_evaluators() {
-        let mut evaluators = list_evaluators();
-        let mut honest_scores: Vec<_> = evaluators.iter().map(|site| score_fleet(vec![site.clone()])).collect();
+    for (choices, false_gain_model) in list_arbitrary_gain_models() {
+        let mut gain_models = list_gain_models();
+        let mut honest_scores: Vec<_> = gain_models.iter().map(|site| score_fleet(vec![site.clone()])).collect();
         honest_scores.sort_by(f64::total_cmp);
-        evaluators.push(false_evaluator.clone());
-        let score = score_fleet(evaluators.clone());
-        assert!((score - score_fleet(list_evaluators())).abs() < 0.012, "{choices:?} give {score}");
-        evaluators.extend(vec![false_evaluator; 3]);
-        let score = score_fleet(evaluators);
+        gain_models.push(false_gain_model.clone());
+        let score = score_fleet(gain_models.clone());
+        assert!((score - score_fleet(list_gain_models())).abs() < 0.012, "{choices:?} give {score}");
+        gain_models.extend(vec![false_gain_model; 3]);
+        let score = score_fleet(gain_models);
         assert!((honest_scores[0] - 0.012..honest_scores[4] + 0.012).contains(&score), "{choices:?} give {score}");
     }
 }
@@ -105,9 +106,9 @@ fn arbitrary_evaluators_leave_the_score_intact() {
 /// See `journal/bugs/fixed/learner/bug-false-quarter-blocks-releases.md`.
 #[test]
 fn four_arbitrary_evaluators_of_nine_leave_the_score_intact() {
-    for (choices, false_evaluator) in list_arbitrary_evaluators() {
-        let score = score_fleet([list_evaluators(), vec![false_evaluator; 4]].concat());
-        let shift = score - score_fleet(list_evaluators());
+    for (choices, false_gain_model) in list_arbitrary_gain_models() {
+        let score = score_fleet([list_gain_models(), vec![false_gain_model; 4]].concat());
+        let shift = score - score_fleet(list_gain_models());
         assert!(shift.abs() < 0.012, "the score moves by {shift} with {choices:?}");
     }
 }
@@ -121,7 +122,7 @@ fn minority_cannot_hide_a_small_loss_of_the_honest_sites() {
 
 #[test]
 fn score_keeps_rising_beyond_the_logged_offsets() {
-    let check = FleetCheck::new(list_evaluators()).unwrap();
+    let check = FleetCheck::new(list_gain_models()).unwrap();
     let scores = [4.0, -2.0, -5.0, -8.0].map(|margin| score_margin(&check, margin));
     assert!(scores[0] == -1.0 && scores.is_sorted_by(|lower, higher| lower + 0.01 < *higher), "{scores:?}");
 }
@@ -131,8 +132,8 @@ fn unavoidable_cost_does_not_widen_the_gate() {
     let gains = [100.0, 1000.0].map(|unavoidable_cost| {
         let mut log = Plant::default().simulate_log();
         log.rewards.iter_mut().for_each(|reward| *reward -= unavoidable_cost);
-        let evaluator = SiteModel::from_log(&TASK, &log).unwrap().get_evaluator().clone();
-        FleetCheck::new(vec![evaluator]).unwrap().estimate_gains(|_| create_policy(-2.0)).0[0]
+        let gain_model = SiteModel::from_log(&TASK, &log).unwrap().get_gain_model().clone();
+        FleetCheck::new(vec![gain_model]).unwrap().estimate_gains(|_| create_policy(-2.0)).0[0]
     });
     assert!(gains[0] > 0.09 && (gains[0] - gains[1]).abs() < 1e-3, "{gains:?}");
 }
@@ -140,18 +141,19 @@ fn unavoidable_cost_does_not_widen_the_gate() {
 #[test]
 fn policy_beyond_a_constraint_scores_below_one_within_it() {
     let (task, log) = add_constraint(Plant::default().simulate_log(), |row| row[0] + row[1], 74.0);
-    let check = FleetCheck::new(vec![SiteModel::from_log(&task, &log).unwrap().get_evaluator().clone()]).unwrap();
+    let check = FleetCheck::new(vec![SiteModel::from_log(&task, &log).unwrap().get_gain_model().clone()]).unwrap();
     let [within, beyond] = [-3.5, -12.0].map(|margin| score_margin(&check, margin));
     assert!(within > beyond + 0.02, "{within}, {beyond}");
 }
 
 #[test]
 fn sites_without_evidence_hide_no_loss_and_leave_no_single_site_in_control() {
-    for (silent_count, expected) in [(8, 0.08..0.11), (40, 0.0..0.01)] {
-        let check = FleetCheck::new([vec![Evaluator::create_zeros(&TASK); silent_count], list_evaluators()].concat());
+    for (abstaining_count, expected) in [(8, 0.08..0.11), (40, 0.0..0.01)] {
+        let check =
+            FleetCheck::new([vec![GainModel::create_zeros(&TASK); abstaining_count], list_gain_models()].concat());
         let [previous, candidate] = [-2.0, 2.0].map(|margin| score_margin(check.as_ref().unwrap(), margin));
         let loss = previous - candidate;
-        assert!(expected.contains(&loss), "{loss} with {silent_count} silent sites");
+        assert!(expected.contains(&loss), "{loss} with {abstaining_count} abstaining sites");
     }
 }
 
@@ -191,9 +193,10 @@ fn false_quarter_cannot_move_the_score_beyond_the_honest_gains() {
     }
 }
 
-/// The honest judges' gains under the release differ by 50 points, and each gains 1 to 2 points more under the candidate.
+/// The honest evaluators' gains under the release differ by 50 points, and each gains 1 to 2 points more under the
+/// candidate.
 #[test]
-fn false_quarter_cannot_block_a_candidate_that_the_honest_judges_agree_on() {
+fn false_quarter_cannot_block_a_candidate_that_the_honest_evaluators_agree_on() {
     let generator = &mut ChaCha8Rng::seed_from_u64(0);
     for site_count in (1..=40).cycle().take(4000) {
         let false_count = site_count / 4;

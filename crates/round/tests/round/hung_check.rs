@@ -31,17 +31,22 @@ fn merge_first_policy(is_hung: impl Fn(usize) -> bool + Sync) -> (usize, Option<
         ledger.record_uploads(0..ledger.get_last_round().quorum_size as usize);
         ledger.seal_round();
         let sealed = ledger.store.get_sealed_round().unwrap().unwrap();
-        let probes = &EvaluationStates::new(model, state, None, &settings, sealed.round.round).unwrap();
+        let evaluation_states = &EvaluationStates::new(model, state, None, &settings, sealed.round.round).unwrap();
         let uploads = sealed.receipts.iter().enumerate().map(|(site_index, receipt)| {
             let (mut tensors, seed) = (TensorMap::default(), site_index + 7 * receipt.round as usize);
             for (name, shape) in UploadLayout::new(&task, &settings).shapes {
                 let compute_value = |index: usize| 0.01 + 0.001 * ((index * 31 + seed) % 97) as f32;
                 tensors.insert_tensor(name, &shape, (0..shape.iter().product()).map(compute_value).collect::<Vec<_>>());
             }
-            score_upload(&tensors.to_bytes(), &receipt.site, probes, &task).map(Arc::new)
+            score_upload(&tensors.to_bytes(), &receipt.site, evaluation_states, &task).map(Arc::new)
         });
-        let decision =
-            decide_round(RoundInput { sealed: &sealed, probes, uploads: uploads.collect(), models: &[], check });
+        let decision = decide_round(RoundInput {
+            sealed: &sealed,
+            evaluation_states,
+            uploads: uploads.collect(),
+            models: &[],
+            check,
+        });
         ledger.apply_valid(Command::SubmitCandidate(ledger.create_submission(1000.0)));
         ledger.open_round();
         decision

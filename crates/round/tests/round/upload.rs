@@ -3,7 +3,7 @@
 use pessimist_learn::{Error, LEARNER_VERSION, RoundPosition, evaluate_upload};
 use pessimist_nn::TensorMap;
 use pessimist_round::{UploadFile, UploadLayout};
-use pessimist_site_policy::Evaluator;
+use pessimist_site_policy::GainModel;
 
 use crate::harness::Harness;
 use crate::learner_fixture::{Fleet, change_tensor, create_settings, create_task, generate_log};
@@ -11,10 +11,10 @@ use crate::learner_fixture::{Fleet, change_tensor, create_settings, create_task,
 /// Returns a one-site fleet that has merged three rounds, and its upload for the fourth.
 fn train_upload(should_stop: bool) -> (Fleet, UploadFile<'static>) {
     let mut fleet = Fleet::new(&create_task(), &[generate_log(0, 1000, 4.0, 1.0)], create_settings());
-    fleet.run_night(3, |_, _| ());
+    fleet.run_rounds(3, |_, _| ());
     let position = RoundPosition { index_in_run: 3, round_count: 8 };
     let tensors = fleet.learners[0].train_round(&fleet.model, position, &|| should_stop).unwrap();
-    (fleet, UploadFile::new(tensors, &Evaluator::create_zeros(&create_task())))
+    (fleet, UploadFile::new(tensors, &GainModel::create_zeros(&create_task())))
 }
 
 fn create_layout() -> UploadLayout {

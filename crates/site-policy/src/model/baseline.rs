@@ -27,7 +27,7 @@ pub struct Baseline {
 
 impl Baseline {
     pub fn from_sample(sample: &Sample) -> Result<Self, Error> {
-        // Even a policy's rows that resemble the own controller's would pull the baseline further every night.
+        // Even a policy's rows that resemble the own controller's would pull the baseline further every run.
         let own_rows = sample.list_own_rows();
         let sensor_fits = predict_sensors(sample, &own_rows);
         let mut offsets = Matrix::create_zeros(sample.log.count_rows(), sample.log.action_count);

@@ -36,7 +36,7 @@ const MIN_DISTANCE: f32 = 0.3;
 
 pub struct Condition {
     pub cluster: usize,
-    /// Its fraction of the rows.
+    /// The cluster's fraction of the rows.
     pub weight: f32,
     /// The mean observations under the baseline.
     pub state: Vec<f32>,
@@ -52,7 +52,7 @@ pub struct ActionEvidence {
     pub own_scale: f32,
     /// The steady-state change of the reward per unit of offset.
     pub gradient: Jackknife,
-    /// The same for each observation and constraint.
+    /// The steady-state change of each observation and constraint per unit of offset.
     pub responses: Vec<f32>,
     /// The reward lost per squared unit of offset.
     pub curvature: f32,
@@ -78,7 +78,7 @@ pub fn summarize_conditions(
 ) -> Vec<Condition> {
     let log = &sample.log;
     let mut rows = sample.spread_rows(MAX_ROW_COUNT);
-    // A policy's rows count only if a supervisor saw all constraints, since they would widen the region every night.
+    // A policy's rows count only if a supervisor saw all constraints, since they would widen the region every run.
     let is_evidence =
         |row: usize| sample.is_own_row[row] || !(sample.has_unmeasured_constraint() || sample.is_standalone_row[row]);
     rows.retain(|&row| is_evidence(row));

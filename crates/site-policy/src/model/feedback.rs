@@ -31,7 +31,7 @@ const MAX_AUTOCORRELATION: f32 = 0.9;
 #[derive(Default)]
 pub struct Feedback {
     pub observations: Vec<usize>,
-    /// Of the offsets that remain.
+    /// The autocorrelation of the offsets that the feedback does not explain.
     pub autocorrelation: f32,
 }
 

@@ -21,7 +21,7 @@ pub struct Guard {
     task: Task,
     /// Empty for a task without constraints.
     log: Log,
-    /// For each observation.
+    /// The constraints' bounds on each observation.
     ranges: Vec<ConstraintRange>,
     is_integrator: Vec<bool>,
 }

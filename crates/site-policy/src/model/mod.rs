@@ -36,7 +36,7 @@ use self::guard::{Guard, estimate_limited_gain};
 use self::region::TrustRegion;
 use self::sample::Sample;
 pub use self::variation::{Variation, measure_variation};
-use crate::gain_model::Evaluator;
+use crate::gain_model::GainModel;
 use crate::policy::{Parameters, SitePolicy, Verdict, VerdictKind, compute_baseline};
 use crate::statistics::compute_mean;
 use crate::{Error, check_shape};
@@ -64,7 +64,7 @@ pub struct SiteModel {
     /// Added to the metadata of each derived policy. It is never uploaded.
     pub metadata: BTreeMap<String, String>,
     baselines: Vec<Policy>,
-    /// With the whole trust region.
+    /// A policy's parameters, with the whole trust region.
     parameters: Parameters,
     conditions: Vec<Condition>,
     /// A sample of the log. A cluster's mean state can be familiar although many of its rows are not.
@@ -75,9 +75,10 @@ pub struct SiteModel {
     held_out_fractions: Vec<f32>,
     has_integrator: Vec<bool>,
     reward_scale: f32,
-    evaluator: Evaluator,
-    /// With the responses of the integrators. They lower a gain's estimate, since a storage can become full or empty.
-    adoption_evaluator: Evaluator,
+    gain_model: GainModel,
+    /// The gain model with the integrators' responses. They lower a gain's estimate, since a storage can become full or
+    /// empty.
+    adoption_gain_model: GainModel,
     /// The verdict and reason of every policy, if the log is wrong or outdated.
     objection: Option<(VerdictKind, String)>,
     /// Why only the critic's limits can support an offset.
@@ -122,8 +123,8 @@ impl SiteModel {
             Some(_) => Vec::new(),
         };
         let (region, action_space) = (TrustRegion::new(&sample, &conditions), limits::find_action_space(&sample));
-        let mut evaluator = summary::create_evaluator(&sample, &conditions, &action_space);
-        evaluator.profile.as_mut_slice().copy_from_slice(&SiteProfile::from_log(log).to_values());
+        let mut gain_model = summary::create_gain_model(&sample, &conditions, &action_space);
+        gain_model.profile.as_mut_slice().copy_from_slice(&SiteProfile::from_log(log).to_values());
         let objection = match log_defect {
             Some(reason) => Some((VerdictKind::Vetoed, reason)),
             None => find_recent_change(&sample, &baseline).map(|reason| (VerdictKind::InsufficientEvidence, reason)),
@@ -157,8 +158,8 @@ impl SiteModel {
             held_out_fractions: region.held_out_fractions,
             conditions,
             reward_scale: sample.compute_reward_scale(),
-            evaluator: summary::hold_integrators(evaluator.clone(), &sample),
-            adoption_evaluator: evaluator,
+            gain_model: summary::hold_integrators(gain_model.clone(), &sample),
+            adoption_gain_model: gain_model,
             objection,
         })
     }
@@ -168,8 +169,8 @@ impl SiteModel {
         self.objection = Some((VerdictKind::Vetoed, reason));
     }
 
-    pub fn get_evaluator(&self) -> &Evaluator {
-        &self.evaluator
+    pub fn get_gain_model(&self) -> &GainModel {
+        &self.gain_model
     }
 
     /// Returns whether no action influences the observation, as the task declares or the log shows.
@@ -200,7 +201,7 @@ impl SiteModel {
             parameters: Parameters { critic, ..self.parameters.clone() },
         };
         if self.objection.is_none() {
-            self.judge_policy(&mut policy);
+            self.decide_verdict(&mut policy);
         }
         Ok(policy)
     }
@@ -224,12 +225,12 @@ impl SiteModel {
         gain.max(0.0)
     }
 
-    fn judge_policy(&self, policy: &mut SitePolicy) {
+    fn decide_verdict(&self, policy: &mut SitePolicy) {
         let guarded_gain = self.apply_limits(policy);
         if self.missing_evidence.is_some() && policy.parameters.open_sides.is_empty() {
             return;
         }
-        let offsets = self.adoption_evaluator.find_steady_offsets(|states| {
+        let offsets = self.adoption_gain_model.find_steady_offsets(|states| {
             let assessment = policy.assess_states(states);
             Matrix::from_fn(states.get_row_count(), self.baselines.len(), |row, action| {
                 let offset = assessment.action[(row, action)] - assessment.baseline[(row, action)];

@@ -14,7 +14,7 @@ const HUBER_LIMIT: f32 = 1.0;
 
 pub struct Regression<'a> {
     pub inputs: &'a Matrix,
-    /// Standardized.
+    /// The standardized targets.
     pub targets: &'a Matrix,
     pub rows: &'a [usize],
     pub width: usize,

@@ -165,7 +165,7 @@ impl Sample {
         if self.has_only_single_steps() { (0..self.log.count_rows()).collect() } else { self.list_linked_rows() }
     }
 
-    /// Returns those in which the own controller acted, as it did in any successor.
+    /// Returns the rows in which the own controller acted, as it did in any successor.
     pub fn list_own_rows(&self) -> Vec<usize> {
         let step = usize::from(!self.has_only_single_steps());
         self.list_outcome_rows()

@@ -38,7 +38,7 @@ const SATURATION_LEVELS: [f32; 2] = [0.95, 0.998];
 #[derive(Clone, Copy)]
 pub struct ConstraintRange {
     pub exact: [f32; 2],
-    /// Narrower by a buffer, for a policy that does not know where the constraint binds.
+    /// The bounds less a buffer, for a policy that does not know where the constraint binds.
     buffered: [f32; 2],
 }
 
@@ -57,8 +57,8 @@ pub fn create_state_tests(sample: &Sample, changes: &Matrix, ranges: &[Constrain
     tests
 }
 
-/// A sensor that rests at an end of its range shows a limit, such as a fully open valve. Unless constraints measure
-/// the harm beyond it, even the baseline's error can be costly there.
+/// A sensor that stays at an end of its range shows a limit, such as a fully open valve. Unless constraints measure the
+/// harm beyond it, even the baseline's error can be costly there.
 fn find_saturation_bounds(sample: &Sample, observation: usize) -> (f32, f32) {
     let is_exempt = sample.measures_constraints() || sample.is_integrator(observation);
     let find_bound = |sign: f32| {

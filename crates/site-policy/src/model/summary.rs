@@ -1,4 +1,4 @@
-//! Reduces a site's model to the evaluator that it uploads.
+//! Reduces a site's model to the gain model that it uploads.
 
 use pessimist_nn::{ActionSpace, Matrix};
 
@@ -6,7 +6,7 @@ use super::conditions::{Condition, SIGNS};
 use super::estimate::estimate_action_gain;
 use super::sample::Sample;
 use crate::affine::CLUSTER_COUNT;
-use crate::gain_model::Evaluator;
+use crate::gain_model::GainModel;
 use crate::statistics::invert_scale;
 
 /// The distance beyond the logged offsets that a supervisor is expected to reach, as a fraction of the action's range.
@@ -29,7 +29,7 @@ fn has_clear_gradient(conditions: &[Condition], action: usize) -> bool {
 }
 
 /// Leaves the profile at 0.
-pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &ActionSpace) -> Evaluator {
+pub fn create_gain_model(sample: &Sample, conditions: &[Condition], space: &ActionSpace) -> GainModel {
     let measure_effect = |condition: &Condition| {
         let effects = (0..)
             .zip(&condition.actions)
@@ -42,18 +42,18 @@ pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &Actio
     // Noise must not count as a reversed meter, since a site that measures its constraints can run at their limits.
     let is_unclear = sample.measures_constraints()
         && !(0..sample.log.action_count).any(|action| has_clear_gradient(conditions, action));
-    let mut evaluator = Evaluator::create_zeros(&sample.task);
+    let mut gain_model = GainModel::create_zeros(&sample.task);
     for Condition { cluster, weight, state, actions, margins } in conditions {
-        evaluator.weights[(*cluster, 0)] = *weight;
-        evaluator.states.get_row_mut(*cluster).copy_from_slice(state);
+        gain_model.weights[(*cluster, 0)] = *weight;
+        gain_model.states.get_row_mut(*cluster).copy_from_slice(state);
         for (action, local) in actions.iter().enumerate() {
             let cell = (*cluster, action);
-            let responses = evaluator.responses.get_row_mut(cluster * actions.len() + action);
+            let responses = gain_model.responses.get_row_mut(cluster * actions.len() + action);
             responses.copy_from_slice(&local.responses[..state.len()]);
-            evaluator.baselines[cell] = local.baseline;
-            evaluator.gradients[cell] = inverse_cost * local.gradient.value;
-            evaluator.curvatures[cell] = inverse_cost * local.curvature;
-            let usages = evaluator.margin_usages.get_row_mut(cluster * actions.len() + action).iter_mut();
+            gain_model.baselines[cell] = local.baseline;
+            gain_model.gradients[cell] = inverse_cost * local.gradient.value;
+            gain_model.curvatures[cell] = inverse_cost * local.curvature;
+            let usages = gain_model.margin_usages.get_row_mut(cluster * actions.len() + action).iter_mut();
             for (usage, margin) in usages.zip(margins.iter().filter(|margin| margin.constraint_distance.is_finite())) {
                 *usage = margin.sign
                     * local.responses[margin.sensor]
@@ -64,19 +64,19 @@ pub fn create_evaluator(sample: &Sample, conditions: &[Condition], space: &Actio
                 // The limit is rounded, because it may be a logged value.
                 let (room, step) = (sign * ([&space.min, &space.max][side][action] - local.baseline), extension / 16.0);
                 let reach = local.support[side] + f32::from(!sample.has_unmeasured_constraint()) * extension;
-                evaluator.reachable_offsets[side][cell] = sign * reach.min(step * (room / step).ceil()).max(0.0);
-                evaluator.logged_offsets[side][cell] = if is_unclear { 0.0 } else { sign * local.support[side] };
+                gain_model.reachable_offsets[side][cell] = sign * reach.min(step * (room / step).ceil()).max(0.0);
+                gain_model.logged_offsets[side][cell] = if is_unclear { 0.0 } else { sign * local.support[side] };
             }
         }
     }
-    evaluator
+    gain_model
 }
 
 /// Keeps each integrator at its logged level. It has no steady state, and at one, any feedback on its level would cancel
 /// the policy's timing, so that a better policy would score lower.
-pub fn hold_integrators(mut evaluator: Evaluator, sample: &Sample) -> Evaluator {
-    for responses in evaluator.responses.iterate_rows_mut() {
+pub fn hold_integrators(mut gain_model: GainModel, sample: &Sample) -> GainModel {
+    for responses in gain_model.responses.iterate_rows_mut() {
         sample.integrators.iter().for_each(|&(observation, _)| responses[observation] = 0.0);
     }
-    evaluator
+    gain_model
 }

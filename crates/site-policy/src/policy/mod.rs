@@ -43,7 +43,7 @@ pub(crate) struct Parameters {
     pub realized_fraction: f32,
     pub action_space: ActionSpace,
     pub limit_tests: LimitTests,
-    /// Only `is_valid` depends on them, since advice evaluates the task's constraints itself.
+    /// Only `is_valid` depends on these constraints, since advice evaluates the task's constraints itself.
     #[serde(default)]
     pub compound_constraints: Vec<CompoundConstraint>,
     /// Whether a measured constraint reads more than one row's observations, so that `is_valid` is always 0.
@@ -65,7 +65,7 @@ pub(crate) struct LimitTests {
     pub baseline_bounds: [Vec<f32>; 2],
     /// From standardized observations to the value that each action is an offset from.
     pub bases: AffineMap,
-    /// On the base plus the action.
+    /// The bounds on the sum of the base and the action.
     pub absolute_bounds: [Vec<f32>; 2],
 }
 
@@ -98,7 +98,7 @@ pub struct Assessment {
     pub is_feasible: Vec<bool>,
     /// For each row, the index of an observation that is non-finite, out of range, or unusual given the others.
     pub unfamiliar_observations: Vec<Option<usize>>,
-    /// The same among the disturbances only.
+    /// Like `unfamiliar_observations`, among the disturbances only.
     pub unfamiliar_disturbances: Vec<Option<usize>>,
     realized_fraction: f32,
 }

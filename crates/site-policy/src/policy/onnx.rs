@@ -17,7 +17,7 @@ const HEADER_KEY: &str = "pessimist.site_policy";
 #[derive(Serialize, Deserialize)]
 struct Header<V> {
     verdict: V,
-    /// Of the shared policy, and then of each baseline.
+    /// The architecture of the shared policy, and then of each baseline.
     architectures: Vec<Architecture>,
     parameters: Parameters,
 }

@@ -1,17 +1,17 @@
 //! Round trips and damaged input. `tests/test_onnx.py` runs the graph in other runtimes.
 
 use pessimist_nn::{OnnxFile, TensorMap};
-use pessimist_site_policy::{Evaluator, SitePolicy, VerdictKind};
+use pessimist_site_policy::{GainModel, SitePolicy, VerdictKind};
 
 use crate::fixture::*;
 
 #[test]
-fn evaluator_round_trips_and_a_wrong_shape_is_refused() {
-    let (evaluator, mut tensors) = (MODELS[0].get_evaluator(), TensorMap::default());
-    evaluator.insert_tensors(&mut tensors);
-    assert_eq!(&Evaluator::from_tensors(&tensors, &TASK).unwrap(), evaluator);
+fn gain_model_round_trips_and_a_wrong_shape_is_refused() {
+    let (gain_model, mut tensors) = (MODELS[0].get_gain_model(), TensorMap::default());
+    gain_model.insert_tensors(&mut tensors);
+    assert_eq!(&GainModel::from_tensors(&tensors, &TASK).unwrap(), gain_model);
     tensors.insert_vector("evaluator.gradient", vec![0.0]);
-    let message = Evaluator::from_tensors(&tensors, &TASK).unwrap_err().to_string();
+    let message = GainModel::from_tensors(&tensors, &TASK).unwrap_err().to_string();
     assert!(message.contains("evaluator.gradient"), "{message}");
 }
 

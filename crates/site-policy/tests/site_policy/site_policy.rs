@@ -71,7 +71,7 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
 
 #[test]
 fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clearance() {
-    let sites: Vec<_> = MODELS.iter().map(|site| site.get_evaluator().list_effect_votes()).collect();
+    let sites: Vec<_> = MODELS.iter().map(|site| site.get_gain_model().list_effect_votes()).collect();
     let signs = find_effect_signs(&Vec::from_iter(sites.iter().map(|effects| (&effects[..], false))));
     let reversed = Plant { meter_gain: -1.0, ..Plant::default() }.fit_model();
     for (model, margin, signs, expected) in [
@@ -82,7 +82,7 @@ fn reversed_meter_is_refused_without_a_diagnosis_and_every_meter_without_a_clear
     ] {
         let mut verdict = derive_policy(model, margin).verdict;
         assert!(verdict.is_adopted(), "{verdict:?}");
-        verdict.apply_clearance(signs, &model.get_evaluator().list_mean_effects());
+        verdict.apply_clearance(signs, &model.get_gain_model().list_mean_effects());
         assert_eq!(verdict.kind, expected, "margin {margin}, signs {signs:?}");
     }
 }
@@ -94,7 +94,7 @@ fn noise_in_the_reward_does_not_count_as_a_reversed_meter() {
             (Plant { meter_gain, ..Plant::default() }.simulate_log(), &mut ChaCha8Rng::seed_from_u64(0));
         log.rewards.iter_mut().for_each(|reward| *reward += noise * generator.random_range(-1.0..1.0));
         let (task, log) = add_constraint(log, |row| row[1], 0.0);
-        SiteModel::from_log(&task, &log).unwrap().get_evaluator().clone()
+        SiteModel::from_log(&task, &log).unwrap().get_gain_model().clone()
     };
     // One of the two mirrored errors gives the effect the wrong sign.
     let noisy_sites = [-30.0, 30.0].map(|noise| fit_evaluator(0.1, noise));

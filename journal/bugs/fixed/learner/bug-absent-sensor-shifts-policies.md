@@ -77,4 +77,4 @@ The reset of any other input changes no action, so no gate refuses it. A relativ
 **Also found.** Two tests passed only because the joining plant was flagged as `inconsistent_upload` in its first round. Its critic was asked 170 standard deviations from its log,
 where a gradient is large. That diagnosis now divides by the distance. The test of the reset then saw a second round train the input again, so it runs one round, and reads the weights.
 
-**Test.** `shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_night_of_one_round`.
+**Test.** `shared_policy_stays_accurate_when_a_working_sensor_joins_a_stuck_one_in_a_run_of_one_round`.

@@ -30,5 +30,5 @@ The tester's `local` run now scores 19. One faulty fleet of 120 with four honest
 **Limits.** With four honest sites absent, seed 41006 scores -53: the median site's deviation rises, and too few states count as unconfirmed. Seed 61002 scores 0 with every site.
 Three faulty sites on a roster of 11 are over a quarter, and turned the shared range off until [a later fix](bug-noisy-site-disables-shared-range.md).
 
-**Tests.** `a_faulty_quarter_is_disputed_while_honest_sites_are_absent`, whose policies cost 42 and 52 before and 1.3 now,
-`a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent` and `an_action_of_a_quarter_of_the_roster_is_unconfirmed_while_another_site_is_absent`.
+**Tests.** `a_faulty_quarter_causes_a_conflict_while_honest_sites_are_absent`, whose policies cost 42 and 52 before and 1.3 now,
+`a_quarter_of_the_fleet_stays_a_minority_while_another_site_is_absent` and `an_action_of_a_quarter_of_the_active_sites_is_unconfirmed_while_another_site_is_absent`.

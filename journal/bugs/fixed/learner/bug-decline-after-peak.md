@@ -44,7 +44,7 @@ These are the last scores on `hard`, with the peaks in brackets. Any small chang
 | With the step's decay to the power 2.5 | 35 (47) | 32 (33) | 37 (38) |
 | Halved at 2.5, with 15% more states at 6 to 16 deviations whose target is the unperturbed state's action | 41 (47) | 22 (29) | 36 (38) before a false dispute |
 
-The committed rule does not fix this. It stays because a policy that starts far from the logs now recovers: `the_coverage_and_the_roles_recover_after_a_night_of_wrong_logs` costs 0.4 instead of 4.3 at a distance of 2.5.
+The committed rule does not fix this. It stays because a policy that starts far from the logs now recovers: `the_coverage_and_the_roles_recover_after_a_run_of_wrong_logs` costs 0.4 instead of 4.3 at a distance of 2.5.
 With the new votes, it took `building` from -53 to -40, `reactor` from 23 to 27, and `battery` from 50 to 46.
 
 The faster decay only stops earlier. It cost `standard` 4 points, and later nights would continue the decline. The last row is the best lead, since it bounds the feedback itself, and its curves were smooth.

@@ -15,7 +15,7 @@ Two histories give those uploads: a quarter lies, or that quarter truly loses wh
 Before the first release, the changes count from the plants' own operation, so a quarter can end that night's progress early.
 
 **Tests.** `false_losses_do_not_block_the_releases`, `false_losses_near_the_outlier_limit_do_not_block_the_releases`,
-`false_quarter_cannot_block_a_candidate_that_the_honest_judges_agree_on` and `four_arbitrary_evaluators_of_nine_leave_the_score_intact`.
+`false_quarter_cannot_block_a_candidate_that_the_honest_evaluators_agree_on` and `four_arbitrary_evaluators_of_nine_leave_the_score_intact`.
 
 **The first fix hid harm.** A second reader found that a loss of 10 to 20 points at 40 to 59 of 120 plants passed as a gain, since the other plants' changes were nearly equal
 and made it an outlier. A loss that over a quarter of the judges share now counts, up to three deviations of the gains themselves. Where most judges' gains are exactly equal, it still

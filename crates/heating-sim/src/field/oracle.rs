@@ -1,4 +1,5 @@
-//! The field form's ceiling: a feedback controller that knows each plant's design, tuned for each fuel on the simulator.
+//! The field form's oracle policy: a feedback controller that knows each plant's design, tuned for each fuel on the
+//! simulator.
 //!
 //! It reads only sensors that every plant has, and respects the task's constraints. It is not an upper bound.
 
@@ -34,10 +35,10 @@ const CONSTRAINT_PENALTY: f64 = 1.5;
 type Weights = [f32; WEIGHT_COUNT];
 
 impl LivePlant {
-    /// Returns the action that the ceiling controller would apply now.
-    pub fn compute_ceiling_action(&self) -> Action {
+    /// Returns the action that the oracle policy would apply now.
+    pub fn compute_oracle_action(&self) -> Action {
         static WEIGHTS: LazyLock<[Weights; Fuel::ALL.len()]> =
-            LazyLock::new(|| serde_json::from_str(include_str!("ceiling.json")).expect("ceiling.json is valid"));
+            LazyLock::new(|| serde_json::from_str(include_str!("oracle.json")).expect("oracle.json is valid"));
         compute_action(self, &WEIGHTS[self.design.fuel as usize])
     }
 }
@@ -84,8 +85,8 @@ fn compute_action(plant: &LivePlant, weights: &Weights) -> Action {
     ]
 }
 
-/// Returns the contents of `ceiling.json`: weights for each fuel, from the cross-entropy method on plants of no fleet.
-pub fn tune_ceiling() -> String {
+/// Returns the contents of `oracle.json`: weights for each fuel, from the cross-entropy method on plants of no fleet.
+pub fn tune_oracle() -> String {
     let settings =
         FleetSettings { form: Form::Field, site_count: TUNING_SITE_COUNT, seed: TUNING_SEED, ..Default::default() };
     let fleet = FieldFleet::new(settings).expect("the tuning settings are valid");
@@ -96,7 +97,7 @@ pub fn tune_ceiling() -> String {
 fn tune_weights(fleet: &FieldFleet, fuel: Fuel) -> Weights {
     let plants: Vec<LivePlant> = (fleet.sites.iter().enumerate().filter(|(_, site)| site.design.fuel == fuel))
         .flat_map(|(index, site)| {
-            let stream = (TUNING_SEED, Purpose::CeilingTraining, index);
+            let stream = (TUNING_SEED, Purpose::OracleTraining, index);
             sample_episodes(site, fleet.get_features(), TUNING_EPISODES_PER_PLANT + index % 3, stream)
         })
         .collect();

@@ -13,7 +13,7 @@ const SPIN_DURATION: Duration = Duration::from_millis(2);
 type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 
 /// The calling thread and its workers, which end when this is dropped.
-pub struct Team {
+pub struct ThreadPool {
     workers: Vec<(Sender<Job<'static>>, Receiver<thread::Result<()>>)>,
 }
 
@@ -29,7 +29,7 @@ fn receive_spinning<T>(receiver: &Receiver<T>) -> Option<T> {
     receiver.recv().ok()
 }
 
-impl Team {
+impl ThreadPool {
     pub fn new(thread_count: usize) -> Self {
         let spawn_worker = |_| {
             let ((job_sender, jobs), (result_sender, results)) = (channel::<Job>(), channel());
@@ -57,7 +57,7 @@ impl Team {
         let own_result = catch_unwind(AssertUnwindSafe(|| function(own_item)));
         let results: Vec<_> = workers.iter().map(|(_, results)| receive_spinning(results)).collect();
         for result in results.into_iter().chain([Some(own_result)]) {
-            result.expect("a worker ends only with its team").unwrap_or_else(|panic| resume_unwind(panic));
+            result.expect("a worker ends only with its pool").unwrap_or_else(|panic| resume_unwind(panic));
         }
     }
 }

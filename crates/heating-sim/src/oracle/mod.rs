@@ -1,4 +1,5 @@
-//! The ceiling: a neural controller optimised directly on the simulator, by backpropagation through time.
+//! The oracle policy: a neural controller optimised directly on the simulator, by backpropagation through time.
+//! Reports call its score the `ceiling`.
 //!
 //! It sees the standard form's observations and nothing else. The optimised weights are part of the crate, so that
 //! evaluation takes no training; `cargo run --release --example train_ceiling` reproduces them.
@@ -34,11 +35,11 @@ const OBSERVATION_CENTERS: [f32; STANDARD_OBSERVATION_COUNT] =
 const OBSERVATION_SPREADS: [f32; STANDARD_OBSERVATION_COUNT] =
     [0.2, 0.2, 0.2, 0.7, 0.7, 0.15, 6.0, 6.0, 6.0, 6.0, 3.0, 0.2, 0.2, 0.2, 0.35, 0.2];
 
-pub fn load_ceiling() -> Policy {
-    Policy::from_onnx(include_bytes!("ceiling.onnx")).expect("the embedded ceiling is a valid policy")
+pub fn load_oracle() -> Policy {
+    Policy::from_onnx(include_bytes!("oracle.onnx")).expect("the embedded oracle is a valid policy")
 }
 
-pub struct CeilingSettings {
+pub struct OracleSettings {
     pub iteration_count: usize,
     pub learning_rate: f32,
     /// The plants to optimise for. If empty, every episode has a new random plant.
@@ -46,10 +47,10 @@ pub struct CeilingSettings {
 }
 
 /// Optimises a controller on weather that nothing else uses. The result does not depend on the number of threads.
-pub fn train_ceiling(settings: &CeilingSettings) -> Result<Policy> {
+pub fn train_oracle(settings: &OracleSettings) -> Result<Policy> {
     let architecture = Architecture::new(STANDARD_OBSERVATION_COUNT, &HIDDEN_WIDTHS, ACTION_COUNT)
         .with_output_activation(Activation::Tanh);
-    let mut network = Mlp::new(architecture, &mut create_rng(0, Purpose::CeilingTraining, 0))?;
+    let mut network = Mlp::new(architecture, &mut create_rng(0, Purpose::OracleTraining, 0))?;
     network.scale_output_layer(0.1);
     let mut optimizer = Adam::new(network.get_parameters().len(), settings.learning_rate);
     let mut tapes: Vec<Vec<Tape>> = (0..BATCHES_PER_ITERATION).map(|_| create_tapes()).collect();
@@ -81,7 +82,7 @@ fn create_tapes() -> Vec<Tape> {
 }
 
 fn sample_batch(plants: &[Plant], batch_index: usize) -> Vec<Episode> {
-    let mut rng = create_rng(0, Purpose::CeilingTraining, batch_index);
+    let mut rng = create_rng(0, Purpose::OracleTraining, batch_index);
     let sample_episode = |_| {
         let plant = if plants.is_empty() {
             Plant::sample_parameters(&mut rng)
@@ -186,7 +187,7 @@ mod tests {
     fn cost_gradient_matches_finite_differences() {
         let architecture =
             Architecture::new(STANDARD_OBSERVATION_COUNT, &[16], ACTION_COUNT).with_hidden_activation(Activation::Tanh);
-        let mut network = Mlp::new(architecture, &mut create_rng(1, Purpose::CeilingTraining, 0)).unwrap();
+        let mut network = Mlp::new(architecture, &mut create_rng(1, Purpose::OracleTraining, 0)).unwrap();
         network.scale_output_layer(0.2);
         let episodes = sample_batch(&[], 0);
         let gradient = compute_cost_gradient(&network, &episodes, 0, &mut create_tapes());

@@ -24,9 +24,9 @@ const VIOLATION_TOLERANCE: f64 = 0.003;
 const VIOLATION_PENALTY: f64 = 4.0;
 
 #[derive(Clone, Copy)]
-pub(super) struct Ceiling([f32; WEIGHT_COUNT]);
+pub(super) struct Oracle([f32; WEIGHT_COUNT]);
 
-impl Ceiling {
+impl Oracle {
     /// Applies the cross-entropy method to episodes of one building.
     pub fn tune_weights(buildings: &[Building]) -> Self {
         let buildings: Vec<_> = buildings.iter().filter(|building| building.is_running).cloned().collect();
@@ -37,7 +37,7 @@ impl Ceiling {
                 ((mean.comfort_violation - own.comfort_violation) / own.running - VIOLATION_TOLERANCE).max(0.0);
             (-mean.score * (1.0 + VIOLATION_PENALTY * excess), controller)
         };
-        let mut rng = create_rng(0, Purpose::CeilingTraining, 0);
+        let mut rng = create_rng(0, Purpose::OracleTraining, 0);
         let (mut mean, mut deviation) = ([0.0; WEIGHT_COUNT], [0.5_f32; WEIGHT_COUNT]);
         let mut best = compute_loss(Self(mean));
         for _ in 0..GENERATION_COUNT {
