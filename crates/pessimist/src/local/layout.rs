@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{TcpListener, UdpSocket};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -54,6 +54,20 @@ pub struct Layout {
     pub site_config_paths: Vec<PathBuf>,
     pub policy_stores: BTreeMap<SiteId, PolicyStore>,
     pub log_directory: PathBuf,
+    _ports: PortReservations,
+}
+
+/// A node's TCP port is unbound until the node starts, and while it restarts. A UDP socket with the same number keeps
+/// another `local` from choosing it meanwhile.
+#[derive(Default)]
+struct PortReservations(Vec<UdpSocket>);
+
+impl PortReservations {
+    /// Returns false if `address` is reserved or in use.
+    fn reserve_address(&mut self, address: &str) -> bool {
+        let socket = UdpSocket::bind(address).ok().filter(|_| TcpListener::bind(address).is_ok());
+        socket.map(|socket| self.0.push(socket)).is_some()
+    }
 }
 
 impl Layout {
@@ -70,13 +84,14 @@ impl Layout {
         for directory in [&state_directory, &log_directory.join("sites")] {
             fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         }
-        let (authority, nodes) = load_or_create_cluster(&state_directory, replica_count)?;
+        let mut ports = PortReservations::default();
+        let (authority, nodes) = load_or_create_cluster(&state_directory, replica_count, &mut ports)?;
         let writer = LayoutWriter { task_directory, state_directory, log_directory, authority, nodes };
 
         let operator_directory = writer.state_directory.join("operator");
         let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
-        let shards = if shard_count > 0 { create_shard_nodes(&writer.nodes, shard_count)? } else { Vec::new() };
+        let shards = create_shard_nodes(shard_count, &mut ports)?;
         let shards = shards.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
         let sites = task_directory.site_logs.par_iter().map(|(site, log)| writer.write_site(site, log));
         let policy_stores: BTreeMap<_, _> = sites.collect::<Result<_>>()?;
@@ -98,6 +113,7 @@ impl Layout {
             sites,
             policy_stores,
             log_directory: writer.log_directory,
+            _ports: ports,
         })
     }
 }
@@ -254,7 +270,11 @@ fn write_config(path: &Path, config: &impl Serialize) -> Result<()> {
 /// The membership file is written last, so its presence means that the authority is complete.
 ///
 /// A copy of the directory gets its own authority and ports, so that it trusts no replica at the original's addresses.
-fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Result<(Authority, Vec<NodeConfig>)> {
+fn load_or_create_cluster(
+    state_directory: &Path,
+    replica_count: usize,
+    ports: &mut PortReservations,
+) -> Result<(Authority, Vec<NodeConfig>)> {
     let (path, authority_directory) = (state_directory.join("membership.toml"), state_directory.join("authority"));
     let root_directory = state_directory.join("root");
     let save_keys = |(root, authority): (Root, Authority)| {
@@ -272,18 +292,23 @@ fn load_or_create_cluster(state_directory: &Path, replica_count: usize) -> Resul
             state_directory.display(),
             nodes.len()
         );
-        let is_free = |address: &String| TcpListener::bind(address).is_ok();
         if stored_id != directory_id {
             // A successor keeps the cluster ID, to which the sites' histories belong.
             save_keys(Authority::load_directory(&authority_directory)?.generate_successor(&root_directory)?)?;
-        } else if nodes.iter().all(|node| is_free(&node.api_address) && is_free(&node.raft_address)) {
+        } else if nodes
+            .iter()
+            .all(|node| ports.reserve_address(&node.api_address) && ports.reserve_address(&node.raft_address))
+        {
             return Ok((Authority::load_directory(&authority_directory)?, nodes));
         }
     } else {
         save_keys(Root::generate_cluster()?)?;
     }
-    let membership =
-        Membership { format_version: MEMBERSHIP_FORMAT_VERSION, directory_id, nodes: create_nodes(replica_count)? };
+    let membership = Membership {
+        format_version: MEMBERSHIP_FORMAT_VERSION,
+        directory_id,
+        nodes: create_nodes(replica_count, ports)?,
+    };
     write_atomically(&path, toml::to_string(&membership)?.as_bytes(), PUBLIC_MODE)?;
     Ok((Authority::load_directory(&authority_directory)?, membership.nodes))
 }
@@ -295,25 +320,34 @@ pub fn read_local_replicas(directory: &Path) -> Result<Option<Vec<NodeConfig>>> 
 }
 
 /// A shard keeps nothing between nights, so it gets new ports and an empty directory.
-fn create_shard_nodes(replicas: &[NodeConfig], shard_count: usize) -> Result<Vec<NodeConfig>> {
-    let list_addresses = |node: &NodeConfig| [node.api_address.clone(), node.raft_address.clone()];
-    // The replicas do not listen yet.
-    let used_addresses = Vec::from_iter(replicas.iter().flat_map(list_addresses));
-    let mut nodes = create_nodes(shard_count + used_addresses.len())?;
-    nodes.retain(|node| list_addresses(node).iter().all(|address| !used_addresses.contains(address)));
+fn create_shard_nodes(shard_count: usize, ports: &mut PortReservations) -> Result<Vec<NodeConfig>> {
     let convert_node =
         |(number, node)| NodeConfig { name: format!("{SHARD_NAME_PREFIX}{number}"), worker: true, ..node };
-    Ok((1..=shard_count).zip(nodes).map(convert_node).collect())
+    Ok((1..).zip(create_nodes(shard_count, ports)?).map(convert_node).collect())
 }
 
-fn create_nodes(replica_count: usize) -> Result<Vec<NodeConfig>> {
-    let candidate_ports = PORT_RANGE.map(|_| rand::random_range(PORT_RANGE));
-    let listeners = candidate_ports.filter_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
-    let listeners: Vec<TcpListener> = listeners.take(2 * replica_count).collect();
-    ensure!(listeners.len() == 2 * replica_count, "too few free loopback ports in {PORT_RANGE:?}");
-    let create_node = |(number, pair): (usize, &[TcpListener])| {
-        let (api_address, raft_address) = (pair[0].local_addr()?.to_string(), pair[1].local_addr()?.to_string());
+fn create_nodes(node_count: usize, ports: &mut PortReservations) -> Result<Vec<NodeConfig>> {
+    let mut addresses = PORT_RANGE.map(|_| format!("127.0.0.1:{}", rand::random_range(PORT_RANGE)));
+    let mut reserve_address = || {
+        let address = addresses.find(|address| ports.reserve_address(address));
+        address.with_context(|| format!("too few free loopback ports in {PORT_RANGE:?}"))
+    };
+    let create_node = |number| {
+        let (api_address, raft_address) = (reserve_address()?, reserve_address()?);
         Ok(NodeConfig { name: format!("replica-{number}"), api_address, raft_address, worker: false })
     };
-    (1..).zip(listeners.chunks(2)).map(create_node).collect()
+    (1..=node_count).map(create_node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_cluster_cannot_reserve_a_port_that_the_first_has_not_bound_yet() {
+        let mut ports = PortReservations::default();
+        let address = &create_nodes(1, &mut ports).unwrap()[0].api_address;
+        assert!(!PortReservations::default().reserve_address(address));
+        TcpListener::bind(address).unwrap();
+    }
 }
