@@ -28,8 +28,11 @@ pub struct Consensus {
 impl Consensus {
     /// Locks the data directory and binds the port. Recovery continues in the background.
     pub fn start_node(config: Config, hook: Arc<dyn BlobHook>) -> Result<Self, Error> {
-        let address = config.listen_address;
-        let node = Arc::new(Node::new(config)?);
+        Self::spawn_node(Node::new(config)?, hook)
+    }
+
+    pub(crate) fn spawn_node(node: Node, hook: Arc<dyn BlobHook>) -> Result<Self, Error> {
+        let (address, node) = (node.config.listen_address, Arc::new(node));
         // One thread needs the fewest wake-ups per heartbeat, which matters when the machine is overloaded.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().thread_name("raft-io").build();
         let runtime = runtime.map_err(Error::from_unavailable)?;

@@ -17,6 +17,7 @@ use pessimist_types::Hash;
 use tempfile::TempDir;
 use tokio::sync::watch;
 
+use crate::node::Node;
 use crate::{
     BlobHook, BlobSource, Config, Consensus, Error, Member, Peer, Phase, Role, Status, get_runtime_record_path,
 };
@@ -106,7 +107,7 @@ impl TestCluster {
     pub fn add_config(&mut self, role: Role) -> usize {
         let index = self.configs.len();
         let name = format!("node-{index}");
-        let listen_address = SocketAddr::from((self.host, 7000 + index as u16));
+        let listen_address = SocketAddr::from((self.host, 8600 + index as u16));
         self.configs.push(Config {
             data_directory: self.directory.path().join(&name),
             runtime_directory: self.runtime_directory.path().join(&name),
@@ -151,10 +152,14 @@ impl TestCluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        let (node, hook) =
-            (Consensus::start_node(self.configs[index].clone(), self.hook.clone()).unwrap(), self.hook.clone());
+        let (node, hook) = (Node::new(self.configs[index].clone()).unwrap(), self.hook.clone());
+        // The node's thread sends requests as soon as it exists.
+        for &(source, destination) in &self.blocked_links {
+            self.block_link(source, destination);
+            self.block_link_at(index, &node, source, destination);
+        }
+        let node = Consensus::spawn_node(node, hook.clone()).unwrap();
         self.nodes[index] = Some(node.clone());
-        self.blocked_links.iter().for_each(|&(source, destination)| self.block_link(source, destination));
         let runtime = node.runtime.clone();
         runtime.spawn(async move { node.maintain_archive(&*hook).await });
     }
@@ -204,14 +209,20 @@ impl TestCluster {
 
     /// Loses every packet from `source` to `destination`: the requests of the first, and the replies to the second.
     pub fn block_link(&self, source: usize, destination: usize) {
-        let get_address = |index: usize| self.configs[index].node.consensus_address.clone();
-        if let Some(consensus) = &self.nodes[source] {
-            let blocked = &consensus.node.transport.faults.blocked_requests;
-            blocked.send_if_modified(|addresses| addresses.insert(get_address(destination)));
+        for index in self.list_running_indexes() {
+            self.block_link_at(index, &self.get_node(index).node, source, destination);
         }
-        if let Some(consensus) = &self.nodes[destination] {
-            let blocked = &consensus.node.transport.faults.blocked_replies;
-            blocked.send_if_modified(|addresses| addresses.insert(get_address(source)));
+    }
+
+    /// Applies the part of `block_link` that concerns `node`, whose index is `index`.
+    fn block_link_at(&self, index: usize, node: &Node, source: usize, destination: usize) {
+        let get_address = |index: usize| self.configs[index].node.consensus_address.clone();
+        let faults = &node.transport.faults;
+        if index == source {
+            faults.blocked_requests.send_if_modified(|addresses| addresses.insert(get_address(destination)));
+        }
+        if index == destination {
+            faults.blocked_replies.send_if_modified(|addresses| addresses.insert(get_address(source)));
         }
     }
 

@@ -73,8 +73,8 @@ async fn original_that_returns_after_its_directory_has_moved_joins_no_quorum() {
     let is_isolated = || !cluster.get_node(original).get_contact().has_quorum;
     cluster.wait_until("the original has no quorum", async || is_isolated().then_some(())).await;
     replace_directory(&cluster.get_state_directory(original), &cluster.get_state_directory(moved));
+    cluster.blocked_links.extend([(moved, original), (original, moved)]);
     cluster.start_node(moved);
-    cluster.isolate_node(original);
     cluster.wait_for_status(moved, Status::is_ready).await;
     assert_eq!(cluster.get_node_id(moved), cluster.get_node_id(original));
     cluster.wait_for_requests(follower, 10).await;

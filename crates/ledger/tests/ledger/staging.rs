@@ -69,6 +69,8 @@ fn rejection_restores_what_the_fleet_has_and_no_rollback_returns_to_a_candidate(
 }
 
 proptest! {
+    #![proptest_config(crate::properties::create_config(256))]
+
     #[test]
     fn lease_names_an_unpromoted_version_only_as_the_candidate_of_a_pilot(operations in prop::collection::vec(0..9_u8, 1..30)) {
         let (mut ledger, mut is_pilot) = (create_staged_ledger(), [true, false]);
