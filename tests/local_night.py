@@ -8,6 +8,9 @@ import psutil
 from tools.harness.cluster import wait_until
 
 TIMEOUT_SECONDS = 900
+# Each round then merges every live site, so what a run learns does not depend on the machine's load. A site that
+# cannot train would delay each round by the whole duration.
+WAIT_FOR_ALL_SITES = "--min-grace=2m"
 
 
 def generate_fleet(binary, directory, site_count=5):

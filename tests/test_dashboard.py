@@ -12,10 +12,11 @@ from urllib.parse import urljoin
 
 import pytest
 from deployment import SITES, Deployment, create_rows, write_log
-from local_night import run_night
+from local_night import WAIT_FOR_ALL_SITES, run_night
 from playwright.sync_api import expect, sync_playwright
 from test_advice import LiveAdvisor
 
+from tools.harness.cluster import wait_until
 from tools.harness.https import send_request
 
 CHROMIUM = shutil.which("chromium")
@@ -46,13 +47,29 @@ def page():
         assert problems == []
 
 
-@pytest.fixture
-def fleet(binary, tmp_path):
-    with Deployment(binary, tmp_path) as deployment:
-        deployment.start_cluster()
+class Fleet(Deployment):
+    def start_run(self, round_count, *options):
+        """A page lists a site that a completed run has missed as a problem."""
+        return super().start_run(round_count, *options, *[WAIT_FOR_ALL_SITES] * ("--wait" in options))
+
+
+def run_fleet(binary, directory, replica_names):
+    with Fleet(binary, directory) as deployment:
+        deployment.start_cluster(names=replica_names)
         for name in SITES:
             deployment.add_site(name)
         yield deployment
+
+
+@pytest.fixture
+def fleet(binary, tmp_path):
+    yield from run_fleet(binary, tmp_path, "abc")
+
+
+@pytest.fixture
+def one_replica_fleet(binary, tmp_path):
+    """Replicas exchange heartbeats with a delay, so a second read from three could return an earlier one."""
+    yield from run_fleet(binary, tmp_path, "a")
 
 
 @contextlib.contextmanager
@@ -79,6 +96,11 @@ def check_layout(page):
         page.set_viewport_size({"width": width, "height": 720})
         assert page.evaluate(FIND_CLIPPED_ELEMENTS) == [], (page.url, width)
     expect(page.locator("main img, main script")).to_have_count(0)
+
+
+def wait_for_status_code(page, url):
+    """The dashboard answers 502 if the cluster takes over 2 s."""
+    return wait_until(lambda: {page.goto(url).status} - {502}, f"the cluster's answer for {url}").pop()
 
 
 def follow_link(page, selector, name, expected_title):
@@ -129,7 +151,7 @@ def test_dashboard_states_outcomes_and_links_the_history(fleet, page):
         expect(page.locator("#versions tr").last).to_contain_text("untrained")
 
         for path in ["versions/abc", "versions/999", "runs/9", "releases/9", "sites/<img>", "runs?from=x", "%ff"]:
-            assert page.goto(url + path).status == 404
+            assert wait_for_status_code(page, url + path) == 404
             check_layout(page)
             expect(page.get_by_role("link", name="Overview")).to_be_visible()
         assert page.goto(urljoin(url, "/0123/")).status == 404
@@ -137,7 +159,9 @@ def test_dashboard_states_outcomes_and_links_the_history(fleet, page):
         assert url.split("/")[3] not in page.content()
 
 
-def test_dashboard_says_what_runs_at_each_plant_and_who_changed_it(fleet, page):
+def test_dashboard_says_what_runs_at_each_plant_and_who_changed_it(one_replica_fleet, page):
+    fleet = one_replica_fleet
+
     def report_health(name, **fields):
         fleet.stop_process(name)
         health = fleet.get_site(name)["health"] | {"estimated_gain_percent": None}
@@ -373,7 +397,9 @@ def test_plant_page_needs_no_cluster_and_reports_a_damaged_log(fleet, page):
     check_layout(page)
 
 
-def test_measured_savings_are_those_of_the_savings_command(fleet, page):
+def test_measured_savings_are_those_of_the_savings_command(one_replica_fleet, page):
+    fleet = one_replica_fleet
+
     def format_percent(savings):
         return f"{abs(savings['percent']['mean']):.1f}% measured"
 

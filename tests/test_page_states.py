@@ -17,6 +17,7 @@ from test_local_rollback import OPTIONS, create_task
 from tools.harness.https import send_request
 
 pytestmark, page, fleet = test_dashboard.pytestmark, test_dashboard.page, test_dashboard.fleet
+one_replica_fleet = test_dashboard.one_replica_fleet
 
 LIST_WRAPPED_NAMES = """() => [...document.querySelectorAll("#sites td:first-child a")]
     .filter((link) => link.getClientRects().length > 1).map((link) => link.textContent)"""
@@ -71,7 +72,8 @@ def test_rollback_to_a_withdrawal_names_the_version_that_it_took_back(fleet, pag
             assert cell.inner_text() == f"withdrawal of version {second_version}"
 
 
-def test_held_plant_is_shown_and_counts_until_its_release_is_taken_back(fleet, page):
+def test_held_plant_is_shown_and_counts_until_its_release_is_taken_back(one_replica_fleet, page):
+    fleet = one_replica_fleet
     version = fleet.complete_run()["released_version"]
     fleet.run_command("releases", "create", version - 1)
     report_health(fleet, "north", is_held=True, **create_adoption(1, 6))
@@ -108,6 +110,7 @@ def test_paused_page_keeps_its_rows_and_a_plants_page_refreshes(fleet, page):
     page.clock.install()
     with serve_dashboard(fleet.binary, fleet.root) as url:
         page.goto(url + "releases")
+        expect(page.locator("#releases tbody tr")).to_have_count(1)
         page.get_by_label("Pause updates").check()
         fleet.run_command("releases", "create", version - 1)
         urls = []
@@ -185,7 +188,8 @@ def test_cancelled_night_leaves_current_pages_and_no_dead_link(binary, page, tmp
     check_answer(page, "policy", "warning", "Withdrawn at this plant")
 
 
-def test_names_do_not_break_on_paper(fleet, page):
+def test_names_do_not_break_on_paper(one_replica_fleet, page):
+    fleet = one_replica_fleet
     fleet.add_site("Hanasaarenvoimala")
     report_health(fleet, "north", decline_reason="the estimated gain is too small or too uncertain " * 3)
     with serve_dashboard(fleet.binary, fleet.root) as url:
@@ -214,7 +218,8 @@ def test_report_of_a_night_shows_what_each_plant_last_sent(binary, page, tmp_pat
             assert (fields["Installed release"], fields["Estimated saving"].split(" (")[0]) == (str(release), estimate)
 
 
-def test_plant_with_opposite_effects_needs_attention(fleet, page):
+def test_plant_with_opposite_effects_needs_attention(one_replica_fleet, page):
+    fleet = one_replica_fleet
     fleet.complete_run()
     declined = {"release": 1, "adoption": "insufficient_evidence"}
     reason = "the reward responds to the setpoints in the opposite way to most plants'; check the meters"

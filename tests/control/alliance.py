@@ -1,12 +1,15 @@
 """A cluster and its agents, which train the policy that the tests use."""
 
 import copy
+import fcntl
 import json
+import os
 import shutil
 
 from controlled_plant import ControlledPlant
 from deployment import SITES, Deployment, write_log
 from heating_plant import LIMITS, TASK, HeatingPlant
+from local_night import WAIT_FOR_ALL_SITES
 
 from tools.harness.cluster import wait_until
 
@@ -29,7 +32,7 @@ class Alliance(Deployment):
         self.run_night(12)
 
     def run_night(self, round_count):
-        self.start_run(round_count, "--wait")
+        self.start_run(round_count, "--wait", WAIT_FOR_ALL_SITES)
         self.wait_for_release()
 
     def wait_for_release(self):
@@ -38,6 +41,15 @@ class Alliance(Deployment):
         for name in SITES:
             path = self.root / name / "data/released/release.json"
             wait_until(lambda path=path: path.exists() and json.loads(path.read_text())["release"] == release, name)
+
+    def copy_release(self, name, destination):
+        """Takes the lock under which the agent replaces these files."""
+        descriptor = os.open(self.root / name / "data", os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+            shutil.copytree(self.root / name / "data/released", destination)
+        finally:
+            os.close(descriptor)
 
 
 def create_detached_plant(alliance, directory, server_type):

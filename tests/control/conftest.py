@@ -1,5 +1,3 @@
-import shutil
-
 import pytest
 from alliance import Alliance, create_detached_plant
 from heating_plant import TASK
@@ -21,7 +19,7 @@ def alliance(binary, tmp_path_factory, task_text):
     alliance = Alliance(binary, tmp_path_factory.mktemp("alliance"))
     try:
         alliance.start_alliance(trial_sites=["south"], task_text=task_text)
-        shutil.copytree(alliance.root / "west/data/released", alliance.root / "first-release")
+        alliance.copy_release("west", alliance.root / "first-release")
         yield alliance
     finally:
         alliance.kill_processes()

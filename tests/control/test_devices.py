@@ -8,6 +8,8 @@ from asyncua.common.connection import SecureConnection
 from asyncua.common.utils import ServiceError
 from asyncua.server.internal_session import InternalSession
 
+from tools.harness.https import TIMEOUT_SECONDS
+
 pytestmark = pytest.mark.anyio
 ILLEGAL_FUNCTION, ILLEGAL_VALUE = 1, 3
 
@@ -57,8 +59,9 @@ async def test_a_gateway_that_drops_early_requests_gets_delays(modbus_site, is_c
         return response
 
     server.handle_frame = drop_early_requests
-    server.extra_settings = "connect_delay_seconds = 0.5\nrequest_delay_seconds = 0.025" * is_configured
-    site.start_control(timeout_seconds=1.5)
+    server.extra_settings = "connect_delay_seconds = 3\nrequest_delay_seconds = 0.025" * is_configured
+    # Only the search for the delays needs timeouts.
+    site.start_control(timeout_seconds=TIMEOUT_SECONDS if is_configured else 1.5)
     await site.wait_for_poll()
     assert (len(server.client_writers) == 1) == is_configured
 

@@ -124,9 +124,10 @@ async def test_a_second_service_writes_nothing_until_the_first_has_stopped(modbu
     await site.advance_until_active()
     clone = copy.copy(site)
     clone.directory = shutil.copytree(site.directory, tmp_path_factory.mktemp("clone"), dirs_exist_ok=True)
-    clone.poll_seconds = 0.25
+    # The first service must write within two of these intervals, also across a garbage collection in this process.
+    clone.poll_seconds = 1
     site.write_counts.clear()
-    clone.start_control(timeout_seconds=1)
+    clone.start_control(timeout_seconds=5)
     try:
         await clone.wait_for_output("another client writes the heartbeat")
         assert set(site.write_counts) == {"write_heartbeat"} and "another client" not in site.read_output()

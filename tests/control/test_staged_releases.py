@@ -9,6 +9,7 @@ from alliance import SITE_CONFIG, Alliance
 from controlled_plant import ControlledPlant
 from deployment import SITES, write_log
 from heating_plant import LIMITS, STEP_SECONDS, STEPS_PER_DAY, TASK, HeatingPlant
+from local_night import WAIT_FOR_ALL_SITES
 from servers import OpcUaServer
 
 from tools.harness.cluster import wait_until
@@ -76,7 +77,7 @@ def alliance(binary, tmp_path):
         alliance.run_command("sites", "tag", PILOT, "--add", "pilot")
         duration = f"{REQUIRED_STEP_COUNT * STEP_SECONDS}s"
         alliance.run_command("releases", "configure", "--first", "pilot", "--promote-after", duration)
-        assert alliance.start_run(12, "--wait")["release_outcome"] == "staged"
+        assert alliance.start_run(12, "--wait", WAIT_FOR_ALL_SITES)["release_outcome"] == "staged"
         yield alliance
 
 

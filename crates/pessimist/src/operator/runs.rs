@@ -99,6 +99,9 @@ pub struct ParameterArguments {
     /// Wait at most this long after the quorum for slower sites [default: 2m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     straggler_cap: Option<Duration>,
+    /// Wait this long after the quorum for any live site, within the straggler cap [default: 30ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    min_grace: Option<Duration>,
     /// A site stops training after this long and uploads what it has [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     training_timeout: Option<Duration>,
@@ -114,6 +117,7 @@ impl ParameterArguments {
         for (field, value) in [
             (&mut timing.quorum_timeout_ms, self.quorum_timeout),
             (&mut timing.straggler_cap_ms, self.straggler_cap),
+            (&mut timing.min_grace_ms, self.min_grace),
             (&mut timing.training_timeout_ms, self.training_timeout),
         ] {
             *field = value.map_or(*field, |duration| duration.as_millis() as u64);
