@@ -24,6 +24,7 @@ SIMULATORS = ["building", "battery", "reactor", "mill", "tank", "greenhouse", "c
 # The arguments of `pessimist compare` for each fleet that it generates itself.
 FLEETS = {
     "standard": "",
+    "no-poor": "--scenario no-poor",
     "hard": "--form hard",
     "field": "--form field",
     "standard-30": "--sites 30 --scale 0.6",
@@ -31,7 +32,7 @@ FLEETS = {
     "small-logs-120": "--scale 0.05 --rounds 20",
     "small-logs-1000": "--scale 0.05 --rounds 20 --sites 1000",
     "hard-30": "--sites 30 --scale 0.6 --form hard",
-    "field-24": "--sites 24 --scale 0.5 --form field",
+    **{f"field-{site_count}": f"--sites {site_count} --scale 0.5 --form field" for site_count in [6, 12, 24]},
     "nights": NIGHTS,
     "nights-cost-change": f"{NIGHTS} --change-costs-after 15",
     **{
@@ -89,6 +90,7 @@ VARIANTS = {
     "no-check-stale": ["--no-check", "--staleness", "2"],
     "noise-critics": ["--noise-critics"],
     "single-site": [],
+    "pooled": ["--pooled"],
     "alone": ["--alone"],
     **BASELINES,
 }
