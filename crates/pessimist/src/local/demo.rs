@@ -21,7 +21,7 @@ const LATER_ROUND_COUNT: u32 = 6;
 const TRIAL_PERIOD_COUNT: usize = 3;
 const PERIOD_DAY_COUNT: usize = 20;
 
-pub fn run_demo(output_directory: PathBuf) -> Result<()> {
+pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
     let mut arguments = LocalArguments {
         task_directory: output_directory.join("fleet"),
         output_directory,
@@ -39,7 +39,7 @@ pub fn run_demo(output_directory: PathBuf) -> Result<()> {
     }
     eprintln!("Simulating the logs of {SITE_COUNT} unlike heating plants in {}", arguments.task_directory.display());
     let settings =
-        FleetSettings { form: Form::Field, site_count: SITE_COUNT, scale: LOG_SCALE, ..FleetSettings::default() };
+        FleetSettings { form: Form::Field, site_count: SITE_COUNT, scale: LOG_SCALE, seed, ..FleetSettings::default() };
     let fleet = FieldFleet::new(settings)?;
     fleet.write_directory(&arguments.task_directory)?;
     let mut trial = DirectoryTrial::new(&fleet, &arguments.task_directory, &TrialOptions::default())?;

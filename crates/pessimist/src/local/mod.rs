@@ -34,6 +34,9 @@ pub enum Command {
         /// Receives the fleet and the results; the same directory again runs the next night
         #[arg(long = "output", value_name = "OUT", default_value = "demo")]
         output_directory: PathBuf,
+        /// Seed of the plants, operators and weather, if OUT has no fleet yet
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
     },
     /// Run one night on this machine, with the replicas and the sites as separate processes
     Local(LocalArguments),
@@ -89,7 +92,7 @@ impl LocalArguments {
 
 pub fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Demo { output_directory } => demo::run_demo(output_directory),
+        Command::Demo { output_directory, seed } => demo::run_demo(output_directory, seed),
         Command::Local(arguments) => run_local(&arguments),
     }
 }
