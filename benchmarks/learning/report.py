@@ -19,8 +19,9 @@ logs, in the same points. A cell with brackets has the mean and the range over t
 UNLIKE_HEADER = """
 Changes against the plants' own operators, as means over the plants: cost in percent, and violations in points.
 
-| Problem | Variant | Seeds | Shared: cost | Violations | Adapted: cost | Violations | Worst plant | Honest flagged |
-|---|---|---|---|---|---|---|---|---|"""
+| Problem | Variant | Seeds \
+| Shared: score | Cost | Violations | Adapted: score | Cost | Violations | Worst plant | Honest flagged |
+|---|---|---|---|---|---|---|---|---|---|---|"""
 
 
 def load_results(output_directory: Path, problem: str, variant: str) -> dict[str, Result]:
@@ -63,13 +64,20 @@ def list_cells(results: dict[str, Result], clean_results: dict[str, Result]) -> 
 
 def list_unlike_cells(runs: list[Result]) -> list[str]:
     def list_cost_changes(run: Result, policy: str) -> list[float]:
-        return [100 * (actual[0] / own[0] - 1) for actual, own in zip(run[policy], run["own"], strict=True)]
+        pairs = zip(run["controllers"][policy], run["controllers"]["own"], strict=True)
+        return [100 * (actual[0] / own[0] - 1) for actual, own in pairs]
 
     def compute_violation_change(run: Result, policy: str) -> float:
-        return float(mean(actual[1] - own[1] for actual, own in zip(run[policy], run["own"], strict=True)))
+        pairs = zip(run["controllers"][policy], run["controllers"]["own"], strict=True)
+        return float(mean(actual[1] - own[1] for actual, own in pairs))
+
+    def compute_score(run: Result, policy: str) -> float:
+        actual, best, ceiling = (mean(list_cost_changes(run, name)) for name in (policy, "best", "ceiling"))
+        return 100 * (actual - best) / (ceiling - best)
 
     columns = []
     for policy in ("shared", "adapted"):
+        columns.append([compute_score(run, policy) for run in runs])
         columns.append([mean(list_cost_changes(run, policy)) for run in runs])
         columns.append([compute_violation_change(run, policy) for run in runs])
     columns.append([max(list_cost_changes(run, "adapted")) for run in runs])

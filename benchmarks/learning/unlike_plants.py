@@ -1,9 +1,13 @@
 """Runs a first night's policies without any safeguard on the workloads of benchmarks/year."""
 
+import os
 import subprocess
 import tomllib
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from importlib import import_module
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pyarrow
@@ -14,7 +18,7 @@ from benchmarks.year.advisors import Advisor, create_session
 from benchmarks.year.expressions import Expressions
 from benchmarks.year.operation import Operation
 from benchmarks.year.scenarios import draw_scenario
-from benchmarks.year.workload import STEPS_PER_DAY, Site, Table, Workload
+from benchmarks.year.workload import STEPS_PER_DAY, Controller, Site, Table, Workload
 
 from .experiments import ROOT
 
@@ -88,19 +92,22 @@ class UnlikeFleet:
 
         return run_policy
 
-    def measure_plants(self, policy_paths: list[Path] | None) -> list[tuple[float, float]]:
-        """Returns each plant's cost and its percentage of steps with a violation. `None` runs the own operators."""
-        results = []
-        for index, site in enumerate(self.sites):
-            scenario = draw_scenario("none", self.workload.seed, index, site.start_unix_seconds, None)
-            advisor = self.create_advisor(site, policy_paths[index]) if policy_paths else None
-            daily = Operation(self.workload, index, site, scenario, 0, "own").run_days(DAY_COUNT, advisor).daily
-            results.append((sum(daily["cost"]), 100 * sum(daily["violation"]) / (DAY_COUNT * STEPS_PER_DAY)))
-        return results
+    def measure_plant(self, index: int, output_directory: Path, proposal_directory: Path) -> Table:
+        """Returns the cost and the percentage of steps with a violation under each controller and each policy."""
+        site = self.sites[index]
+        scenario = draw_scenario("none", self.workload.seed, index, site.start_unix_seconds, None)
+
+        def run_plant(controller: Controller, advisor: Advisor | None = None) -> tuple[float, float]:
+            daily = Operation(self.workload, index, site, scenario, 0, controller).run_days(DAY_COUNT, advisor).daily
+            return sum(daily["cost"]), 100 * sum(daily["violation"]) / (DAY_COUNT * STEPS_PER_DAY)
+
+        return {controller: run_plant(controller) for controller in get_args(Controller)} | {
+            "shared": run_plant("own", self.create_advisor(site, output_directory / f"sites/{site.id}/shared.onnx")),
+            "adapted": run_plant("own", self.create_advisor(site, proposal_directory / f"{site.id}.onnx")),
+        }
 
     def score_policies(self, output_directory: Path, proposal_directory: Path) -> Table:
-        return {
-            "own": self.measure_plants(None),
-            "shared": self.measure_plants([output_directory / f"sites/{site.id}/shared.onnx" for site in self.sites]),
-            "adapted": self.measure_plants([proposal_directory / f"{site.id}.onnx" for site in self.sites]),
-        }
+        measure = partial(self.measure_plant, output_directory=output_directory, proposal_directory=proposal_directory)
+        with ProcessPoolExecutor(min(SITE_COUNT, len(os.sched_getaffinity(0)))) as executor:
+            plants = list(executor.map(measure, range(SITE_COUNT)))
+        return {"controllers": {name: [plant[name] for plant in plants] for name in plants[0]}}
