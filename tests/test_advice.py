@@ -9,6 +9,7 @@ import shutil
 import subprocess
 
 import pytest
+from open_bugs import assert_bug_is_fixed, expect_open_bug
 
 STEPS_PER_DAY = 288
 TASK = """name = "advice"
@@ -109,13 +110,19 @@ def test_no_night_reverses_a_policy_that_saves(binary, tmp_path):
         assert sum(row["supply"] - 70 - 20 * row["load"] for row in plant.rows[start : start + 2 * STEPS_PER_DAY]) < 0
 
 
+def measure_savings(binary, directory, plant):
+    command = [binary, "savings", "--json", *select_policy(directory), plant.log_path]
+    return json.loads(subprocess.check_output(command))["measured_savings"]
+
+
 def assert_adoption_and_measured_saving(binary, directory, plant, sites):
     assert sites["c"]["adopted"]
-    command = [binary, "savings", "--json"]
-    measured = json.loads(subprocess.check_output([*command, *select_policy(directory), plant.log_path]))
-    total, percent = (measured["measured_savings"][key] for key in ("total", "percent"))
+    measured = measure_savings(binary, directory, plant)
+    total, percent = measured["total"], measured["percent"]
     assert 0.8 * plant.saving < total["lower"] < plant.saving < total["upper"]
-    pooled = json.loads(subprocess.check_output([*command, "--summary", directory / "out/summary.json"]))
+    pooled = json.loads(
+        subprocess.check_output([binary, "savings", "--json", "--summary", directory / "out/summary.json"])
+    )
     assert pooled["measured_savings"]["percent"] == pytest.approx(percent)
     assert [site["id"] for site in pooled["sites"] if site["measured_savings"]] == ["c"]
 
@@ -124,9 +131,12 @@ def test_a_trial_turns_insufficient_evidence_into_adoption_and_a_measured_saving
     assert_adoption_and_measured_saving(binary, *cycle)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a night turns a trial's dither into offsets")
+@expect_open_bug("trial-needs-a-night")
 def test_a_trial_of_20_days_without_a_night_measures_a_saving(binary, tmp_path):
-    assert_adoption_and_measured_saving(binary, *run_trial(binary, tmp_path, day_counts=[20]))
+    directory, plant, sites = run_trial(binary, tmp_path, day_counts=[20])
+    lower_bound = measure_savings(binary, directory, plant)["total"]["lower"]
+    assert_bug_is_fixed(lower_bound > 0, f"the plant saves {plant.saving}, with a lower bound of {lower_bound}")
+    assert_adoption_and_measured_saving(binary, directory, plant, sites)
 
 
 @pytest.mark.parametrize("policy", ["out/sites/c/policy.onnx", "out/policy.onnx"])

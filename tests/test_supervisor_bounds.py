@@ -11,10 +11,6 @@ import pytest
 from test_advice import STEPS_PER_DAY, TASK, LiveAdvisor, run_night, select_policy, write_rows
 
 
-def expect_open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/open/bug-{name}.md")
-
-
 class Plant:
     """Its operators vary the supply around 12 K above the demand. A kelvin costs 0.05 in each step."""
 

@@ -2,14 +2,14 @@
 
 import shutil
 
-import pytest
+from open_bugs import assert_bug_is_fixed, expect_open_bug
 from test_keys import rotate_authority
 from test_recovery import REPLICAS, create_backup, destroy_replicas, get_restore, restore_cluster
 
 from tools.harness.cluster import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an offline site cannot know of a rotation")
+@expect_open_bug("replaced-authority-at-offline-site")
 def test_site_that_missed_a_rotation_refuses_a_node_of_the_replaced_authority(fleet):
     fleet.wait_for_policy("west", fleet.complete_run()["released_version"])
     shutil.copytree(fleet.root / "cluster", fleet.root / "replaced")
@@ -20,8 +20,9 @@ def test_site_that_missed_a_rotation_refuses_a_node_of_the_replaced_authority(fl
     fleet.start_node("replaced/nodes/a")
     wait_until(lambda: fleet.run_process("status", "--credentials", "replaced/operator").stdout, "the replaced node")
     stderr = fleet.run_process("audit", "--config", "site.toml", machine="west").stderr
-    if "not a replica of this" not in stderr:
-        pytest.fail(f"west does not refuse the node of the replaced authority: {stderr}")
+    address = fleet.addresses["a"]
+    assert f"{address}: " in stderr and f"{address}: connection refused" not in stderr, stderr
+    assert_bug_is_fixed("not a replica of this" in stderr, f"west trusts the replaced authority: {stderr}")
 
 
 def test_rotation_includes_replicas_whose_directories_were_moved(deployment):

@@ -1,7 +1,7 @@
 # The fleet check preferred an early, worse version (partly open)
 
 **Known issue (a worse policy).** The fleet check can release an early version at plants with a tank, although later ones are better.
-One `hard` fleet released a policy of 20 points of 100, where its last version had 29.
+One fleet of four plants released a policy 27 points of 100 below the one that it reaches without a check.
 
 Part of R2. **Found by** a developer, while measuring the gate.
 
@@ -55,7 +55,7 @@ evaluators lower the release.
 ## The tank's level
 
 The evaluator moved the level by 1.2 to 2.5 times the tank's offset, as if it had a steady state. A policy that learns feedback on the level then cancelled its own timing.
-The uploaded evaluator now keeps the level as logged. The table has the judges' mean term for the tank, in points.
+The uploaded evaluator now keeps the level as logged. The table has the evaluators' mean term for the tank, in points.
 
 | Fleet | Version 4 | Version 20 | With the level held |
 |---|---|---|---|
@@ -63,4 +63,16 @@ The uploaded evaluator now keeps the level as logged. The table has the judges' 
 | `hard`, seed 402 | 6.2 | 4.3 | 7.5 and 6.4 |
 
 The first fleet has no refused round, and `test_fleet_check_publishes_most_rounds_of_an_honest_night` is an ordinary test. The second has 7 of 20, and releases version 4.
-It has no expected failure, since rounding redraws the curves of `hard`. Removing the tank's curvature changed nothing.
+Removing the tank's curvature changed nothing.
+
+## The expected failure
+
+`test_fleet_check_releases_as_good_a_policy_as_no_check_at_honest_plants_with_tanks` allows 5 points. Its fleet was selected from 12 fleets of four plants (`standard` and `hard`, seeds 401 to 406,
+`--scale 0.1 --rounds 12`, AVX2 kernels). Nine had no refused round, and `hard` 402 had two. The other two also ran without a check:
+
+| Fleet | Refused rounds | Released, in points | Without a check |
+|---|---|---|---|
+| `standard`, seed 402 (the test) | 4 | -51 | -24 |
+| `hard`, seed 403 | 6 | -35 | -23 |
+
+The cause of these refusals was not traced again. With 12 plants, `hard` 402 costs 200 CPU seconds, and released its last published version, so it is no test.

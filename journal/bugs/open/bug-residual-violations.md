@@ -36,4 +36,7 @@ A load that jumps within a step misses the pressure's bound, and the own pressur
 nothing, since the curve already covers the logged ones. The guess is that a cooler supply makes the flow jump further than any logged row shows.
 
 **Tests.** `a_constraint_that_responds_within_days_is_never_violated`, `test_no_plant_has_more_violations_under_its_policy_file` and
-`test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file`, whose seed was tuned on. The open part has no expected failure yet.
+`test_a_plant_that_already_violates_has_no_more_violations_under_its_policy_file`, whose seed was tuned on.
+
+**Expected failure.** `test_policy_file_at_its_limits_adds_no_violations_at_an_independent_plant`. Plant 9 of `independent` seed 9201 learns from its own log, and its file, with a policy that asks for the
+minimum, adds 1.53 points in 112 days. It was the worst of 18 plants of seeds 1 and 9201 that ran this way. Of the others, eight never acted, and the next worst added 0.2.
