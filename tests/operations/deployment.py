@@ -138,6 +138,19 @@ class Deployment(Cluster):
         shutil.copy(self.root / "cluster/operator/ca.pem", directory)
         return send_request(self.addresses["a"], directory, method, path, body)
 
+    def wait_for_replica(self, name):
+        """Waits until the node has applied every committed entry. A reply to a command implies only a majority."""
+
+        def is_ready():
+            with contextlib.suppress(OSError):
+                return self.call_node(name, "/v1/ready")[0] == 204
+
+        wait_until(is_ready, f"a linearizable read on {name}")
+
+    def wait_for_leader(self):
+        """Returns the leader's name, which the status lacks during an election."""
+        return wait_until(lambda: self.run_command("status")["leader"], "a leader")
+
     def wait_for_problem(self, name, kind):
         """Returns the message of the node's problem of this kind."""
 
@@ -157,6 +170,13 @@ class Deployment(Cluster):
         result = self.enrol_site(name)
         assert result.returncode == 0, result.stderr
         self.start_agent(name)
+
+    def require_all_sites(self):
+        """Enrols sites without an agent until the quorum of 60% needs all others. No round then omits a slow site."""
+        site_count = self.run_command("status")["state"]["roster_size"]
+        for index in range(site_count * 5 // 3 - site_count):
+            self.prepare_site(f"silent-{index}")
+            self.enrol_site(f"silent-{index}").check_returncode()
 
     def start_run(self, round_count, *options):
         settings = json.dumps(self.settings)
@@ -181,6 +201,22 @@ class Deployment(Cluster):
             return health if health and is_expected(health[key]) else None
 
         return wait_until(get_matching_health, f"the {key} of {name}")[key]
+
+    def wait_for_stored_release(self, name):
+        """Waits until the site has stored the newest release's decision. Its policy file changes before that.
+
+        The agent stores the decisions of each reply before it sends the next heartbeat.
+        """
+        expected = self.run_command("releases", "list")[0]["release"]
+        self.wait_for_health(name, "release", lambda release: release == expected)
+
+    def wait_for_receipts(self, name, upload_count):
+        """Waits for the receipts in the site's own history. A round can close before the site has its receipt."""
+
+        def count_receipts():
+            return self.run_command("audit", "--config", "site.toml", machine=name)["upload_count"]
+
+        wait_until(lambda: count_receipts() >= upload_count, f"{upload_count} receipts at {name}")
 
     def wait_for_policy(self, name, version):
         """Returns the site's policy file once it is that of `version` and its installation is complete."""

@@ -578,4 +578,5 @@ def test_agent_repeats_a_round_whose_upload_could_not_be_stored(cluster):
     cluster.wait_for_health("north", "problem", lambda problem: path.name in (problem or ""))
     path.rmdir()
     wait_until(lambda: cluster.run_command("runs", "list")[0]["status"] == "completed", "the end of the run")
+    cluster.wait_for_receipts("north", 1)
     assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] == 1

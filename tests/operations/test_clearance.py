@@ -64,6 +64,7 @@ def test_late_site_adopts_only_after_a_merge_and_not_with_a_reversed_meter(deplo
     assert [wait_for_derivation(deployment, name)["verdict"] for name in ["late", "honest"]] == ["uncleared"] * 2
     # The clearance needs no new release.
     deployment.run_command("releases", "hold")
+    deployment.require_all_sites()
     deployment.complete_run()
     wait_for_adoption(deployment, "honest")
     latest = derive_again(deployment, "late")
@@ -80,6 +81,7 @@ def test_later_merge_clears_sites_that_oppose_the_pilot_of_the_release(deploymen
         add_metered_site(deployment, name, mean_inflow=350, meter_gain=-1)
     for name in ["south", "west", "east"]:
         assert wait_for_derivation(deployment, name)["verdict"] == "uncleared"
+    deployment.require_all_sites()
     deployment.complete_run()
     wait_for_adoption(deployment, "south")
 
@@ -93,10 +95,12 @@ def test_merge_of_two_sites_clears_no_reversed_meter_and_keeps_a_clearance(deplo
     task_text = start_cluster(deployment)
     for name, mean_inflow, meter_gain in [("north", 600, 1), ("south", 600, 1), ("west", 400, -1)]:
         add_metered_site(deployment, name, mean_inflow, meter_gain)
+    deployment.require_all_sites()
     deployment.complete_run()
     wait_until(lambda: wait_for_derivation(deployment, "west")["diagnosis"] == "opposite_effect", "the flag")
     deployment.run_command("releases", "hold")
-    deployment.run_command("sites", "suspend", "south")
+    for name in ["south", "silent-0"]:
+        deployment.run_command("sites", "suspend", name)
     discount = 0.8 if is_task_changed else 0.9
     (deployment.root / "next.toml").write_text(task_text.replace("discount = 0.9", f"discount = {discount}"))
     deployment.start_run(3, "--wait", "--task", "next.toml")
@@ -124,6 +128,7 @@ def test_plant_that_opposes_the_fleet_adopts_once_its_meter_is_verified(deployme
     # The log of west is also that of an honest plant beyond its optimum.
     for name, mean_inflow, meter_gain in [("north", 600, 1), ("south", 600, 1), ("west", 400, -1)]:
         add_metered_site(deployment, name, mean_inflow, meter_gain)
+    deployment.require_all_sites()
     deployment.complete_run()
     assert "opposite way" in wait_for_derivation(deployment, "west")["reason"]
     path = deployment.root / "west/site.toml"
@@ -143,6 +148,7 @@ def test_clearance_covers_only_the_effects_that_agree_with_its_merge(deployment)
         add_metered_site(deployment, name, mean_inflow, meter_gain=1)
     deployment.wait_for_health("west", "transition_count")
     deployment.run_command("backup", deployment.root / "backup", "--config", "site.toml", machine="west")
+    deployment.require_all_sites()
     deployment.complete_run()
     wait_for_adoption(deployment, "west")
     assert "opposite way" in derive_again(deployment, "west", lambda: replace_log(-1))["reason"]
@@ -167,6 +173,7 @@ def test_rollback_to_a_reversed_reward_column_ends_the_clearance_of_a_later_colu
         write_columns(deployment.root / name / "logs/log.csv", *logs)
         deployment.enrol_site(name).check_returncode()
         deployment.start_agent(name)
+    deployment.require_all_sites()
     version = deployment.complete_run()["released_version"]
     (deployment.root / "net.toml").write_text(task_text.replace('reward = "reward"', 'reward = "net"'))
     deployment.wait_for_policy("west", deployment.start_run(3, "--wait", "--task", "net.toml")["released_version"])

@@ -37,7 +37,7 @@ def test_steps_of_the_leaders_clock_neither_end_the_run_nor_refuse_a_round(deplo
     for name in SITES:
         deployment.add_site(name)
     deployment.start_run(10_000, "--finish-within", "30m")
-    leader = deployment.run_command("status")["leader"]
+    leader = deployment.wait_for_leader()
     certificate = (deployment.root / leader / "credentials/certificate.pem").read_text()
     for offset, expected in [("+1h", "1h ahead of"), ("+366d", "8784h ahead of"), ("-366d", "8784h behind")]:
         set_clock_offset(deployment, leader, offset)

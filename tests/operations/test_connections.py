@@ -13,6 +13,10 @@ from tools.harness.https import create_tls_context
 DESCRIPTOR_LIMIT = 600
 
 
+def count_descriptors(cluster):
+    return len(os.listdir(f"/proc/{cluster.processes['a'].pid}/fd"))
+
+
 def test_connections_leave_descriptors_for_files(cluster):
     cluster.command_prefix = ["prlimit", f"--nofile={DESCRIPTOR_LIMIT}"]
     cluster.restart_node("a")
@@ -22,7 +26,7 @@ def test_connections_leave_descriptors_for_files(cluster):
         for _ in range(DESCRIPTOR_LIMIT):
             stack.enter_context(socket.create_connection((host, int(port))))
         wait_until(lambda: "raise the limit on open files" in cluster.read_output("a"), "a refused connection")
-        assert len(os.listdir(f"/proc/{cluster.processes['a'].pid}/fd")) < DESCRIPTOR_LIMIT
+        assert count_descriptors(cluster) < DESCRIPTOR_LIMIT
     cluster.wait_for_nodes(3)
 
 
@@ -37,6 +41,8 @@ def test_idle_connections_make_room_for_a_new_client(cluster):
     contexts, accepted_count = [create_tls_context(cluster.root / name) for name in names], 0
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         for context in contexts * 8:
+            # The node closes a connection in another task, which can lag. It refuses new ones at 95% of its limit.
+            wait_until(lambda: count_descriptors(cluster) < 0.94 * DESCRIPTOR_LIMIT, "the close of idle connections")
             connection = http.client.HTTPSConnection(cluster.addresses["a"], context=context)
             stack.enter_context(contextlib.closing(connection)).connect()
             accepted_count += 1

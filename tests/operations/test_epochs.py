@@ -25,10 +25,12 @@ def reboot_with_copy(cluster, source, destination):
 
 
 def test_state_that_a_recovery_replaced_can_be_recovered(fleet):
+    # The quorum needs both other sites, so no upload arrives after the run.
+    fleet.run_command("sites", "suspend", "west")
     create_backup(fleet)
     fleet.complete_run()
     uploads = fleet.run_command("uploads", "--round", 3)
-    leader = fleet.run_command("status")["leader"]
+    leader = fleet.wait_for_leader()
     stop_replicas(fleet)
     restore_cluster(fleet)
     wait_until(lambda: get_restore(fleet) is None, "the end of the restore")

@@ -8,7 +8,7 @@ import pytest
 from deployment import SITES
 
 from tools.fault_test.relay import NetworkManager, list_all_flows
-from tools.harness.cluster import find_free_address
+from tools.harness.cluster import find_free_address, wait_until
 
 
 @pytest.fixture
@@ -17,15 +17,25 @@ def network():
         yield manager.Network()
 
 
+def call_outside_election(cluster, name, path):
+    """A leader with a faulty disk passes the leadership on, and no node is ready until the election has ended."""
+
+    def get_reply():
+        status, body = cluster.call_node(name, path)
+        return None if "no leader is known" in body or '{kind="not_joined"} 1' in body else (status, body)
+
+    return wait_until(get_reply, f"a reply to {path} outside an election")
+
+
 def check_problem(cluster, name, kind, is_ready):
     message = cluster.wait_for_problem(name, kind)
     for command in (["status"], ["nodes", "list"]):
         assert re.search(f"^{name} .*{re.escape(message[:12])}", cluster.run_process(*command).stdout, re.MULTILINE)
-    status, body = cluster.call_node(name, "/v1/ready")
+    status, body = call_outside_election(cluster, name, "/v1/ready")
     assert (status, bool(body) and message in json.loads(body)["message"]) == (
         (204, False) if is_ready else (503, True)
     )
-    metrics = cluster.call_node(name, "/metrics")[1]
+    metrics = call_outside_election(cluster, name, "/metrics")[1]
     assert f'node_problem{{kind="{kind}"}} 1' in metrics and f"node_ready {int(is_ready)}." in metrics
     return message
 
@@ -42,7 +52,7 @@ def test_lost_quorum_is_reported_although_every_node_runs(deployment, network):
 
 def test_followers_that_reach_only_the_leader_report_it_and_still_take_uploads(deployment, network):
     deployment.start_cluster(names="abcde", network=network)
-    followers = sorted(set("abcde") - {deployment.run_command("status")["leader"]})
+    followers = sorted(set("abcde") - {deployment.wait_for_leader()})
     network.block_flows(list_all_flows(followers, followers))
     for site, follower in zip(SITES, followers, strict=False):
         deployment.add_site(site, f'replica_addresses = ["{deployment.addresses[follower]}"]\n')

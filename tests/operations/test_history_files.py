@@ -70,6 +70,7 @@ def test_files_survive_lost_disks_damage_and_a_recovery_from_a_backup(deployment
     complete_and_move_run(fleet, FILE_COUNT)
     expected = export_records(fleet, "a")
     assert len(expected["uploads"]) == 2 * ROUND_COUNT
+    fleet.wait_for_receipts(SITES[0], ROUND_COUNT)
     report = fleet.run_command("audit", "--config", "site.toml", machine=SITES[0])
     assert (report["upload_count"], report["warnings"]) == (ROUND_COUNT, [])
 
@@ -78,7 +79,7 @@ def test_files_survive_lost_disks_damage_and_a_recovery_from_a_backup(deployment
         fleet.lose_power(name)
         shutil.rmtree(fleet.root / name / "data")
         fleet.start_node(name)
-        wait_until(lambda name=name: is_ready(fleet, name), f"the return of {name}")
+        fleet.wait_for_replica(name)
     wait_for_copies(fleet)
     path = list_history_files(fleet, "a")[0]
     contents = path.read_bytes()
@@ -105,13 +106,6 @@ def test_files_survive_lost_disks_damage_and_a_recovery_from_a_backup(deployment
     assert status == 404 and path.name in body
     assert path.name in fleet.run_process("backup", fleet.root / "backup", *CONFIG, machine="b").stderr
     fleet.complete_run()
-
-
-def is_ready(fleet: Deployment, name: str) -> bool:
-    try:
-        return bool(fleet.call_node(name, "/v1/ready")[0] == 204)
-    except OSError:
-        return False
 
 
 def test_archive_has_the_files_from_before_and_after_its_attachment(deployment):

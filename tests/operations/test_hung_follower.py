@@ -15,7 +15,7 @@ def test_command_that_hangs_on_a_follower_does_not_delay_the_run(deployment: Dep
     deployment.add_site("north")
     # Either follower can be the first that the leader asks.
     for index in range(2):
-        leader = deployment.run_command("status")["leader"]
+        leader = deployment.wait_for_leader()
         marker_path = deployment.control_directory / [name for name in "abc" if name != leader][index]
         marker_path.touch()
         deployment.start_run(1)

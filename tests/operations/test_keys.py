@@ -22,7 +22,9 @@ def test_revoked_operator_monitor_and_node_stay_out(fleet):
     assert "is revoked" in fleet.run_process("status", "--credentials", "copied").stderr
     assert "is revoked" in fleet.run_process("nodes", "add", f"c={fleet.addresses['c']}").stderr
     fleet.complete_run()
-    assert "node c" in (fleet.root / "north/credentials/revoked.toml").read_text()
+    # The run's quorum does not need north.
+    path = fleet.root / "north/credentials/revoked.toml"
+    wait_until(lambda: path.exists() and "node c" in path.read_text(), "the revocation at north")
     assert fleet.run_process("backup", "backup", "--config", "coordinator.toml", machine="c").returncode == 1
     fleet.run_command("backup", "backup", "--config", "coordinator.toml", machine="a")
 
@@ -79,6 +81,8 @@ def test_bootstrap_flag_creates_no_empty_cluster_after_all_disks_are_lost(cluste
         shutil.rmtree(cluster.root / name / "data")
     for name in "abc":
         cluster.start_node(name, "--bootstrap")
+    for name in "abc":
+        cluster.wait_for_problem(name, "not_joined")
     result = cluster.run_process("status")
     assert result.returncode == 1 and result.stdout.count("`pessimist recover`") == 3
 

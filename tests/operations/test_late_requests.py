@@ -76,7 +76,7 @@ def test_stalled_removal_is_abandoned_after_a_later_change(cluster, later_change
         return send_request(cluster.addresses[leader], cluster.root / credentials, method, path, body)
 
     cluster.run_command("cluster", "issue", "former", "--credentials", "former")
-    leader = json.loads(cluster.call_node("a", "/v1/status", "cluster/operator")[1])["leader"]
+    leader = cluster.wait_for_leader()
     paused, removed = sorted(set("abc") - {leader})
     host, port = cluster.addresses[removed].split(":")
     addition = {"api_address": f"{host}:{port}", "raft_address": f"{host}:{int(port) + 1}"}

@@ -87,6 +87,7 @@ def test_restore_recovers_the_withdrawal_that_only_a_later_site_saw(backed_up_cl
     cluster.stop_process("north")
     cluster.run_command("releases", "withdraw")
     wait_until(lambda: not show_policy(cluster, "south")["has_policy"], "the withdrawal at south")
+    cluster.wait_for_stored_release("south")
     cluster.stop_process("south")
     destroy_replicas(cluster, REPLICAS)
     restore_cluster(cluster)

@@ -57,6 +57,7 @@ def test_manual_deploys_runs_a_night_replaces_a_replica_and_revokes_a_site(deplo
     for name in "abc":
         deployment.copy_node_directory(name)
     manual.run_block("Start the replicas")
+    deployment.wait_for_nodes(3)
     assert "leader" in manual.run_block("Start the replicas")
 
     manual.run_block("Invite the sites")

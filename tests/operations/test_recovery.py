@@ -215,6 +215,7 @@ def test_recovery_continues_although_the_last_replica_lacks_the_latest_model(fle
     model_hash = fleet.run_command("status")["latest_version"]["manifest"]["model_hash"]
     model_path = f"data/blobs/versions/{model_hash}"
     wait_until((fleet.root / "b" / model_path).exists, "the latest model on replica b")
+    fleet.wait_for_replica("c")
     for name in SITES:
         fleet.stop_process(name)
         if holder != "sites":
@@ -296,7 +297,9 @@ def test_backup_holds_no_plaintext_and_its_verification_needs_only_the_backup_ke
     create_backup(cluster)
     contents = b"".join(path.read_bytes() for path in (cluster.root / "backup").rglob("*") if path.is_file())
     model_hash = cluster.run_command("status")["latest_version"]["manifest"]["model_hash"]
-    model = (cluster.root / "b/data/blobs/versions" / model_hash).read_bytes()
+    model_path = cluster.root / "b/data/blobs/versions" / model_hash
+    wait_until(model_path.exists, "the latest model on replica b")
+    model = model_path.read_bytes()
     assert not any(text in contents for text in (b"PRIVATE KEY", b"north", b"inflow", model[-64:]))
 
     (cluster.root / "auditor/root").mkdir(parents=True)

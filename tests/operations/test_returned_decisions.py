@@ -107,7 +107,8 @@ def test_site_returns_a_withdrawal_and_a_revocation_after_a_forced_restore(fleet
     fleet.start_agent("west")
     fleet.start_agent("north")
     wait_until(lambda: not has_policy(fleet, "west"), "the removal of the policy at west")
-    assert fleet.get_site("south")["status"] == "revoked"
+    # The withdrawal and the revocation are separate commits.
+    wait_until(lambda: fleet.get_site("south")["status"] == "revoked", "the returned revocation")
 
 
 @pytest.mark.parametrize("is_number_reused", [False, True])
@@ -195,6 +196,7 @@ def test_repeated_restore_keeps_the_decisions_of_an_unfinished_one(fleet, is_wit
     if is_withdrawn:
         fleet.run_command("releases", "withdraw")
         wait_until(lambda: not has_policy(fleet, "north"), "the removal of the policy at north")
+        fleet.wait_for_stored_release("north")
     wait_until(lambda: get_restore(fleet)["awaited_sites"] == ["south"], "the reports of north and west")
     run_and_wait_until_stored(fleet, "north", "sites", "revoke", "west")
     fleet.kill_process("west")
@@ -223,6 +225,7 @@ def test_forced_restore_keeps_the_withdrawal_of_an_unfinished_one(fleet, is_hold
     restore_cluster(fleet)
     fleet.run_command("releases", "withdraw")
     wait_until(lambda: not has_policy(fleet, "north"), "the withdrawal at north")
+    fleet.wait_for_stored_release("north")
     if is_holder_late:
         fleet.stop_process("north")
     destroy_replicas(fleet, REPLICAS)

@@ -134,8 +134,9 @@ def test_withdrawn_policy_does_not_return_when_the_history_loses_its_last_record
     cluster.wait_for_policy("north", cluster.complete_run()["released_version"])
     cluster.run_command("releases", "withdraw")
     wait_for_latest_release(cluster, 2)
-    cluster.kill_processes()
     history = cluster.root / "north/data/history.jsonl"
+    wait_until(lambda: '"is_withdrawal":true' in history.read_text(), "the withdrawal in the history")
+    cluster.kill_processes()
     *lines, withdrawal = history.read_text().splitlines(keepends=True)
     assert json.loads(withdrawal)["release"]["release"]["is_withdrawal"]
     history.write_text("".join(lines))
@@ -293,6 +294,8 @@ def test_problem_of_a_corrected_log_is_not_reported_while_the_next_derivation_is
     fleet.complete_run()
     wait_until(lambda: (run_policy_command(fleet, "show")["latest"] or {}).get("problem"), "the stored problem")
     fleet.wait_for_health("north", "problem")
+    # The cluster keeps this heartbeat after the restart, and the agent may have imported the first, complete log.
+    fleet.wait_for_health("north", "transition_count", lambda count: count is None)
     fleet.stop_process("north")
     write_log(log_path, create_rows("north"))
     # The lock keeps the agent from storing a derivation.

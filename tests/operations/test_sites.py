@@ -134,9 +134,9 @@ def test_killed_agent_resumes_and_wiped_agent_rejoins(cluster):
     cluster.start_run(10_000)
     for is_wiped in [False, False, True]:
         cluster.wait_for_rounds(3)
-        agent = cluster.processes.pop("north")
-        agent.kill()
-        agent.wait()
+        if is_wiped:
+            cluster.wait_for_receipts("north", 12)
+        cluster.kill_process("north")
         if is_wiped:
             assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] >= 12
             shutil.rmtree(cluster.root / "north/data")

@@ -19,7 +19,7 @@ def test_leader_with_a_slow_disk_gives_up_the_leadership_and_its_sites(deploymen
         deployment.add_site(name)
     deployment.start_run(10_000)
     deployment.wait_for_rounds(1)
-    slow_name = deployment.run_command("status")["leader"]
+    slow_name = deployment.wait_for_leader()
     delay_path = deployment.root / slow_name / "fsync-delay"
     delay_path.write_bytes(bytes(2000))
     assert "on a majority of the replicas" in deployment.wait_for_problem(slow_name, "disk_slow")

@@ -91,6 +91,7 @@ def test_longer_fork_on_a_disk_adds_only_its_revocations_and_none_after_a_rotati
     for number in range(5):
         cluster.run_command("keys", "revoke", "monitor", f"fork-{number}")
     cluster.start_run(1)
+    cluster.wait_for_replica("b")
     for name in REPLICAS:
         cluster.stop_process(f"fork-{name}")
         cluster.lose_power(name)

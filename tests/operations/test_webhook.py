@@ -84,7 +84,7 @@ def test_notifications_outlast_the_receivers_outage_and_the_leader_and_keep_the_
     assert "The webhook lacks the notifications" in texts[0]
     texts.append(deployment.call_node("a", "/v1/ledger", "cluster/operator")[1])
 
-    deployment.kill_process(deployment.run_command("status")["leader"])
+    deployment.kill_process(deployment.wait_for_leader())
     receiver.status = 204
     failure = receiver.wait_for_event("run_failed")
     assert failure["task"] == "tank" and "run 3 released nothing" in failure["text"]
