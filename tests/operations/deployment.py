@@ -151,15 +151,16 @@ class Deployment(Cluster):
         """Returns the leader's name, which the status lacks during an election."""
         return wait_until(lambda: self.run_command("status")["leader"], "a leader")
 
-    def wait_for_problem(self, name, kind):
-        """Returns the message of the node's problem of this kind."""
+    def wait_for_problem(self, name, kind, text=""):
+        """Returns the message of the node's problem of this kind, once it contains `text`."""
 
         def find_message():
             with contextlib.suppress(ConnectionError):
                 problems = json.loads(self.call_node(name, "/v1/health")[1])["problems"]
-                return next((problem["message"] for problem in problems if problem["kind"] == kind), None)
+                messages = (problem["message"] for problem in problems if problem["kind"] == kind)
+                return next((message for message in messages if text in message), None)
 
-        return wait_until(find_message, f"{kind} on {name}")
+        return wait_until(find_message, f"{kind} on {name} with {text!r}")
 
     def prepare_site(self, name, extra_config=""):
         write_log(self.root / name / "logs/log.csv", create_rows(name))

@@ -139,7 +139,7 @@ def test_node_directory_that_a_recovery_wrote_loses_no_withdrawal_on_a_new_machi
     for name in "ab":
         cluster.start_node(name)
     for name in "ab":
-        wait_until(lambda name=name: "waiting for c (" in cluster.wait_for_problem(name, "awaited_replica"), "the wait")
+        cluster.wait_for_problem(name, "awaited_replica", "waiting for c (")
     cluster.start_node("c")
     cluster.wait_for_nodes(3)
     assert cluster.run_command("status")["release"] is None

@@ -102,6 +102,7 @@ def test_power_losses_beside_a_dead_replica_resume_the_same_run(fleet):
             fleet.lose_power(name)
         for name in names:
             fleet.start_node(name)
+        fleet.wait_for_nodes(2)
         fleet.wait_for_rounds(2)
 
     fleet.start_node("c")

@@ -82,7 +82,7 @@ def test_bootstrap_flag_creates_no_empty_cluster_after_all_disks_are_lost(cluste
     for name in "abc":
         cluster.start_node(name, "--bootstrap")
     for name in "abc":
-        cluster.wait_for_problem(name, "not_joined")
+        cluster.wait_for_problem(name, "not_joined", "`pessimist recover`")
     result = cluster.run_process("status")
     assert result.returncode == 1 and result.stdout.count("`pessimist recover`") == 3
 

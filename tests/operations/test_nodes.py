@@ -88,7 +88,7 @@ def test_directory_from_before_the_growth_of_a_sole_replica_serves_nothing(deplo
         shutil.rmtree(deployment.root / "a")
         shutil.copytree(saved_directory, deployment.root / "a")
         deployment.start_node("a", "--bootstrap")
-        wait_until(lambda: "--sole-replica" in deployment.wait_for_problem("a", "not_joined"), "the refusal")
+        deployment.wait_for_problem("a", "not_joined", "--sole-replica")
         assert deployment.call_node("a", "/v1/status", "cluster/operator")[0] == 503
     for name in "bc":
         deployment.start_node(name)

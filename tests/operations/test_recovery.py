@@ -120,6 +120,7 @@ def test_recreated_directory_has_an_operator_that_the_backup_has_not_revoked(dep
     deployment.stop_process("a")
     deployment.recover_cluster("backup")
     deployment.start_node("a", "--sole-replica")
+    deployment.wait_for_nodes(1)
     deployment.run_command("versions", "list")
 
 

@@ -269,6 +269,7 @@ def test_diagnosis_vetoes_the_policy_until_it_ends_and_survives_a_restart(cluste
     assert "wrong_unit" in wait_for_diagnosis("wrong_unit")["reason"]
     for name in "abc":
         cluster.start_node(name)
+    cluster.wait_for_nodes(3)
     cluster.complete_run()
     assert "wrong_unit" not in wait_for_diagnosis(None)["reason"]
 

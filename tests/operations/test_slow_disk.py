@@ -23,7 +23,13 @@ def test_leader_with_a_slow_disk_gives_up_the_leadership_and_its_sites(deploymen
     delay_path = deployment.root / slow_name / "fsync-delay"
     delay_path.write_bytes(bytes(2000))
     assert "on a majority of the replicas" in deployment.wait_for_problem(slow_name, "disk_slow")
-    wait_until(lambda: deployment.run_command("status")["leader"] not in (None, slow_name), "another leader")
+
+    def has_other_leader() -> bool:
+        # `status` fails during an election that the slow disk prolongs.
+        nodes = deployment.run_command("nodes", "list")
+        return any(node["is_confirmed_leader"] and node["member"]["name"] != slow_name for node in nodes)
+
+    wait_until(has_other_leader, "another leader")
 
     def is_avoided() -> bool:
         """Whether the node receives no upload during five rounds."""

@@ -58,7 +58,7 @@ def test_replicas_of_release_0_2_0_with_an_exclusion_start_together(deployment):
     expected_hashes = [version["hash"] for version in json.loads((deployment.root / "versions.json").read_text())]
     for name in "ab":
         deployment.start_node(name)
-    assert "waiting for c" in deployment.wait_for_problem("a", "awaited_replica")
+    deployment.wait_for_problem("a", "awaited_replica", "waiting for c")
     deployment.start_node("c")
     deployment.wait_for_nodes(3)
     deployment.run_command("audit")
@@ -112,6 +112,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
     fleet.start_node("a", "--sole-replica")
     for name in SITES:
         fleet.start_agent(name)
+    fleet.wait_for_nodes(1)
 
     def is_upgraded():
         state = fleet.run_command("status")["state"]
@@ -217,6 +218,7 @@ def test_recovery_returns_the_decisions_that_release_0_3_0_has_signed(deployment
     deployment.start_node("a", "--sole-replica")
     for name in ("north", "west"):
         deployment.start_agent(name)
+    deployment.wait_for_nodes(1)
     wait_until(lambda: get_restore(deployment) is None, "the end of the recovery")
     assert deployment.run_command("versions", "list")[:5] == json.loads((deployment.root / "versions.json").read_text())
     assert (deployment.run_command("status")["release"], deployment.get_site("south")["status"]) == (None, "revoked")
