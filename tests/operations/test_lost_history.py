@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from deployment import TASK
+from open_bugs import assert_bug_is_fixed, expect_open_bug
 from test_recovery import (
     CONFIG,
     REPLICAS,
@@ -199,8 +200,9 @@ def test_site_applies_a_withdrawal_while_the_restore_waits_for_another_site(back
     assert "south" in get_restore(cluster)["awaited_sites"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sites do not return the receipts after the backup")
+@expect_open_bug("restore-loses-upload-records")
 def test_restore_recovers_the_uploads_after_the_backup(backed_up_cluster):
     install_next_version(backed_up_cluster)
     complete_restore(backed_up_cluster)
-    assert backed_up_cluster.get_site("north")["statistics"]["last_upload_round"] == 6
+    last_round = backed_up_cluster.get_site("north")["statistics"]["last_upload_round"]
+    assert_bug_is_fixed(last_round == 6, f"the last recorded upload is from round {last_round}")
