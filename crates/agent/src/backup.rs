@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pessimist_files::{PRIVATE_MODE, copy_atomically, inherit_owner, read_if_present, remove_durably, sync_directory};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_store::{HISTORY_FILE, POLICY_FILE, PolicyStore, STATE_FILE, SiteConfig, StateStore, TASK_FILE};
+use pessimist_site_store::{HISTORY_FILE, PolicyStore, STATE_FILE, SiteConfig, StateStore, TASK_FILE};
 use pessimist_supervisor::{SupervisorState, TrialState};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -227,7 +227,7 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
     if names.iter().any(|name| name.starts_with(DATA_ENTRY)) && StateStore::new(config).read_state().is_missing {
         return Ok(Some("an earlier data_directory, which was lost".into()));
     }
-    let policy_path = config.get_released_directory().join(POLICY_FILE);
+    let policy_path = config.get_policy_path();
     let (trial_path, supervisor_path) = (TrialState::get_path(&policy_path), SupervisorState::get_path(&policy_path));
     for name in &names {
         let Ok(relative_path) = name.strip_prefix(DATA_ENTRY) else { continue };

@@ -25,6 +25,7 @@ pub mod backup;
 mod decisions;
 mod heartbeat;
 mod host;
+mod log_analysis;
 mod log_source;
 mod policy_command;
 pub mod progress;

@@ -1,66 +1,33 @@
-//! The site's log, and the models of the plant that are fitted to it once for training, checking and releasing.
+//! Imports the site's log, and caches its analysis until the log or the task changes.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use anyhow::anyhow;
 use pessimist_files::PRIVATE_MODE;
 use pessimist_import::{WarningKind, import_log, list_log_files};
-use pessimist_learn::{MIN_TRANSITION_COUNT, SiteLearner};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_policy::{GainModel, SiteModel};
-use pessimist_site_store::{
-    IMPORT_FILE, ImportRecord, POLICY_FILE, SiteConfig, TrialLog, record_upload_columns, write_record,
-};
-use pessimist_supervisor::{SupervisorState, TrialState};
-use pessimist_task::{Columns, Log, Task};
-use pessimist_types::{SavingsReport, SiteId, ViolationRise};
+use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, write_record};
+use pessimist_task::{Log, Task};
+use pessimist_types::SiteId;
 
 use crate::background::Problem;
+use crate::log_analysis::{LogAnalysis, check_advice_states, check_transition_count};
 use crate::training_config::restrict_plant_config;
 
 const DAY_MS: i64 = 86_400_000;
 
-type ImportKey = (String, Columns);
-
-/// Tasks with equal keys read the same data from a log. The hash alone omits `[columns]`.
-fn compute_import_key(task: &Task) -> ImportKey {
-    (task.compute_hash(), task.columns.clone())
-}
-
-/// What is kept of a log after it is dropped.
-pub(crate) struct LogAnalysis {
-    import_key: ImportKey,
+/// The locked cache, from which an outdated analysis was removed, and the log's fingerprint at that time.
+struct AnalysisCache<'a> {
+    analysis: MutexGuard<'a, Option<Arc<LogAnalysis>>>,
     fingerprint: u64,
-    pub(crate) transition_count: u64,
-    /// The error says why the stored states of the advice are unreadable.
-    site_model: Result<SiteModel, String>,
-    pub(crate) gain_model: GainModel,
-    pub(crate) measured_savings: Option<SavingsReport>,
-    pub(crate) violation_rises: Vec<ViolationRise>,
-    /// The learner of the last run on this log, until the site's policy is derived with it.
-    pub(crate) learner: Mutex<Option<Arc<Mutex<SiteLearner>>>>,
 }
 
-impl LogAnalysis {
-    pub(crate) fn get_site_model(&self) -> Result<&SiteModel, Problem> {
-        let summary = "the supervisor's or the trial's state is unreadable, so the site trains but derives no policy";
-        self.site_model.as_ref().map_err(|cause| Problem::new(summary, anyhow!("{cause}")))
-    }
-
-    pub(crate) fn check_upload_size(&self) -> Result<(), Problem> {
-        check_transition_count(self.transition_count)
-    }
-}
-
-/// Refuses a log whose statistics would be close to its rows.
-fn check_transition_count(transition_count: u64) -> Result<(), Problem> {
-    if transition_count >= MIN_TRANSITION_COUNT as u64 {
-        return Ok(());
-    }
-    let summary = format!("the log is too small to hide its rows; an upload needs {MIN_TRANSITION_COUNT} transitions");
-    Err(Problem::new(summary, anyhow!("transition_count is {transition_count}")))
+/// A log that awaits [`LogSource::analyze_import`].
+pub(crate) struct ImportedLog<'a> {
+    log: Log,
+    /// An empty cache stays locked from before the import until the analysis is stored.
+    cache: Option<AnalysisCache<'a>>,
 }
 
 /// Its methods block, unless they say otherwise.
@@ -103,70 +70,42 @@ impl LogSource {
             });
             (path, metadata).hash(&mut hasher);
         }
-        self.check_advice_states().is_ok().hash(&mut hasher);
+        check_advice_states(&self.config).is_ok().hash(&mut hasher);
         hasher.finish()
     }
 
-    fn check_advice_states(&self) -> anyhow::Result<()> {
-        let policy_path = self.config.get_released_directory().join(POLICY_FILE);
-        TrialState::load_file(&policy_path)?;
-        SupervisorState::load_file(&policy_path).map(drop)
+    fn lock_cache(&self, task: &Task) -> AnalysisCache<'_> {
+        let mut analysis = self.last_analysis.lock().unwrap_or_else(PoisonError::into_inner);
+        let fingerprint = self.compute_fingerprint();
+        analysis.take_if(|analysis| !analysis.is_current(task, fingerprint));
+        AnalysisCache { analysis, fingerprint }
+    }
+
+    pub(crate) fn import_log(&self, task: &Task) -> Result<ImportedLog<'_>, Problem> {
+        let cache = Some(self.lock_cache(task)).filter(|cache| cache.analysis.is_none());
+        Ok(ImportedLog { log: self.import_files(task)?, cache })
+    }
+
+    /// Reuses the cached analysis if it describes the imported log.
+    pub(crate) fn analyze_import(&self, task: &Task, import: ImportedLog) -> Result<(Log, Arc<LogAnalysis>), Problem> {
+        let (log, mut cache) = (import.log, import.cache.unwrap_or_else(|| self.lock_cache(task)));
+        // An import skips an unreadable file, which the fingerprint does not show.
+        let analysis =
+            match cache.analysis.take().filter(|cached| cached.transition_count == log.count_transitions() as u64) {
+                Some(cached) => cached,
+                None => LogAnalysis::from_log(&self.config, self.site.as_str(), task, &log, cache.fingerprint)?.into(),
+            };
+        Ok((log, cache.analysis.insert(analysis).clone()))
     }
 
     /// Imports the log only if it or the task has changed.
     pub(crate) fn analyze_log(&self, task: &Task) -> Result<Arc<LogAnalysis>, Problem> {
-        Ok(self.update_analysis(task, None)?.0)
-    }
-
-    /// The first success fixes the default of `shared_columns`.
-    pub(crate) fn import_for_upload(&self, task: &Task) -> Result<(Log, Arc<LogAnalysis>), Problem> {
-        let (analysis, log) = match self.update_analysis(task, None)? {
-            (_, None) => self.update_analysis(task, Some(self.import_files(task)?))?,
-            result => result,
-        };
-        analysis.check_upload_size()?;
-        record_upload_columns(&self.config, task).map_err(Problem::from_storage_error)?;
-        Ok((log.expect("the log was imported"), analysis))
-    }
-
-    /// Returns an analysis of `log`, which it imports if there is neither a `log` nor a current analysis.
-    fn update_analysis(&self, task: &Task, log: Option<Log>) -> Result<(Arc<LogAnalysis>, Option<Log>), Problem> {
-        let mut last_analysis = self.last_analysis.lock().unwrap_or_else(PoisonError::into_inner);
-        let (import_key, fingerprint) = (compute_import_key(task), self.compute_fingerprint());
-        last_analysis.take_if(|analysis| {
-            // An import skips an unreadable file, which the fingerprint does not show.
-            let has_other_rows =
-                log.as_ref().is_some_and(|log| log.count_transitions() as u64 != analysis.transition_count);
-            analysis.import_key != import_key || analysis.fingerprint != fingerprint || has_other_rows
-        });
-        if let Some(analysis) = &*last_analysis {
-            return Ok((analysis.clone(), log));
+        let cache = self.lock_cache(task);
+        if let Some(analysis) = &*cache.analysis {
+            return Ok(analysis.clone());
         }
-        let log = log.map_or_else(|| self.import_files(task), Ok)?;
-        let trial = self.load_trial(task, &log)?;
-        let violation_rates = trial.iter().flat_map(|trial| trial.measure_violations());
-        // Without the states, advised rows would count as the own controller's. The critics do not distinguish them.
-        let site_model = match self.check_advice_states() {
-            Ok(()) => {
-                Ok(self.config.fit_site_model(self.site.as_str(), task, &log).map_err(Problem::from_training_error)?)
-            }
-            Err(error) => Err(format!("{error:#}")),
-        };
-        let analysis = LogAnalysis {
-            import_key,
-            fingerprint,
-            transition_count: log.count_transitions() as u64,
-            gain_model: site_model
-                .as_ref()
-                .map_or_else(|_| GainModel::create_zeros(task), |model| model.get_gain_model().clone()),
-            site_model,
-            measured_savings: trial
-                .as_ref()
-                .and_then(|trial| trial.report_savings(&self.config, self.site.as_str(), task)),
-            violation_rises: violation_rates.filter_map(|rates| rates.find_rise()).collect(),
-            learner: Mutex::default(),
-        };
-        Ok((last_analysis.insert(Arc::new(analysis)).clone(), Some(log)))
+        let import = ImportedLog { log: self.import_files(task)?, cache: Some(cache) };
+        Ok(self.analyze_import(task, import)?.1)
     }
 
     pub(crate) fn import_files(&self, task: &Task) -> Result<Log, Problem> {
@@ -220,12 +159,6 @@ impl LogSource {
         };
         let mut warnings = report.warnings.iter().filter(|warning| warning.kind == WarningKind::AbsentColumn);
         Some(!warnings.any(|warning| warning.column.as_ref() == Some(name)))
-    }
-
-    fn load_trial<'a>(&self, task: &Task, log: &'a Log) -> Result<Option<TrialLog<'a>>, Problem> {
-        let plant = restrict_plant_config(&self.config, task)?;
-        let result = TrialLog::load_files(&self.config, plant, self.site.as_str(), task, log);
-        Ok(result.inspect_err(|error| tracing::warn!("cannot measure the trial's savings: {error:#}")).ok())
     }
 }
 

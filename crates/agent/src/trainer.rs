@@ -9,13 +9,14 @@ use pessimist_files::PUBLIC_MODE;
 use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_round::UploadFile;
-use pessimist_site_store::{SENT_UPLOAD_FILE, Slot, Storage, UploadRecord, write_record};
+use pessimist_site_store::{SENT_UPLOAD_FILE, Slot, Storage, UploadRecord, record_upload_columns, write_record};
 use pessimist_task::Task;
 use tokio::task::JoinHandle;
 
 use crate::allocator::release_freed_memory;
 use crate::background::{Problem, run_in_background};
-use crate::log_source::{LogAnalysis, LogSource};
+use crate::log_analysis::LogAnalysis;
+use crate::log_source::LogSource;
 
 /// The learner's state is saved after every round, unless that would cost more than this share of the training time.
 const MAX_SAVE_SHARE: f64 = 0.05;
@@ -55,7 +56,10 @@ impl Trainer {
     ) -> Result<Self, Problem> {
         let (task, settings) = parse_spec(&spec)
             .map_err(|cause| Problem::new("the agent cannot read this run's task or settings; upgrade it", cause))?;
-        let (log, analysis) = source.import_for_upload(&task)?;
+        let import = source.import_log(&task)?;
+        let (log, analysis) = source.analyze_import(&task, import)?;
+        analysis.check_upload_size()?;
+        record_upload_columns(&source.config, &task).map_err(Problem::from_storage_error)?;
         let mut learner =
             SiteLearner::new(&task, &log, &settings, source.site.as_str()).map_err(Problem::from_training_error)?;
         let mut has_all_rows = true;

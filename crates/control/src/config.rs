@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use pessimist_import::{PlantConfig, RowReader};
-pub use pessimist_types::PlantMode as Mode;
+use pessimist_types::PlantMode;
 use serde::Deserialize;
 
 use crate::ControlInputs;
@@ -52,7 +52,7 @@ fn replace_aliases<Point>(
 #[serde(deny_unknown_fields, bound = "")]
 pub struct ControlConfig<C: Connection> {
     #[serde(default)]
-    pub mode: Mode,
+    pub mode: PlantMode,
     #[serde(rename = "opc_ua", alias = "modbus")]
     pub server: C::Settings,
     #[serde(default = "get_default_poll_seconds")]
@@ -107,9 +107,9 @@ impl<C: Connection> ControlConfig<C> {
         let max_age_seconds = config.get_max_age_seconds();
         ensure!(max_age_seconds > 0.0, "max_age_seconds in [control] must be positive, not {max_age_seconds}");
         match config.mode {
-            Mode::Shadow => {}
-            Mode::Advice => ensure!(config.advice.is_some(), "mode \"advice\" needs [control.advice]"),
-            Mode::Control => ensure!(
+            PlantMode::Shadow => {}
+            PlantMode::Advice => ensure!(config.advice.is_some(), "mode \"advice\" needs [control.advice]"),
+            PlantMode::Control => ensure!(
                 config.write.is_some() && config.enable.is_some(),
                 "mode \"control\" needs [control.write] and control.enable"
             ),
@@ -129,9 +129,9 @@ impl<C: Connection> ControlConfig<C> {
 
     pub fn get_outputs(&self) -> Option<&Outputs<C::Point>> {
         match self.mode {
-            Mode::Shadow => None,
-            Mode::Advice => self.advice.as_ref(),
-            Mode::Control => self.write.as_ref(),
+            PlantMode::Shadow => None,
+            PlantMode::Advice => self.advice.as_ref(),
+            PlantMode::Control => self.write.as_ref(),
         }
     }
 

@@ -1,4 +1,5 @@
-//! The service that connects a site policy to a plant's control system.
+//! Connects a site policy to a running plant. Two front ends share one live step, in `live`: [`FeedSession`] answers a
+//! text feed, and [`run_control`] polls the plant's control system and writes its setpoints.
 //!
 //! The plant applies the written setpoints only while its enable tag is 1, `active` is 1 and the heartbeat changes.
 //! Every failure that the service detects clears `active`, and every other one stops the heartbeat. The decisions are
@@ -7,8 +8,11 @@
 mod config;
 mod connection;
 mod controller;
+mod feed;
+mod file_watcher;
 mod inputs;
 mod limits_watcher;
+mod live;
 mod modbus;
 mod number;
 mod opc_ua;
@@ -23,7 +27,8 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 pub use controller::ControlInputs;
-pub use limits_watcher::LimitsWatcher;
+pub use feed::{DecisionSink, FeedOptions, FeedSession, PlantFiles, SharedAdvisor};
+pub use file_watcher::FileWatcher;
 use pessimist_site_store::{PolicyStore, SiteConfig};
 use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;

@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use pessimist_site_store::ModeLock;
+use pessimist_types::PlantMode;
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::LimitsWatcher;
-use crate::config::{ControlConfig, Mode};
+use crate::config::ControlConfig;
 use crate::connection::{Connection, ConnectionContext, SessionError};
 use crate::controller::{ControlInputs, Controller, Update};
 use crate::inputs::{InputReader, Poll};
+use crate::limits_watcher::LimitsWatcher;
 use crate::outputs::OutputWriter;
 use crate::service_lock::ServiceLock;
 
@@ -258,7 +259,7 @@ impl<'a, C: Connection> Service<'a, C> {
     fn log_state(&mut self, result: Result<(), String>) {
         let state = match (result, self.config.mode) {
             (Err(cause), _) => format!("the plant's own controller acts: {cause}"),
-            (Ok(()), Mode::Shadow) => "recording the policy's setpoints".into(),
+            (Ok(()), PlantMode::Shadow) => "recording the policy's setpoints".into(),
             (Ok(()), _) => "writing the policy's setpoints".into(),
         };
         if state != self.logged_state {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use pessimist_import::{READING_COLUMN_PREFIX, RowReader, SensorHistory};
 use pessimist_supervisor::{Decision, Status};
+use pessimist_types::PlantMode;
 
 use crate::ControlInputs;
-use crate::config::Mode;
 use crate::connection::Reading;
 use crate::recorder::{Cells, PendingRow, Recorder, Violation};
 use crate::setpoint_mean::SetpointMean;
@@ -56,7 +56,7 @@ impl PollTime {
 
 pub struct StepRecord {
     pub recorder: Recorder,
-    mode: Mode,
+    mode: PlantMode,
     step: SignedDuration,
     phase: Phase,
     /// For the pending row, by tag.
@@ -80,7 +80,7 @@ fn format_reason(prefix: &str, cause: &str) -> String {
 }
 
 impl StepRecord {
-    pub fn open_files(inputs: &ControlInputs, reader: &RowReader, mode: Mode) -> anyhow::Result<Self> {
+    pub fn open_files(inputs: &ControlInputs, reader: &RowReader, mode: PlantMode) -> anyhow::Result<Self> {
         let (log_directory, state_directory) = (inputs.site.get_recorded_directory(), inputs.get_state_directory());
         let recorder = Recorder::open_directories(&log_directory, &state_directory, reader.get_timestamp_tag())?;
         let step = SignedDuration::from_secs_f64(inputs.task.step_seconds);
@@ -129,7 +129,7 @@ impl StepRecord {
     }
 
     pub fn is_in_control(&self) -> bool {
-        self.mode == Mode::Control && self.phase != Phase::Inactive
+        self.mode == PlantMode::Control && self.phase != Phase::Inactive
     }
 
     pub fn add_setpoints(&mut self, now: Timestamp, readings: &[(&str, Reading)]) {
@@ -227,10 +227,10 @@ impl StepRecord {
     /// Stores the first `cause` for which the step's advice ceased to apply.
     pub fn record_fallback(&mut self, cause: &str) -> anyhow::Result<()> {
         let phase = std::mem::replace(&mut self.phase, Phase::Inactive);
-        if phase == Phase::Inactive || self.mode == Mode::Shadow {
+        if phase == Phase::Inactive || self.mode == PlantMode::Shadow {
             return Ok(());
         }
-        if self.mode == Mode::Control {
+        if self.mode == PlantMode::Control {
             self.setpoint_means.values_mut().for_each(SetpointMean::expect_change);
         }
         self.recorder.update_pending_row(|row| {

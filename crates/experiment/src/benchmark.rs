@@ -9,6 +9,7 @@ use pessimist_heating_sim::{Fleet, FleetSettings, Form, PolicyScorer, Quality, R
 use pessimist_import::{import_log, import_reference_log};
 use pessimist_nn::Policy;
 use pessimist_reference_check::{ReferenceCheck, Sandbox, TaskBundle};
+use pessimist_supervisor::fit_site_model;
 use pessimist_task::{Log, Task};
 use rayon::prelude::*;
 
@@ -112,7 +113,9 @@ impl Benchmark {
             let id = &self.site_ids[index];
             let log = self.load_site_log(index).with_context(|| format!("site {id}"))?;
             let mut site = if let Source::Directory { site_logs, .. } = &self.source {
-                let model = site_logs[index].config.fit_site_model(id, &self.task, &log);
+                let config = &site_logs[index].config;
+                let model =
+                    fit_site_model(config.get_trial().as_ref(), &config.get_policy_path(), id, &self.task, &log);
                 let model = model.with_context(|| format!("site {id}"))?;
                 SimulatedSite::with_model(&self.task, &log, cluster.settings, id, model)?
             } else {

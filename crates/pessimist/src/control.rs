@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use pessimist_control::{ControlInputs, run_control};
+use pessimist_control::{ControlInputs, FileWatcher, run_control};
 use pessimist_protocol::runtime::listen_for_termination;
-use pessimist_site_store::{POLICY_FILE, SiteConfig};
+use pessimist_site_store::SiteConfig;
 use pessimist_task::Task;
 use tokio_util::sync::CancellationToken;
 
-use crate::file_watcher::FileWatcher;
 use crate::operator::run_to_completion;
 
 const TASK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,7 +50,7 @@ impl Arguments {
     async fn control_plant(&self, shutdown: &CancellationToken) -> anyhow::Result<()> {
         let site = SiteConfig::load_partial(&self.config)?;
         let task = self.load_task(&site)?;
-        let policy_path = self.policy.clone().unwrap_or(site.get_released_directory().join(POLICY_FILE));
+        let policy_path = self.policy.clone().unwrap_or(site.get_policy_path());
         let inputs = ControlInputs { task: &task, site: &site, config_path: &self.config, policy_path: &policy_path };
         let stop = shutdown.child_token();
         let stop_at_change = async {

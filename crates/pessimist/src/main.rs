@@ -4,7 +4,6 @@ mod advice;
 mod agent;
 mod control;
 mod dashboard;
-mod file_watcher;
 mod fleet;
 mod local;
 mod log_writer;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_supervisor::LiveAdvisor;
+use pessimist_supervisor::Advisor;
 use pessimist_types::{CandidateUsage, PlantMode, Release, ViolationRise};
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,8 @@ impl UsageRecorder {
     }
 
     /// Follows each decision of `advisor`. The previous step had its setpoints in force for `control_seconds`.
-    pub fn record_step(&mut self, advisor: &LiveAdvisor, has_setpoints: bool, control_seconds: f64) {
-        let pause_reason = || advisor.get_advisor().get_supervisor_state().get_pause_reason();
+    pub fn record_step(&mut self, advisor: &Advisor, has_setpoints: bool, control_seconds: f64) {
+        let pause_reason = || advisor.get_supervisor_state().get_pause_reason();
         if let Err(error) = self.update_record(pause_reason, has_setpoints, control_seconds) {
             self.warnings.log_warning(error.context("cannot record the use of the candidate"));
         }

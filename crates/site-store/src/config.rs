@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pessimist_files::resolve_config_path;
 use pessimist_import::{Limits, LocalTime, LogFormat, PlantConfig};
-use pessimist_site_policy::SiteModel;
 use pessimist_source::SourceConfig;
-use pessimist_supervisor::{LiveAdvisor, LiveOptions, SupervisorConfig, TrialConfig, fit_site_model};
-use pessimist_task::{Log, Signals, Task, read_text_file};
+use pessimist_supervisor::{SupervisorConfig, TrialConfig};
+use pessimist_task::{Signals, Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_FILE;
@@ -94,20 +93,6 @@ impl SiteConfig {
         self.trial.as_ref().map(|trial| self.supervisor.apply_to_trial(trial))
     }
 
-    /// In shadow mode no trial runs.
-    pub fn open_live_advisor(
-        &self,
-        task: &Task,
-        reader: &pessimist_import::RowReader,
-        policy_path: &Path,
-        is_shadow: bool,
-    ) -> anyhow::Result<LiveAdvisor> {
-        let trial = self.select_trial(task).filter(|_| !is_shadow);
-        let options = LiveOptions { trial, supervisor: self.supervisor.clone(), is_shadow };
-        let lease = crate::LeaseCheck::new(self, policy_path);
-        Ok(LiveAdvisor::open_files(task, reader, &options, policy_path)?.with_lease_check(move || lease.find_problem()))
-    }
-
     /// Returns `trial` without the amplitudes of actions that only other tasks have. Unknown names stay, and are refused
     /// later.
     pub fn select_trial(&self, task: &Task) -> Option<TrialConfig> {
@@ -121,20 +106,14 @@ impl SiteConfig {
         Some(trial)
     }
 
-    /// Only the rows of the plant's own controller define today's operation.
-    pub fn fit_site_model(
-        &self,
-        site_id: &str,
-        task: &Task,
-        log: &Log,
-    ) -> Result<SiteModel, pessimist_site_policy::Error> {
-        let policy_path = self.get_released_directory().join(crate::POLICY_FILE);
-        fit_site_model(self.get_trial().as_ref(), &policy_path, site_id, task, log)
-    }
-
     /// Holds the policy that the plant runs.
     pub fn get_released_directory(&self) -> PathBuf {
         self.data_directory.join("released")
+    }
+
+    /// Returns the path of the policy that the plant runs.
+    pub fn get_policy_path(&self) -> PathBuf {
+        self.get_released_directory().join(crate::POLICY_FILE)
     }
 
     /// Whether the site has credentials, or a data directory that an agent or `enrol` has used. A data directory that

@@ -15,11 +15,11 @@ use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::SiteConfig;
 use crate::clearance::{Clearance, METER_VERIFIED_KEY};
 use crate::clock::BootTime;
 use crate::records::{read_record, write_record};
 use crate::site_state::{LocalHold, SiteState, StateStore};
-use crate::{POLICY_FILE, SiteConfig};
 
 /// Covers an outage over a weekend. It also bounds the time for which an offline site misses a withdrawal.
 const LEASE_DURATION: Duration = Duration::from_hours(72);
@@ -203,7 +203,7 @@ impl LeaseCheck {
     }
 
     fn is_released_by(&self, config: &SiteConfig) -> bool {
-        let released_path = config.get_released_directory().join(POLICY_FILE);
+        let released_path = config.get_policy_path();
         let [actual, released] = [&self.policy_path, &released_path].map(|path| path.canonicalize().ok());
         actual.is_some() && actual == released
     }

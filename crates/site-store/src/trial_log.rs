@@ -7,7 +7,7 @@ use pessimist_supervisor::{Objection, SavingsEstimator, TrialAssignments, TrialS
 use pessimist_task::{Log, Task};
 use pessimist_types::SavingsReport;
 
-use crate::{POLICY_FILE, SiteConfig};
+use crate::SiteConfig;
 
 pub struct TrialLog<'a> {
     log: Cow<'a, Log>,
@@ -30,7 +30,7 @@ impl<'a> TrialLog<'a> {
             None => Cow::Borrowed(training_log),
             Some(_) => Cow::Owned(import_log(task, &config.list_log_paths(), &plant)?.0),
         };
-        let policy_path = &config.get_released_directory().join(POLICY_FILE);
+        let policy_path = &config.get_policy_path();
         let trial = config.get_trial();
         let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
         Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log, plant })
@@ -53,7 +53,7 @@ impl<'a> TrialLog<'a> {
         let estimator = self.fit_estimator().ok()?;
         let (savings, mut quantities) = (estimator.measure_trial()?, Vec::new());
         if config.share_costs {
-            let (policy_path, trial) = (&config.get_released_directory().join(POLICY_FILE), config.get_trial());
+            let (policy_path, trial) = (&config.get_policy_path(), config.get_trial());
             let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
             let reader = RowReader::new(task, &self.plant).ok()?;
             let import_metric = |task: &Task| Ok(import_log(task, &config.list_log_paths(), &self.plant)?.0);

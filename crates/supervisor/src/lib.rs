@@ -1,6 +1,6 @@
 //! A plant's decisions, trials and measured savings.
 //!
-//! [`Advisor`] turns a row into a [`Decision`] and does no I/O. [`LiveAdvisor`] adds the policy file and the step
+//! [`Advisor`] turns a row into a [`Decision`] and does no I/O. [`JournaledAdvisor`] adds the policy file and the step
 //! journal. [`SavingsEstimator`] compares a trial's randomized blocks in the plant's log.
 
 mod accounts;
@@ -11,7 +11,7 @@ mod covariates;
 mod decision;
 mod interval;
 mod journal;
-mod live;
+mod journaled_advisor;
 mod monitors;
 mod night;
 mod policy;
@@ -33,7 +33,7 @@ pub use calibration::supplement_calibration;
 pub use config::SupervisorConfig;
 pub use decision::{Decision, Status};
 pub use interval::{Interval, PercentEstimate};
-pub use live::{LiveAdvisor, LiveOptions};
+pub use journaled_advisor::{AdvisorOptions, JournaledAdvisor};
 pub use monitors::read_live_problem;
 pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::SiteView;
 use pessimist_site_store::{
-    Clearance, POLICY_FILE, PolicyStore, WarningLimiter, compute_task_hash, find_plant_mode, read_candidate_usage,
+    Clearance, PolicyStore, WarningLimiter, compute_task_hash, find_plant_mode, read_candidate_usage,
 };
 use pessimist_supervisor::{read_live_problem, read_pause_reason};
 use pessimist_types::Release;
@@ -186,7 +186,7 @@ impl PolicyUpdater<'_> {
     pub(super) async fn report_live_problem(&self) -> anyhow::Result<()> {
         let mut warnings = WarningLimiter::default();
         loop {
-            let path = self.source.config.get_released_directory().join(POLICY_FILE);
+            let path = self.source.config.get_policy_path();
             let mode = find_plant_mode(&path);
             let latest = self.report.borrow().policy.as_ref().and_then(|policy| policy.latest.clone());
             let read_files = move || {

@@ -1,16 +1,18 @@
 //! `pessimist advise`.
 
 use std::io;
+use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
+use pessimist_control::PlantFiles;
 use pessimist_import::RowReader;
 use pessimist_site_store::LeaseCheck;
 use pessimist_supervisor::{AdvicePolicy, Advisor, FALLBACK_STEP_COUNT};
 use rayon::prelude::*;
 
+use super::PlantArguments;
 use super::encoding::{AdviceWriter, EncodedBatch, Encoder};
 use super::live::follow_input;
-use super::{Plant, PlantArguments};
 use crate::output::ignore_broken_pipe;
 
 /// A network's kernels cost as much for one row as for a full panel of rows.
@@ -39,19 +41,20 @@ pub fn advise_plant(arguments: &Arguments) -> anyhow::Result<()> {
     if arguments.live {
         follow_input(&arguments.plant, plant, reader, arguments.shadow, arguments.json)
     } else {
-        replay_log(&plant, &reader, &Encoder::new(&plant.task, reader.get_actions(), arguments.json))
+        let log_paths = arguments.plant.list_log_paths(&plant.site);
+        replay_log(&plant, &log_paths, &reader, &Encoder::new(&plant.task, reader.get_actions(), arguments.json))
     }
 }
 
-fn replay_log(plant: &Plant, reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
+fn replay_log(plant: &PlantFiles, log_paths: &[PathBuf], reader: &RowReader, encoder: &Encoder) -> anyhow::Result<()> {
     let mut advisor = Advisor::new(&plant.task, reader, None)?;
     if let Some(problem) = LeaseCheck::new(&plant.site, &plant.policy_path).find_replay_problem() {
         bail!("{} must not act: {problem}", plant.policy_path.display());
     }
     let policy = AdvicePolicy::load_file(&plant.policy_path, &plant.task)?;
     advisor.set_policy(Ok(policy));
-    ensure!(!plant.log_paths.is_empty(), "give a LOG to replay, or --live to read standard input");
-    let table = reader.read_files(&plant.log_paths)?;
+    ensure!(!log_paths.is_empty(), "give a LOG to replay, or --live to read standard input");
+    let table = reader.read_files(log_paths)?;
     let advise_batch = |&start: &usize| {
         // Earlier rows' violations reach into the batch.
         let first = start.saturating_sub(FALLBACK_STEP_COUNT);

@@ -3,13 +3,12 @@
 mod advise;
 mod encoding;
 mod live;
-mod recorded_input;
 mod savings;
 
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pessimist_import::RowReader;
+use pessimist_control::PlantFiles;
 use pessimist_site_store::SiteConfig;
 use pessimist_task::Task;
 
@@ -39,22 +38,8 @@ struct PlantArguments {
     task: Option<PathBuf>,
 }
 
-struct Plant {
-    site: SiteConfig,
-    task: Task,
-    task_path: PathBuf,
-    policy_path: PathBuf,
-    log_paths: Vec<PathBuf>,
-}
-
-impl Plant {
-    fn create_reader(&self) -> anyhow::Result<RowReader> {
-        Ok(RowReader::create_for_advice(&self.task, &self.site.get_plant())?)
-    }
-}
-
 impl PlantArguments {
-    fn load_plant(&self) -> anyhow::Result<Plant> {
+    fn load_plant(&self) -> anyhow::Result<PlantFiles> {
         ensure!(self.task.is_none() || self.policy.is_some(), "--task needs --policy");
         let site = load_site_config(self.config.as_deref())?;
         let has_data_directory = !site.data_directory.as_os_str().is_empty();
@@ -68,9 +53,12 @@ impl PlantArguments {
                 (directory.join("policy.onnx"), task_path)
             }
         };
-        let has_site_logs = has_data_directory || !site.logs.is_empty();
-        let log_paths = if self.logs.is_empty() && has_site_logs { site.list_log_paths() } else { self.logs.clone() };
-        Ok(Plant { site, task: Task::load_file(&task_path)?, task_path, policy_path, log_paths })
+        Ok(PlantFiles { site, task: Task::load_file(&task_path)?, task_path, policy_path })
+    }
+
+    fn list_log_paths(&self, site: &SiteConfig) -> Vec<PathBuf> {
+        let has_site_logs = !site.data_directory.as_os_str().is_empty() || !site.logs.is_empty();
+        if self.logs.is_empty() && has_site_logs { site.list_log_paths() } else { self.logs.clone() }
     }
 }
 

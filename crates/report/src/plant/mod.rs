@@ -14,7 +14,7 @@ use maud::{Markup, html};
 use pessimist_import::{ImportReport, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_store::{POLICY_FILE, PolicyStore, SiteConfig, TrialLog};
+use pessimist_site_store::{PolicyStore, SiteConfig, TrialLog};
 use pessimist_supervisor::{RecentPeriod, ViolationRates, read_live_problem, read_pause_reason};
 use pessimist_task::{Log, Task};
 
@@ -91,7 +91,7 @@ pub(crate) fn render_plant_document(config: &SiteConfig, refresh_interval: Optio
     let curves = (plant.as_ref().zip(policy.as_ref()))
         .and_then(|(plant, policy)| record_failure(curves::render_curves(plant, policy), &mut problems));
     let sharing = record_failure(sharing::render_sharing(config, &credentials), &mut problems);
-    let policy_path = config.get_released_directory().join(POLICY_FILE);
+    let policy_path = config.get_policy_path();
     let read_supervisor = || Ok((read_live_problem(&policy_path)?, read_pause_reason(&policy_path)?));
     let (live_problem, pause_reason) = record_failure(read_supervisor(), &mut problems).unwrap_or_default();
     problems.extend(live_problem.clone());

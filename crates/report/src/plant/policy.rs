@@ -10,7 +10,7 @@ use crate::format::describe_estimate;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
 
 pub fn load_policy(config: &SiteConfig) -> Result<SitePolicy> {
-    let path = config.get_released_directory().join(POLICY_FILE);
+    let path = config.get_policy_path();
     let read_policy = || anyhow::Ok(SitePolicy::from_onnx(&std::fs::read(&path)?)?);
     read_policy().with_context(|| format!("cannot read the site policy in {}", path.display()))
 }

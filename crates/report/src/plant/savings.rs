@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use maud::{Markup, html};
 use pessimist_import::RowReader;
 use pessimist_site_policy::Verdict;
-use pessimist_site_store::{POLICY_FILE, SiteConfig};
+use pessimist_site_store::SiteConfig;
 use pessimist_supervisor::{Interval, MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialState};
 use pessimist_task::Task;
 use pessimist_types::GainInterval;
@@ -53,7 +53,7 @@ impl Measurement {
 }
 
 pub fn describe_missing_state(plant: &Plant) -> Option<String> {
-    let path = TrialState::get_path(&plant.config.get_released_directory().join(POLICY_FILE));
+    let path = TrialState::get_path(&plant.config.get_policy_path());
     (plant.has_trial_run() && !path.exists()).then(|| {
         format!(
             "`{}` is missing, although the log shows a trial; restore it from a backup, or let `advise --live` or \

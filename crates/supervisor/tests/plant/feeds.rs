@@ -3,7 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use pessimist_import::{PlantConfig, Row, RowReader};
 use pessimist_site_policy::VerdictKind::Adopted;
-use pessimist_supervisor::{AdvicePolicy, Advisor, LiveAdvisor, Status};
+use pessimist_supervisor::{AdvicePolicy, Advisor, JournaledAdvisor, Status};
 use pessimist_task::Task;
 
 use crate::support::*;
@@ -191,7 +191,7 @@ fn a_bad_sensor_that_the_log_lacked_blocks_no_advice_but_its_violation_does() {
     let policy_path = directory.path().join("policy.onnx");
     std::fs::write(&policy_path, encode_offset_policy(&task)).unwrap();
     let reader = RowReader::new(&task, &PlantConfig::default()).unwrap();
-    let mut advisor = LiveAdvisor::open_files(&task, &reader, &Default::default(), &policy_path).unwrap();
+    let mut advisor = JournaledAdvisor::open_files(&task, &reader, &Default::default(), &policy_path).unwrap();
     let text = "timestamp,load,offset,surplus\n0,0.6,0,Bad\n300,0.61,0,5\n600,0.62,0,\n900,0.63,0,-1\n";
     let rows = reader.follow_stream(text.as_bytes()).unwrap();
     let statuses: Vec<_> = rows.map(|row| advisor.decide_row(&row.unwrap()).status).collect();

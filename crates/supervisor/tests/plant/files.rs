@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use pessimist_import::Row;
 use pessimist_site_policy::VerdictKind;
 use pessimist_supervisor::{
-    FALLBACK_STEP_COUNT, LiveAdvisor, Status, SupervisorState, TrialConfig, TrialState, read_live_problem,
+    FALLBACK_STEP_COUNT, JournaledAdvisor, Status, SupervisorState, TrialConfig, TrialState, read_live_problem,
     read_pause_reason, record_resumption,
 };
 
@@ -93,8 +93,8 @@ fn open_before_mount(
     plant: &mut Plant,
     path: &Path,
     trial: Option<&TrialConfig>,
-    use_disk: impl FnOnce(&mut Plant, LiveAdvisor),
-) -> LiveAdvisor {
+    use_disk: impl FnOnce(&mut Plant, JournaledAdvisor),
+) -> JournaledAdvisor {
     let (directory, hidden_directory) = (path.parent().unwrap(), path.parent().unwrap().with_extension("hidden"));
     let advisor = open_advisor(&plant.reader, trial, path).unwrap();
     use_disk(plant, advisor);
@@ -209,9 +209,9 @@ fn a_trial_with_other_blocks_can_be_moved_away_and_does_not_replace_the_new_one(
 
 #[test]
 fn a_trial_records_no_block_while_its_states_cannot_be_stored() {
-    for decide_row in
-        [LiveAdvisor::decide_row, |advisor: &mut LiveAdvisor, row: &Row| advisor.decide_row_at(row, row.timestamp)]
-    {
+    for decide_row in [JournaledAdvisor::decide_row, |advisor: &mut JournaledAdvisor, row: &Row| {
+        advisor.decide_row_at(row, row.timestamp)
+    }] {
         let directory = tempfile::tempdir().unwrap();
         let (mut plant, path) = install_adopted_policy("", directory.path());
         let count_blocks = || TrialState::load_file(&path).unwrap().unwrap().list_block_end_times().len();
@@ -342,7 +342,13 @@ fn processes_with_one_policy_share_its_journal() {
 }
 
 /// Decides a current row of `series`, at `seconds` after day 30.
-fn decide_series_row(plant: &mut Plant, advisor: &mut LiveAdvisor, series: &str, seconds: i64, surplus: f64) -> Status {
+fn decide_series_row(
+    plant: &mut Plant,
+    advisor: &mut JournaledAdvisor,
+    series: &str,
+    seconds: i64,
+    surplus: f64,
+) -> Status {
     let noise = 1e-5 * seconds as f64;
     let values = [("load", 0.6 + noise), ("flow", 60.0 + noise), ("surplus", surplus + noise), ("supply", 100.0)];
     let row = plant.reader.push_values(Timestamp::from_second(30 * 86_400 + seconds).unwrap(), series, &values);

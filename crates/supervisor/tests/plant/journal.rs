@@ -6,8 +6,8 @@ use std::path::Path;
 use jiff::{SignedDuration, Timestamp};
 use pessimist_import::{Row, RowReader};
 use pessimist_supervisor::{
-    AdvicePolicy, Decision, FALLBACK_STEP_COUNT, LiveAdvisor, LiveOptions, MeasuredSavings, SavingsEstimator, Status,
-    SupervisorState, TrialAssignments, TrialSource, TrialState, read_pause_reason,
+    AdvicePolicy, AdvisorOptions, Decision, FALLBACK_STEP_COUNT, JournaledAdvisor, MeasuredSavings, SavingsEstimator,
+    Status, SupervisorState, TrialAssignments, TrialSource, TrialState, read_pause_reason,
 };
 use rand::prelude::*;
 use serde_json::Value;
@@ -39,14 +39,14 @@ fn list_recorded_steps(path: &Path) -> Vec<(String, i64)> {
 fn run_feed(scenario_seed: u64, delivery: Delivery) -> (Vec<Decision>, Value) {
     let directory = tempfile::tempdir().unwrap();
     let (mut plant, path) = install_adopted_policy("limits.supply.ramp_per_hour = 120", directory.path());
-    let options = LiveOptions {
+    let options = AdvisorOptions {
         trial: (scenario_seed % 2 == 1).then(create_trial_config),
         supervisor: toml::from_str("loops = ['north', 'south']\nsettling_hours = 2").unwrap(),
         is_shadow: false,
     };
     // An advisor restores the sensor history of its reader.
     let reader = Plant::new("").reader;
-    let start_process = || LiveAdvisor::open_files(&TASK, &reader, &options, &path).unwrap();
+    let start_process = || JournaledAdvisor::open_files(&TASK, &reader, &options, &path).unwrap();
     let [mut scenario, mut rng] = [scenario_seed, 100 + scenario_seed].map(StdRng::seed_from_u64);
     let (mut process, mut sent_rows, mut decisions) = (None, Vec::<Row>::new(), Vec::new());
     for step in 0..400 {
@@ -256,8 +256,8 @@ fn shadow_mode_makes_the_same_decisions_and_spends_nothing() {
     let [(expected, advised_hours), (decisions, shadow_hours)] = [false, true].map(|is_shadow| {
         let directory = tempfile::tempdir().unwrap();
         let (mut plant, path) = install_adopted_policy("", directory.path());
-        let options = LiveOptions { is_shadow, ..LiveOptions::default() };
-        let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
+        let options = AdvisorOptions { is_shadow, ..AdvisorOptions::default() };
+        let mut advisor = JournaledAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
         plant.is_following = false;
         let mut decisions = Vec::new();
         for day in 0..25 {
@@ -316,7 +316,7 @@ fn a_spent_budget_and_the_advised_periods_survive_a_new_task_and_lost_monitors()
     fs::write(&path, policy.to_onnx()).unwrap();
     for _ in 0..2 {
         let reader = RowReader::new(&task, &Default::default()).unwrap();
-        let mut advisor = LiveAdvisor::open_files(&task, &reader, &LiveOptions::default(), &path).unwrap();
+        let mut advisor = JournaledAdvisor::open_files(&task, &reader, &AdvisorOptions::default(), &path).unwrap();
         let decisions = plant.run_steps(STEPS_PER_DAY / 2, |row| advisor.decide_row(row));
         assert!(decisions.iter().all(|decision| decision.reason.as_deref() == Some("the loss budget is spent")));
         fs::write(path.with_extension("monitors.json"), "damaged").unwrap();
@@ -408,8 +408,8 @@ fn a_renamed_loop_keeps_its_spent_budget() {
         let [_, decisions] =
             [("['north']", "north", 3), (later_loops, "boiler", 1)].map(|(loops, series, day_count)| {
                 let supervisor = toml::from_str(&format!("loops = {loops}")).unwrap();
-                let options = LiveOptions { supervisor, ..LiveOptions::default() };
-                let mut advisor = LiveAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
+                let options = AdvisorOptions { supervisor, ..AdvisorOptions::default() };
+                let mut advisor = JournaledAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
                 let decide_row = |row: &Row| advisor.decide_row(&Row { series: series.into(), ..row.clone() });
                 plant.run_steps(day_count * STEPS_PER_DAY, decide_row)
             });

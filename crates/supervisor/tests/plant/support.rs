@@ -7,7 +7,8 @@ use pessimist_import::{PlantConfig, Row, RowReader, import_columns};
 use pessimist_nn::{Architecture, Mlp, Policy};
 use pessimist_site_policy::{SiteModel, VerdictKind};
 use pessimist_supervisor::{
-    AdviceHistory, AdvicePolicy, Advisor, Decision, LiveAdvisor, LiveOptions, Status, SupervisorState, TrialConfig,
+    AdviceHistory, AdvicePolicy, Advisor, AdvisorOptions, Decision, JournaledAdvisor, Status, SupervisorState,
+    TrialConfig,
 };
 use pessimist_task::{Log, Task};
 use rand::rngs::StdRng;
@@ -72,8 +73,13 @@ pub fn encode_adopted_policy() -> Vec<u8> {
     encode_site_policy(110.0, VerdictKind::Adopted, 1)
 }
 
-pub fn open_advisor(reader: &RowReader, trial: Option<&TrialConfig>, path: &Path) -> anyhow::Result<LiveAdvisor> {
-    LiveAdvisor::open_files(&TASK, reader, &LiveOptions { trial: trial.cloned(), ..LiveOptions::default() }, path)
+pub fn open_advisor(reader: &RowReader, trial: Option<&TrialConfig>, path: &Path) -> anyhow::Result<JournaledAdvisor> {
+    JournaledAdvisor::open_files(
+        &TASK,
+        reader,
+        &AdvisorOptions { trial: trial.cloned(), ..AdvisorOptions::default() },
+        path,
+    )
 }
 
 /// Returns `row` with a timestamp that is `step_count` steps later.

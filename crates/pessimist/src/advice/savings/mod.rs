@@ -55,7 +55,8 @@ struct SharedTotals {
 
 pub fn report_savings(Arguments { plant, period, summary, connection, output }: &Arguments) -> anyhow::Result<()> {
     if plant.config.is_some() || plant.policy.is_some() || !plant.logs.is_empty() {
-        return report_plant(&plant.load_plant()?, period, *output);
+        let files = plant.load_plant()?;
+        return report_plant(&files, &plant.list_log_paths(&files.site), period, *output);
     }
     ensure!(period.trial_start.is_none(), "--trial-start needs a --config with [trial]");
     let task_name = plant.task.as_deref().map(|name| name.to_str().context("--task is not UTF-8")).transpose()?;

@@ -1,8 +1,11 @@
 //! One plant's saving, by month and for a period.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, ensure};
 use jiff::civil::Date;
 use jiff::{Timestamp, ToSpan};
+use pessimist_control::PlantFiles;
 use pessimist_import::{PlantConfig, RowReader, import_log};
 use pessimist_protocol::pki::Credentials;
 use pessimist_report::{
@@ -15,11 +18,15 @@ use pessimist_task::Task;
 use serde_json::json;
 
 use super::period::PeriodArguments;
-use crate::advice::Plant;
 use crate::output::{Output, format_option, format_table};
 
-pub fn report_plant(plant: &Plant, arguments: &PeriodArguments, output: Output) -> anyhow::Result<()> {
-    let Plant { site, task, policy_path, log_paths, .. } = plant;
+pub fn report_plant(
+    plant: &PlantFiles,
+    log_paths: &[PathBuf],
+    arguments: &PeriodArguments,
+    output: Output,
+) -> anyhow::Result<()> {
+    let PlantFiles { site, task, policy_path, .. } = plant;
     let time_zone = RowReader::new(task, &site.get_plant())?.get_time_zone().clone();
     let convert_date = |date: Option<Date>| date.map(|date| time_zone.to_timestamp(date.into())).transpose();
     let [first_day, last_day] = arguments.list_days()?;

@@ -1,5 +1,5 @@
-//! The live loop of `advise --live` and `control`: an advisor that follows the policy file, and whose every step is in
-//! the journal before its setpoints leave.
+//! An [`Advisor`] with its files: it follows the policy file, and appends each step to the journal before it returns
+//! the step's setpoints.
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
@@ -28,14 +28,14 @@ const MAX_SERIES_PER_ROW: usize = 4;
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
-pub struct LiveOptions {
+pub struct AdvisorOptions {
     pub trial: Option<TrialConfig>,
     pub supervisor: SupervisorConfig,
     /// Whether no advice reaches the plant. The journal then records the own controller's steps.
     pub is_shadow: bool,
 }
 
-pub struct LiveAdvisor {
+pub struct JournaledAdvisor {
     advisor: Advisor,
     /// In shadow mode, the copy of `advisor` that decides as if its advice were in force. It is never stored.
     shadow: Option<Advisor>,
@@ -61,15 +61,15 @@ pub struct LiveAdvisor {
     trial_lock: Option<File>,
 }
 
-impl LiveAdvisor {
+impl JournaledAdvisor {
     /// `policy_path` may be absent, and then the plant's own controller acts until it appears.
     pub fn open_files(
         task: &Task,
         reader: &RowReader,
-        options: &LiveOptions,
+        options: &AdvisorOptions,
         policy_path: &Path,
     ) -> anyhow::Result<Self> {
-        let mut live = Self {
+        let mut this = Self {
             advisor: Advisor::with_config(task, reader, options.trial.as_ref(), &options.supervisor)?,
             shadow: None,
             replay: None,
@@ -88,10 +88,10 @@ impl LiveAdvisor {
             trial_lock: None,
         };
         reader.set_sensor_history(Monitors::load_file(policy_path).unwrap_or_default().sensor_history);
-        live.follow_replaced_files()?;
-        live.shadow = options.is_shadow.then(|| live.advisor.clone());
-        live.reload_policy();
-        Ok(live)
+        this.follow_replaced_files()?;
+        this.shadow = options.is_shadow.then(|| this.advisor.clone());
+        this.reload_policy();
+        Ok(this)
     }
 
     /// `check_lease` returns why the policy file must count as absent, if it must. It is called before a file is used,
@@ -156,28 +156,28 @@ impl LiveAdvisor {
 
     /// Takes back the latest row's advice, which has certainly not reached the plant. After a failure it stays charged.
     pub fn revoke_decision(&mut self) {
-        self.run_locked(|live| {
-            live.read_changes()?;
-            live.advisor.revoke_advice();
-            live.journal.append_record(live.advisor.get_supervisor_state(), &live.advisor.record, true)
+        self.run_locked(|this| {
+            this.read_changes()?;
+            this.advisor.revoke_advice();
+            this.journal.append_record(this.advisor.get_supervisor_state(), &this.advisor.record, true)
         })
         .ok();
     }
 
     fn process_row(&mut self, row: &Row, now: Option<Timestamp>, is_enabled: bool) -> Decision {
         let mut is_observed = false;
-        let result = self.run_locked(|live| {
+        let result = self.run_locked(|this| {
             // The reader has judged `row` without the stored sensor history.
-            let frozen_row = live.read_changes()?.map(|problem| Row { problem: Some(problem), ..row.clone() });
-            live.reload_policy();
+            let frozen_row = this.read_changes()?.map(|problem| Row { problem: Some(problem), ..row.clone() });
+            this.reload_policy();
             // The repair may replace a file of the previous format, which holds the monitors too.
-            if live.monitors_saved_at.is_none() {
-                live.store_monitors()?;
+            if this.monitors_saved_at.is_none() {
+                this.store_monitors()?;
             }
-            live.journal.repair_file(live.advisor.get_supervisor_state())?;
+            this.journal.repair_file(this.advisor.get_supervisor_state())?;
             is_observed = true;
-            let decision = live.decide_in_mode(frozen_row.as_ref().unwrap_or(row), now, is_enabled);
-            live.store_row(row, now)?;
+            let decision = this.decide_in_mode(frozen_row.as_ref().unwrap_or(row), now, is_enabled);
+            this.store_row(row, now)?;
             Ok(decision)
         });
         result.unwrap_or_else(|error| {
@@ -308,11 +308,11 @@ impl LiveAdvisor {
 
     /// Stores the monitors too, as before an exit.
     pub fn save_state(&mut self) -> anyhow::Result<()> {
-        self.run_locked(|live| {
-            live.read_changes()?;
-            live.store_monitors()?;
-            live.store_trial()?;
-            live.journal.repair_file(live.advisor.get_supervisor_state())
+        self.run_locked(|this| {
+            this.read_changes()?;
+            this.store_monitors()?;
+            this.store_trial()?;
+            this.journal.repair_file(this.advisor.get_supervisor_state())
         })
     }
 }
