@@ -1,5 +1,5 @@
 //! Lets the stages of a log's preprocessing reuse each other's memory. Otherwise glibc unmaps each large buffer, and
-//! the page faults of the next one take over a tenth of a night.
+//! the page faults of the next one take over a tenth of a run.
 //! See journal/decisions/learner/nightly-training-cost.md.
 
 /// Keeps freed memory until a job on the log ends. Call this before starting threads.

@@ -23,7 +23,7 @@ const RESTORE_MESSAGE: &str = "a recovery is in progress, so the history is inco
 #[derive(Debug, Default, Serialize)]
 pub struct AuditReport {
     pub version_count: usize,
-    /// For an operator, the merged uploads of all sites. For a site, its receipts.
+    /// For an administrator, the merged uploads of all sites. For a site, its receipts.
     pub upload_count: usize,
     /// Broken promises.
     pub violations: Vec<String>,

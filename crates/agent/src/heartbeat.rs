@@ -17,7 +17,7 @@ use pessimist_types::SiteHealth;
 use tokio::sync::watch;
 
 use crate::background::measure_background_cpu_time;
-use crate::decisions::DecisionKeeper;
+use crate::decisions::DecisionStore;
 use crate::report::Report;
 
 /// One heartbeat reports all changes of the health within this time.
@@ -71,7 +71,7 @@ pub(crate) async fn run_heartbeat(
     data_directory: &Path,
     storage: &Storage,
     store: &PolicyStore,
-    mut decisions: DecisionKeeper,
+    mut decisions: DecisionStore,
     views: watch::Sender<Option<SiteView>>,
 ) -> anyhow::Result<()> {
     let mut warnings = WarningLimiter::default();

@@ -59,7 +59,8 @@ impl TrainingTimer {
 
     pub fn should_stop(&self, view: Option<&SiteView>, now: Instant) -> bool {
         let start = self.start.get_or_init(|| {
-            // No round waits for a first cycle, so a site that is late after its preparation moves to the current round.
+            // No round waits for a first cycle, so a site that is late after its preparation moves to the current
+            // round.
             let current_round = view.and_then(|view| Some(view.round.as_ref()?.round));
             self.is_superseded.set(self.is_first_cycle && current_round > Some(self.round.round));
             now
@@ -174,7 +175,8 @@ impl ProgressTracker {
         }
     }
 
-    /// Heartbeats keep up with short rounds, so that the planner knows a late site and the site notices a silent node.
+    /// Heartbeats keep up with short rounds, so that the planner knows a late site and the site notices an unreachable
+    /// node.
     pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
         let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
         let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);

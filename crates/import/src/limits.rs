@@ -245,8 +245,8 @@ impl PlantAction {
     }
 
     /// Limits `value`, a result of [`Self::hold_setpoint`], to the ramps from `step_origin`, the origin of the step's
-    /// first advice. Cancelling a base moves the offset in every row, and rounding it moves the sum. What an operator has
-    /// set beyond these ramps stays allowed.
+    /// first advice. Cancelling a base moves the offset in every row, and rounding it moves the sum. What a plant
+    /// operator has set beyond these ramps stays allowed.
     pub fn limit_step_change(&self, step_origin: [f32; 2], row: &Row, value: f32) -> Result<f32, String> {
         let (origin, base) = (self.find_ramp_origin(row), f64::from(row.action_bases[self.index]));
         let find_range = |bounds: Option<Bounds>, get_value: fn([f32; 2]) -> f32| {

@@ -1,4 +1,4 @@
-//! Which sites need attention, and what to do. The pages and the operator's commands share these rules.
+//! Which sites need attention, and what to do. The pages and the administrator's commands share these rules.
 
 use pessimist_ledger::{MAX_STALENESS, Run, Site, SiteStatus, VersionKind};
 use pessimist_protocol::runtime::get_now_ms;
@@ -8,10 +8,10 @@ use pessimist_supervisor::RECENT_DAY_COUNT;
 use pessimist_types::{Adoption, ViolationRise};
 
 use crate::cluster::PolicyState;
-use crate::format::{format_interval, format_rate, format_variant};
+use crate::format::{format_interval, format_rate, format_variant_words};
 
 /// Applies between runs. During a run, its `liveness_timeout_ms` does.
-const IDLE_SILENCE_TIMEOUT_MS: u64 = 120_000;
+const IDLE_HEARTBEAT_TIMEOUT_MS: u64 = 120_000;
 const CONNECTION_REMEDY: &str = "Ask the plant whether its agent runs and can reach the replicas.";
 pub(crate) const VIOLATION_REMEDY: &str = "The plant should check that sensor and its equipment. If the policy is the \
     cause, it can tighten `[limits]`, or run `pessimist policy withdraw`.";
@@ -151,9 +151,9 @@ fn find_silence(report: &SiteReport, status: &ClusterStatus, now_ms: u64) -> Opt
     let Some(seen_at_ms) = report.seen_at_ms else { return Some(Problem::new("is not connected", CONNECTION_REMEDY)) };
     let active_run = status.run.as_ref().filter(|run| run.finished_at_ms.is_none());
     let run_deadline_ms = active_run.map(|run| seen_at_ms.max(run.started_at_ms) + run.timing.liveness_timeout_ms);
-    let is_silent = now_ms > (seen_at_ms + IDLE_SILENCE_TIMEOUT_MS).min(run_deadline_ms.unwrap_or(u64::MAX));
+    let is_unreachable = now_ms > (seen_at_ms + IDLE_HEARTBEAT_TIMEOUT_MS).min(run_deadline_ms.unwrap_or(u64::MAX));
     let summary = format!("has been silent for {}", format_interval(seen_at_ms, now_ms));
-    is_silent.then(|| Problem::new(summary, CONNECTION_REMEDY))
+    is_unreachable.then(|| Problem::new(summary, CONNECTION_REMEDY))
 }
 
 fn find_data_fault(site: &Site) -> Option<Problem> {
@@ -193,7 +193,7 @@ fn find_run_problem(site: &Site, run: &Run, latest_version: u64) -> Option<Probl
     if is_upload_due && statistics.last_upload_round < Some(run.first_round) {
         Some(Problem::new(format!("sent nothing in run {}", run.run), "Ask the plant for its agent's output."))
     } else if is_merge_due && statistics.last_merged_version < Some(first_version) {
-        let reason = format_variant(statistics.last_rejection);
+        let reason = format_variant_words(statistics.last_rejection);
         let summary = format!("was never merged in run {}; last rejection: {reason}", run.run);
         Some(Problem::new(summary, "Its uploads list the causes. Stale ones mean that its PC or link is too slow."))
     } else {

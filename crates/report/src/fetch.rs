@@ -1,4 +1,4 @@
-//! Reads that take more than one step. The pages and the operator's commands share them.
+//! Reads that take more than one step. The pages and the administrator's commands share them.
 
 use anyhow::Result;
 use pessimist_ledger::{Change, MergedUpload, Round, Run, Version};
@@ -39,7 +39,7 @@ pub async fn fetch_releases(client: &Client, query: PageQuery) -> Result<Vec<Rel
     Ok(releases)
 }
 
-/// Returns the operators' changes, newest first, at least back to `since_ms`.
+/// Returns the administrators' changes, newest first, at least back to `since_ms`.
 pub(crate) async fn fetch_changes(client: &Client, since_ms: u64) -> Result<Vec<Change>> {
     let (mut changes, mut from) = (Vec::new(), None);
     loop {

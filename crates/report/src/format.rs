@@ -13,7 +13,7 @@ pub fn format_score(score: f64) -> String {
     format!("{score:.*}", (4.0 - leading_exponent).clamp(0.0, 12.0) as usize)
 }
 
-pub fn format_time(time_ms: u64) -> String {
+pub fn format_utc_time(time_ms: u64) -> String {
     let timestamp = jiff::Timestamp::from_millisecond(time_ms as i64);
     timestamp.map_or(ABSENT.into(), |timestamp| timestamp.strftime("%Y-%m-%d %H:%M:%S UTC").to_string())
 }
@@ -100,7 +100,7 @@ pub fn describe_gain(percent: GainInterval) -> String {
 }
 
 /// Returns the API's name of an enum's unit variant, with spaces.
-pub fn format_variant(variant: impl Serialize) -> String {
+pub fn format_variant_words(variant: impl Serialize) -> String {
     serde_json::to_value(variant).unwrap_or_default().as_str().unwrap_or(ABSENT).replace('_', " ")
 }
 

@@ -1,4 +1,4 @@
-//! The state of each node. The pages and the operator's commands share this diagnosis.
+//! The state of each node. The pages and the administrator's commands share this diagnosis.
 
 use std::time::Duration;
 
@@ -107,14 +107,14 @@ async fn is_client_refused(client: &Client, reports: &[NodeReport]) -> bool {
     reports.iter().all(|report| report.health.is_none()) && join_all(requests).await.contains(&true)
 }
 
-/// Asks the members in `status`, which a quorum has confirmed, and stores the addresses that the operator did not know.
-/// Without `status`, it takes the members from the nodes.
+/// Asks the members in `status`, which a quorum has confirmed, and stores the addresses that the administrator did not
+/// know. Without `status`, it takes the members from the nodes.
 pub async fn inspect_nodes(client: &Client, status: Option<&ClusterStatus>) -> Result<Vec<NodeReport>> {
     let Some(ClusterStatus { nodes: members, leader, .. }) = status.filter(|status| !status.nodes.is_empty()) else {
         return Ok(discover_nodes(client, &[]).await);
     };
     let mut addresses = client.get_credentials().get_replica_addresses();
-    // A node that has not joined may belong to another cluster, and must not receive the operator's commands.
+    // A node that has not joined may belong to another cluster, and must not receive the administrator's commands.
     add_addresses(&mut addresses, members.iter().filter(|node| node.role != NodeRole::Learner));
     client.get_credentials().set_replica_addresses(&addresses)?;
     let requests = members.iter().map(async |node| NodeReport {
@@ -126,7 +126,7 @@ pub async fn inspect_nodes(client: &Client, status: Option<&ClusterStatus>) -> R
     Ok(join_all(requests).await)
 }
 
-/// Reports the most recent membership on any node's disk, since another operator may have changed the known one.
+/// Reports the most recent membership on any node's disk, since another administrator may have changed the known one.
 async fn discover_nodes(client: &Client, known_members: &[Node]) -> Vec<NodeReport> {
     let mut addresses = client.get_credentials().get_replica_addresses();
     let (mut members, mut reports) = (known_members.to_vec(), Vec::<NodeReport>::new());

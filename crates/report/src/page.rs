@@ -6,7 +6,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 use pessimist_supervisor::is_violation_rise;
 use pessimist_types::GainInterval;
 
-use crate::format::{ABSENT, format_time};
+use crate::format::{ABSENT, format_utc_time};
 
 /// Converts each value to a table cell.
 macro_rules! render_cells {
@@ -109,7 +109,7 @@ pub fn render_table<const N: usize>(headings: [&str; N], rows: impl IntoIterator
 
 /// The browser replaces the text with its local time.
 pub fn render_time(time_ms: u64) -> Markup {
-    html! { span data-time-ms=(time_ms) { (format_time(time_ms)) } }
+    html! { span data-time-ms=(time_ms) { (format_utc_time(time_ms)) } }
 }
 
 /// Says when the contents were read.

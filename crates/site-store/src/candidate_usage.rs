@@ -20,9 +20,9 @@ const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
 struct UsageRecord {
     release: Release,
     control_seconds: f64,
-    /// The first budget that was spent after the candidate had acted.
+    /// The first budget that was exhausted after the candidate had acted.
     spent_budget: Option<String>,
-    /// Another loop's budget has been spent since before the candidate acted.
+    /// Another loop's budget has been exhausted since before the candidate acted.
     has_earlier_pause: bool,
     /// What the log showed before the candidate acted.
     earlier_rises: Vec<ViolationRise>,
@@ -128,7 +128,7 @@ pub fn read_candidate_usage(policy_path: &Path, latest: &PolicyRecord) -> Result
 mod tests {
     use super::*;
 
-    const SPENT: Option<&str> = Some("the loss budget is spent");
+    const EXHAUSTED: Option<&str> = Some("the loss budget is spent");
 
     fn install_candidate(directory: &Path, number: u64, rise_percent: Option<f64>) -> PolicyRecord {
         let create_rise =
@@ -147,16 +147,17 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let policy_path = directory.path().join("policy.onnx");
         let mut recorder = UsageRecorder::new(&policy_path, PlantMode::Control);
-        // The installed candidate, its rise, the pause, whether the step has setpoints, and the expected seconds and alarm.
+        // The installed candidate, its rise, the pause, whether the step has setpoints, and the expected seconds and
+        // alarm.
         for (number, rise_percent, pause_reason, has_setpoints, expected) in [
-            (1, Some(3.0), SPENT, false, (0, false)),
+            (1, Some(3.0), EXHAUSTED, false, (0, false)),
             (1, Some(3.0), None, true, (0, false)),
             (1, Some(2.0), None, true, (300, false)),
             (1, Some(4.0), None, false, (300, true)),
             (1, None, None, true, (300, false)),
-            (2, None, SPENT, true, (0, false)),
+            (2, None, EXHAUSTED, true, (0, false)),
             (2, None, None, true, (300, false)),
-            (2, None, SPENT, false, (300, true)),
+            (2, None, EXHAUSTED, false, (300, true)),
             (2, None, None, false, (300, true)),
         ] {
             let latest = install_candidate(directory.path(), number, rise_percent);

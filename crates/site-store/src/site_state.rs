@@ -244,7 +244,7 @@ impl StateStore {
     }
 }
 
-/// Whether `data_directory` is OUT/state/sites/<site>/data, whose cluster runs only during a night.
+/// Whether `data_directory` is OUT/state/sites/<site>/data, whose cluster runs only while `local` does.
 fn is_output_of_local(data_directory: &Path) -> bool {
     let directory = data_directory.canonicalize().unwrap_or_default();
     directory.ancestors().nth(3).is_some_and(|state_directory| state_directory.join("membership.toml").exists())

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use pessimist_import::{PlantConfig, RowReader, import_log};
-use pessimist_supervisor::{Objection, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
+use pessimist_supervisor::{MeasurementError, SavingsEstimator, TrialAssignments, TrialSource, ViolationRates};
 use pessimist_task::{Log, Task};
 use pessimist_types::SavingsReport;
 
@@ -40,8 +40,8 @@ impl<'a> TrialLog<'a> {
         self.assignments.is_some()
     }
 
-    pub fn fit_estimator(&self) -> Result<SavingsEstimator<'_>, Objection> {
-        SavingsEstimator::fit_log(&self.log, self.assignments.as_ref().ok_or(Objection::TooFewBlocks)?)
+    pub fn fit_estimator(&self) -> Result<SavingsEstimator<'_>, MeasurementError> {
+        SavingsEstimator::fit_log(&self.log, self.assignments.as_ref().ok_or(MeasurementError::TooFewBlocks)?)
     }
 
     pub fn measure_violations(&self) -> Vec<ViolationRates> {

@@ -44,8 +44,8 @@ pub struct Advisor {
     pub(crate) is_trial_accepted: bool,
     /// Changes only through [`Self::apply_event`] and [`Self::adopt_state`].
     state: SupervisorState,
-    /// Whether `state` has the terms of `settings` and `policy`.
-    are_terms_current: bool,
+    /// Whether `state` has the account parameters of `settings` and `policy`.
+    are_parameters_current: bool,
     /// What the latest row has changed in `state`.
     pub(crate) record: Record,
     pub(crate) monitors: Monitors,
@@ -83,7 +83,7 @@ impl Advisor {
             trial_state: None,
             is_trial_accepted: false,
             state: SupervisorState::default(),
-            are_terms_current: false,
+            are_parameters_current: false,
             record: Record::default(),
             monitors: Monitors { task_hash, equipment_changed, ..Monitors::default() },
             previewed_violations: BTreeMap::new(),
@@ -98,7 +98,7 @@ impl Advisor {
         if let Some(stored) = stored_monitors {
             self.monitors.adopt_series(stored, |name| count_steps(&state, name) > count_steps(&self.state, name));
         }
-        (self.state, self.are_terms_current) = (state, false);
+        (self.state, self.are_parameters_current) = (state, false);
     }
 
     /// After an error, all rows are declined with its message.
@@ -120,7 +120,7 @@ impl Advisor {
             Ok(()) => Ok(policy),
             Err(error) => Err(Fallback::Declined(format!("{error:#}"))),
         };
-        (self.policy, self.are_terms_current) = (policy.and_then(start_schedule), false);
+        (self.policy, self.are_parameters_current) = (policy.and_then(start_schedule), false);
         let ends_offsets = match &self.policy {
             Ok(policy) => {
                 self.settings.amplitudes = policy.restrict_amplitudes(&self.amplitudes);
@@ -284,11 +284,11 @@ impl Advisor {
 
     /// `delay` is the row's age in microseconds, if there is a clock.
     fn begin_step(&mut self, row: &Row, delay: Option<i64>) -> StepOrder {
-        if !std::mem::replace(&mut self.are_terms_current, true) {
+        if !std::mem::replace(&mut self.are_parameters_current, true) {
             let calibration = self.policy.as_ref().ok().and_then(|policy| policy.get_calibration().ok());
-            let terms = self.state.terms.derive_terms(&self.settings, calibration);
-            if terms != self.state.terms {
-                self.apply_event(Event::Terms(terms.into()));
+            let parameters = self.state.parameters.derive_parameters(&self.settings, calibration);
+            if parameters != self.state.parameters {
+                self.apply_event(Event::Parameters(parameters.into()));
             }
         }
         // A recorded step can be in the future only if the clock was set back.
@@ -298,7 +298,7 @@ impl Advisor {
             self.apply_event(Event::Epoch);
         }
         let order = self.state.series.get(&row.series).map_or(StepOrder::New, |accounts| {
-            accounts.classify_step(&self.state.terms, row.step_index, delay.is_some())
+            accounts.classify_step(&self.state.parameters, row.step_index, delay.is_some())
         });
         if !self.monitors.series.contains_key(&row.series) {
             let predecessor = self.state.find_predecessor(&row.series, row.step_index);
@@ -345,9 +345,10 @@ impl Advisor {
             .get_calibration()
             .or_else(|refusal| check_row(row).and(proposal.check_support()).and(Err(refusal)))?;
         if is_new || !supervisor.has_observed_step(row.step_index) {
-            let (settings, terms, accounts) = (&self.settings, &self.state.terms, &self.state.series[&row.series]);
+            let (settings, parameters, accounts) =
+                (&self.settings, &self.state.parameters, &self.state.series[&row.series]);
             let reference_event = supervisor.follow_reference(calibration, accounts);
-            let step = Step { settings, calibration, row, baseline: &proposal.baseline, terms, accounts };
+            let step = Step { settings, calibration, row, baseline: &proposal.baseline, parameters, accounts };
             let reward_events = supervisor.observe_row(step).into_iter().filter(|_| is_new);
             reference_event.into_iter().chain(reward_events).for_each(|event| self.apply_event(event));
         }
@@ -388,18 +389,18 @@ impl Advisor {
         is_policy_block: bool,
     ) -> Result<Decision, Fallback> {
         let (settings, calibration) = (&self.settings, policy.get_calibration()?);
-        let (terms, accounts) = (&self.state.terms, &self.state.series[&row.series]);
+        let (parameters, accounts) = (&self.state.parameters, &self.state.series[&row.series]);
         let supervisor = &mut self.monitors.series.get_mut(&row.series).expect("the step has begun").supervisor;
         supervisor.check_sensors(settings)?;
         accounts.check_fallback()?;
-        accounts.check_balances(terms, settings.has_exploration())?;
+        accounts.check_balances(parameters, settings.has_exploration())?;
         supervisor.check_plant(settings, calibration, row)?;
         proposal.check_support()?;
         if !is_policy_block {
             let owner = if self.has_trial { "trial" } else { "supervisor" };
             return Err(Fallback::Baseline(format!("the {owner} assigns this block to the plant's own controller")));
         }
-        if accounts.loss.is_baseline_overdue(terms) && !self.is_evaluation_mode {
+        if accounts.loss.is_baseline_overdue(parameters) && !self.is_evaluation_mode {
             return Err(Fallback::Baseline("the plant's own controller acts until its cost is measured again".into()));
         }
 
@@ -417,9 +418,9 @@ impl Advisor {
             dither_levels: (0..proposal.baseline.len()).map(draw_level).collect(),
             has_clear_saving: accounts.loss.has_clear_saving(),
         };
-        let grants = supervisor.bound_request(settings, calibration, row, &request);
-        let (action, decision) = self.setpoints.recommend_grants(row, &proposal, &grants, earlier_advice)?;
-        supervisor.record_action(settings, &action, &grants);
+        let bounded_offsets = supervisor.bound_request(settings, calibration, row, &request);
+        let (action, decision) = self.setpoints.recommend_offsets(row, &proposal, &bounded_offsets, earlier_advice)?;
+        supervisor.record_action(settings, &action, &bounded_offsets);
         let advice = match earlier_advice {
             Some(earlier) => Advice { setpoints: decision.setpoints.clone(), ..earlier.clone() },
             None => {

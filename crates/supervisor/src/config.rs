@@ -9,7 +9,7 @@ use crate::TrialConfig;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SupervisorConfig {
-    /// The series that are separate control loops. Any other series continues the spending of the latest such series.
+    /// The series that are separate control loops. Any other series continues the accounts of the latest such series.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub loops: Vec<String>,
     /// How long an offset affects the plant. It is half a block.

@@ -204,7 +204,7 @@ impl JournaledAdvisor {
                 false => decision,
             };
         }
-        // Advice that is not in force spends nothing, so it is never paused for that.
+        // Advice that is not in force uses no budget, so it is never paused for that.
         if let Some(shadow) =
             self.shadow.as_mut().filter(|shadow| shadow.get_supervisor_state().get_pause_reason().is_some())
         {

@@ -13,7 +13,6 @@ mod interval;
 mod journal;
 mod journaled_advisor;
 mod monitors;
-mod night;
 mod policy;
 mod ranges;
 mod regression;
@@ -22,6 +21,7 @@ mod savings;
 mod sensors;
 mod setpoints;
 mod settings;
+mod site_model;
 mod standalone;
 mod state;
 mod supervisor;
@@ -35,12 +35,12 @@ pub use decision::{Decision, Status};
 pub use interval::{Interval, PercentEstimate};
 pub use journaled_advisor::{AdvisorOptions, JournaledAdvisor};
 pub use monitors::read_live_problem;
-pub use night::{AdviceHistory, fit_site_model};
 pub use policy::AdvicePolicy;
 pub use resumption::record_resumption;
 pub use savings::{
-    MeasuredSavings, MonthlySavings, Objection, RECENT_DAY_COUNT, RecentPeriod, SavingsEstimator, SavingsSum,
+    MeasuredSavings, MeasurementError, MonthlySavings, RECENT_DAY_COUNT, RecentPeriod, SavingsEstimator, SavingsSum,
     TrialAssignments, TrialSource, ViolationChange, ViolationRates, is_violation_rise,
 };
+pub use site_model::{AdviceHistory, fit_site_model};
 pub use state::{SupervisorState, read_pause_reason};
 pub use trial::{OwnRows, Schedule, TrialConfig, TrialState};

@@ -1,5 +1,5 @@
-//! What the supervisors of a plant have learned, as opposed to what they have spent. The file is a cache beside the
-//! journal: without it, the trust regions start anew.
+//! What the supervisors of a plant have learned, as opposed to what their accounts have used. The file is a cache
+//! beside the journal: without it, the trust regions start anew.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

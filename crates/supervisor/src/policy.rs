@@ -122,7 +122,7 @@ impl AdvicePolicy {
             let actions = policy.assess_states(&Matrix::from_fn(1, observation_count, |_, _| 0.0)).action;
             for (index, range) in calibration.own_offsets.iter_mut().enumerate() {
                 if policy.is_action_fixed(index) && calibration.is_action_logged.get(index) != Some(&true) {
-                    // An absent actuator gets no setpoint, so no operator is overridden.
+                    // An absent actuator gets no setpoint, so no plant operator is overridden.
                     range.extremes = [f64::NEG_INFINITY, f64::INFINITY];
                 } else if let Some([min, max]) = range.setpoint_extremes.filter(|_| policy.is_action_fixed(index)) {
                     let pinned_value = f64::from(actions[(0, index)]);

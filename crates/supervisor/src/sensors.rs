@@ -1,7 +1,7 @@
 //! Detects a sensor that has stopped following the plant, although it may still be noisy.
 //!
 //! A reading is a fault only once it has stayed equal (frozen), or within its noise (stuck), for much longer than the
-//! log shows for the working sensor. Only an update shows noise, and a resting value shows nothing.
+//! log shows for the working sensor. Only an update shows noise, and an idle value shows nothing.
 
 #[cfg(test)]
 mod table_tests;
@@ -49,8 +49,8 @@ pub(crate) struct SensorProfile {
     /// A disturbance must always move, and a constraint only while the policy moves the setpoints.
     is_disturbance: bool,
     /// The readings that a constraint may keep for any duration, such as the power of a boiler that is off.
-    #[serde(default)]
-    resting_values: Vec<f32>,
+    #[serde(default, rename = "resting_values")]
+    idle_values: Vec<f32>,
     /// The usual steps between two updates, if the log repeats a fine sensor's readings in between.
     #[serde(default)]
     update_step_count: Option<usize>,
@@ -68,7 +68,7 @@ impl SensorProfile {
         }
         let counts = list_runs(values).map(|run| (run.len() - 1) as f64);
         let fault_count = PAST_FAULT_FACTOR * compute_quantile(counts.clone(), 0.99);
-        let resting_values = if is_disturbance { Vec::new() } else { find_resting_values(values, fault_count) };
+        let idle_values = if is_disturbance { Vec::new() } else { find_idle_values(values, fault_count) };
         // Import drops the past faults only of a fine sensor.
         let unusual_count = compute_quantile(counts.filter(|&count| is_fine || count <= fault_count), 0.9999);
         let max_repeat_count = count_improbable_repeats(repeat_rate).max(2 * unusual_count as usize);
@@ -77,7 +77,7 @@ impl SensorProfile {
             max_steady_hours: f64::MAX,
             max_repeat_count,
             is_disturbance,
-            resting_values,
+            idle_values,
             update_step_count,
         };
         // A coarse sensor's noise is unknown, so it can be frozen but not stuck.
@@ -120,15 +120,15 @@ fn estimate_noise(values: &[f64]) -> f64 {
 
 /// Returns the values at which equipment stays. At an extreme that takes two long runs, or one at 0, since import has
 /// dropped the outages. Elsewhere it takes regular runs of over `fault_count` repeats, which a coarse sensor lacks.
-fn find_resting_values(values: &[f64], fault_count: f64) -> Vec<f32> {
+fn find_idle_values(values: &[f64], fault_count: f64) -> Vec<f32> {
     let mut long_runs: Vec<_> = list_runs(values).filter(|run| run.len() > MAX_RUN_READING_COUNT).collect();
     long_runs.sort_by(|left, right| left[0].total_cmp(&right[0]));
     let extremes = [f64::min, f64::max].map(|select| values.iter().copied().fold(f64::NAN, select));
-    let is_resting = |runs: &&[&[f64]]| {
+    let is_idle = |runs: &&[&[f64]]| {
         extremes.contains(&runs[0][0]) && (runs.len() > 1 || runs[0][0] == 0.0)
             || runs.iter().filter(|run| (run.len() - 1) as f64 > fault_count).count() >= MIN_REGULAR_RUN_COUNT
     };
-    long_runs.chunk_by(|left, right| left[0] == right[0]).filter(is_resting).map(|runs| runs[0][0] as f32).collect()
+    long_runs.chunk_by(|left, right| left[0] == right[0]).filter(is_idle).map(|runs| runs[0][0] as f32).collect()
 }
 
 fn is_measurement(values: &[f64]) -> bool {
@@ -137,7 +137,7 @@ fn is_measurement(values: &[f64]) -> bool {
 }
 
 /// Returns the usual length of a run if `values` repeat because a fine sensor is updated only every few steps. Long
-/// runs must be periodic, since an operator's setting also changes rarely and by much.
+/// runs must be periodic, since a plant operator's setting also changes rarely and by much.
 fn find_update_interval(values: &[f64]) -> Option<usize> {
     let lengths = list_runs(values).filter(|run| run[0].is_finite()).map(|run| run.len() as f64);
     let changes = values.windows(2).map(|pair| (pair[1] - pair[0]).abs()).filter(|&change| change > 0.0);
@@ -185,7 +185,7 @@ impl SensorMonitor {
         expected_change: Option<f64>,
         steps_per_hour: f64,
     ) {
-        // Only the row reader can evaluate a rest condition.
+        // Only the row reader can evaluate an idle condition.
         if !value.is_finite() || declared.rests_when.is_some() {
             return;
         }
@@ -202,7 +202,7 @@ impl SensorMonitor {
         let expected_change =
             expected_change.map(|change| if profile.update_step_count.is_some() { 0.0 } else { change });
         let declared_values = declared.rests_at.iter().flatten().map(|&value| value as f32);
-        if declared_values.chain(profile.resting_values.iter().copied()).any(|other| other == value as f32) {
+        if declared_values.chain(profile.idle_values.iter().copied()).any(|other| other == value as f32) {
             return self.observe_movement(profile, value, None, steps_per_hour);
         }
         // A coarse or slowly updated feed repeats its reading while the plant moves, so only the run's length counts.
@@ -270,7 +270,7 @@ mod tests {
 
     const STEPS_PER_DAY: usize = 288;
 
-    /// Returns 30 days of a calm outdoor temperature.
+    /// Returns 30 days of an outdoor temperature with low variance.
     fn generate_temperatures(seed: u64) -> Vec<f64> {
         let (mut rng, mut rate, mut weather) = (StdRng::seed_from_u64(seed), 0.0, 0.0);
         let generate_value = |step: usize| {

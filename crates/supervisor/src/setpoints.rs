@@ -6,7 +6,7 @@ use pessimist_task::Task;
 use crate::accounts::Advice;
 use crate::decision::Fallback;
 use crate::policy::Proposal;
-use crate::supervisor::{Bound, Grant};
+use crate::supervisor::{Bound, BoundedOffset};
 use crate::{Decision, Status};
 
 #[derive(Clone)]
@@ -41,16 +41,17 @@ impl Setpoints {
     }
 
     /// [`Self::recommend_action`] for the baseline plus what the supervisor granted.
-    pub fn recommend_grants(
+    pub fn recommend_offsets(
         &self,
         row: &Row,
         proposal: &Proposal,
-        grants: &[Grant],
+        bounded_offsets: &[BoundedOffset],
         earlier: Option<&Advice>,
     ) -> Result<(Vec<f32>, Decision), Fallback> {
-        let add_grant = |(baseline, grant): (&f32, &Grant)| baseline + (grant.offset + grant.dither) as f32;
-        let values: Vec<_> = proposal.baseline.iter().zip(grants).map(add_grant).collect();
-        self.recommend_action(row, proposal, &values, grants, earlier)
+        let add_offset =
+            |(baseline, bounded): (&f32, &BoundedOffset)| baseline + (bounded.offset + bounded.dither) as f32;
+        let values: Vec<_> = proposal.baseline.iter().zip(bounded_offsets).map(add_offset).collect();
+        self.recommend_action(row, proposal, &values, bounded_offsets, earlier)
     }
 
     /// Applies the limits, ramps and steps to `values`, and returns the result with its decision.
@@ -60,7 +61,7 @@ impl Setpoints {
         row: &Row,
         proposal: &Proposal,
         values: &[f32],
-        grants: &[Grant],
+        bounded_offsets: &[BoundedOffset],
         earlier: Option<&Advice>,
     ) -> Result<(Vec<f32>, Decision), Fallback> {
         let (mut decision, mut values, mut phrases) = (self.describe_row(row, Status::Ok), values.to_vec(), Vec::new());
@@ -92,8 +93,9 @@ impl Setpoints {
                 let offset = value - proposal.baseline[index];
                 let gain = f64::from(unit_gain * offset);
                 *decision.expected_gain.get_or_insert(0.0) += gain;
-                let grant = grants.get(index).copied().unwrap_or_default();
-                phrases.extend((offset != 0.0).then(|| (gain, self.explain_offset(row, action, offset, gain, grant))));
+                let bounded = bounded_offsets.get(index).copied().unwrap_or_default();
+                phrases
+                    .extend((offset != 0.0).then(|| (gain, self.explain_offset(row, action, offset, gain, bounded))));
             }
         }
         phrases.sort_by(|left, right| right.0.abs().total_cmp(&left.0.abs()));
@@ -101,7 +103,14 @@ impl Setpoints {
         Ok((values, Decision { explanation: (!phrases.is_empty()).then(|| phrases.join("; ")), ..decision }))
     }
 
-    fn explain_offset(&self, row: &Row, action: &PlantAction, offset: f32, gain: f64, grant: Grant) -> String {
+    fn explain_offset(
+        &self,
+        row: &Row,
+        action: &PlantAction,
+        offset: f32,
+        gain: f64,
+        bounded: BoundedOffset,
+    ) -> String {
         let convert_difference = |value: f32| {
             round_for_display(action.convert_logged_value(row, value) - action.convert_logged_value(row, 0.0))
         };
@@ -110,11 +119,11 @@ impl Setpoints {
         let side = if difference < 0.0 { "below" } else { "above" };
         let mut phrase =
             format!("{} {}{unit} {side} usual gains {}", action.name, difference.abs(), round_for_display(gain));
-        if grant.dither != 0.0 {
-            let [policy, dither] = [grant.offset, grant.dither].map(|part| convert_difference(part as f32));
+        if bounded.dither != 0.0 {
+            let [policy, dither] = [bounded.offset, bounded.dither].map(|part| convert_difference(part as f32));
             phrase += &format!(" (policy {policy:+}, dither {dither:+})");
         }
-        match grant.bound {
+        match bounded.bound {
             Some(Bound::TrustRegion) => phrase + ", bounded by the trust region",
             Some(Bound::LoggedRange) => phrase + ", bounded by the logged setpoints since a constraint is unmeasured",
             Some(Bound::Load) => phrase + ", bounded by the logged load",

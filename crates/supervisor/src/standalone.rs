@@ -1,6 +1,6 @@
 //! Finds the logged rows in which the policy file acted by itself, which no supervisor has recorded.
 //!
-//! If they counted as the own controller's, each night's file would start from the previous one's offsets.
+//! If they counted as the own controller's, each run's file would start from the previous one's offsets.
 
 use std::collections::BTreeMap;
 use std::path::Path;

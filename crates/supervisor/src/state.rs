@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{Accounts, Event, Terms};
+use crate::accounts::{AccountParameters, Accounts, Event};
 use crate::ranges::RangeSet;
 use crate::{TrialState, journal};
 
@@ -24,9 +24,10 @@ pub(crate) struct Record {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SupervisorState {
-    pub(crate) terms: Terms,
+    #[serde(rename = "terms")]
+    pub(crate) parameters: AccountParameters,
     pub(crate) series: BTreeMap<String, Accounts>,
-    /// The series of the latest step, among those that `terms.loops` does not name.
+    /// The series of the latest step, among those that `parameters.loops` does not name.
     pub(crate) latest_series: Option<String>,
     /// For each series, the Unix microseconds in which the advice of completed steps may have affected the plant.
     pub(crate) advised_periods: BTreeMap<String, RangeSet>,
@@ -37,41 +38,44 @@ pub struct SupervisorState {
 impl SupervisorState {
     pub(crate) fn apply_event(&mut self, series: &str, step_index: i64, event: &Event) {
         match event {
-            Event::Terms(terms) => {
-                self.series.values_mut().for_each(|accounts| accounts.apply_event(&self.terms, step_index, event));
-                for name in &terms.loops {
-                    if !self.series.is_empty() && !self.series.contains_key(name) && !self.terms.loops.contains(name) {
+            Event::Parameters(parameters) => {
+                self.series.values_mut().for_each(|accounts| accounts.apply_event(&self.parameters, step_index, event));
+                for name in &parameters.loops {
+                    if !self.series.is_empty()
+                        && !self.series.contains_key(name)
+                        && !self.parameters.loops.contains(name)
+                    {
                         self.open_accounts(name, false);
                     }
                 }
-                return self.terms.clone_from(terms);
+                return self.parameters.clone_from(parameters);
             }
             Event::Blocks(blocks) => self.trial = self.complete_trial(Some((**blocks).clone())),
             Event::Step => self.prepare_step(series, step_index),
             _ => {}
         }
         if let Some(accounts) = self.series.get_mut(series) {
-            accounts.apply_event(&self.terms, step_index, event);
+            accounts.apply_event(&self.parameters, step_index, event);
         }
     }
 
-    /// Opens the accounts of `name`. Unless it `is_separate`, it may be any running loop under a new name, and takes over
-    /// the largest spending among them.
+    /// Opens the accounts of `name`. Unless it `is_separate`, it may be any running loop under a new name, and takes
+    /// over the largest usage among them.
     fn open_accounts(&mut self, name: &str, is_separate: bool) {
         let mut accounts = Accounts::default();
         let latest_index = self.series.values().filter_map(|other| other.step_index).max();
         let is_running = |other: &&Accounts| other.step_index.map(|index| index + 1) >= latest_index;
         for other in self.series.values().filter(|_| !is_separate).filter(is_running) {
-            accounts.merge_spending(other);
+            accounts.merge_usage(other);
         }
         self.series.insert(name.into(), accounts);
     }
 
-    /// Returns the series whose spending a step of `series` continues. A name that is new or has had a gap may be that
+    /// Returns the series whose accounts a step of `series` continues. A name that is new or has had a gap may be that
     /// of the same loop, unless it is declared as a separate one.
     pub(crate) fn find_predecessor(&self, series: &str, step_index: i64) -> Option<&String> {
         let is_continuous = self.series.get(series).is_some_and(|accounts| accounts.step_index == Some(step_index - 1));
-        let is_declared = self.terms.loops.iter().any(|name| name == series);
+        let is_declared = self.parameters.loops.iter().any(|name| name == series);
         self.latest_series.as_ref().filter(|&latest| latest != series && !is_continuous && !is_declared)
     }
 
@@ -94,12 +98,12 @@ impl SupervisorState {
                 self.complete_advice(&oldest_name);
                 self.series.remove(&oldest_name);
             }
-            self.open_accounts(series, self.terms.loops.iter().any(|name| name == series));
+            self.open_accounts(series, self.parameters.loops.iter().any(|name| name == series));
         }
         if let Some((accounts, predecessor)) = self.series.get_mut(series).zip(predecessor) {
             accounts.continue_series(&predecessor);
         }
-        if self.latest_series.as_deref() != Some(series) && self.terms.loops.iter().all(|name| name != series) {
+        if self.latest_series.as_deref() != Some(series) && self.parameters.loops.iter().all(|name| name != series) {
             self.latest_series = Some(series.into());
         }
     }
@@ -107,7 +111,7 @@ impl SupervisorState {
     /// Returns the period that the advice of the current step affects. A revocation can still remove it.
     fn get_current_period(&self, series: &str) -> Option<std::ops::Range<i64>> {
         let start = self.series.get(series)?.advice.as_ref()?.microseconds;
-        Some(start..start + self.terms.settling_step_count as i64 * self.terms.step_microseconds)
+        Some(start..start + self.parameters.settling_step_count as i64 * self.parameters.step_microseconds)
     }
 
     fn complete_advice(&mut self, series: &str) {
@@ -137,15 +141,15 @@ impl SupervisorState {
     pub fn get_pause_reason(&self) -> Option<&'static str> {
         let latest_index = self.latest_series.as_ref().and_then(|name| self.series.get(name)?.step_index);
         let is_active = |(name, accounts): &(&String, &Accounts)| {
-            self.terms.loops.contains(name) || accounts.step_index.map(|index| index + 1) >= latest_index
+            self.parameters.loops.contains(name) || accounts.step_index.map(|index| index + 1) >= latest_index
         };
-        self.series.iter().filter(is_active).find_map(|(_, accounts)| accounts.get_pause_reason(&self.terms))
+        self.series.iter().filter(is_active).find_map(|(_, accounts)| accounts.get_pause_reason(&self.parameters))
     }
 
     /// Adds what only `other`, an earlier reading of the journal's path, has recorded.
     pub(crate) fn merge_from(&mut self, mut other: Self) {
         if self.series.is_empty() && !other.series.is_empty() {
-            (self.terms, self.latest_series) = (other.terms.clone(), other.latest_series.take());
+            (self.parameters, self.latest_series) = (other.parameters.clone(), other.latest_series.take());
         }
         self.trial = other.complete_trial(self.trial.take());
         for (name, periods) in &other.advised_periods {

@@ -23,7 +23,7 @@ pub struct MonthlyTotal {
     pub lower: f64,
     pub upper: f64,
     pub standard_error: f64,
-    /// The number of baseline blocks on which `standard_error` rests.
+    /// The number of baseline blocks from which `standard_error` is estimated.
     pub sample_count: u32,
     /// What the policy's blocks would have used under the site's own controller.
     pub baseline: f64,

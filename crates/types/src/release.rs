@@ -13,7 +13,7 @@ pub struct Release {
     pub version: u64,
     /// The hash of the version's manifest. Both are zero in a withdrawal of a restored ledger that had no version.
     pub hash: Hash,
-    /// The run that made the release, unless an operator did.
+    /// The run that made the release, unless an administrator did.
     pub run: Option<u64>,
     pub released_at_ms: u64,
     /// If true, the plants stop using `version` and return to their own controllers.

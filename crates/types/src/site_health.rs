@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::{Hash, QuantityTotals};
 
-/// What the operator needs in order to decide which plant to call.
+/// What the administrator needs in order to decide which plant to call.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct SiteHealth {
@@ -31,7 +31,7 @@ pub struct SiteHealth {
     pub is_withdrawn: bool,
     /// Absent while neither `control` nor `advise --live` runs.
     pub mode: Option<PlantMode>,
-    /// The supervisor's account that is spent, so that the plant's own controller acts.
+    /// The supervisor's account that is exhausted, so that the plant's own controller acts.
     pub spent_budget: Option<String>,
     /// Present while the site's newest release is a candidate.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -174,6 +174,6 @@ pub struct CandidateUsage {
     pub version_hash: Hash,
     /// The length of the steps in which its setpoints were in force in control mode, on the plant's clock.
     pub control_seconds: u64,
-    /// A budget that was spent, or violations that rose, after it had acted.
+    /// A budget that was exhausted, or violations that rose, after it had acted.
     pub alarm: Option<String>,
 }

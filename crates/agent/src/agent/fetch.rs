@@ -11,7 +11,7 @@ use crate::background::{Problem, run_in_background};
 use crate::log_source::LogSource;
 use crate::report::Report;
 
-/// Shows a broken source before the night, and bounds the rows that a run lacks if its own fetch fails.
+/// Shows a broken source before the run, and bounds the rows that a run lacks if its own fetch fails.
 const FETCH_INTERVAL: Duration = Duration::from_hours(6);
 /// Frequent attempts with a wrong password can lock the account.
 const RETRY_INTERVAL: Duration = Duration::from_mins(15);

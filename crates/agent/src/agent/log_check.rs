@@ -1,4 +1,5 @@
-//! Checks the log against the active and the proposed tasks, so that the operator hears of a problem before the night.
+//! Checks the log against the active and the proposed tasks, so that the administrator hears of a problem before the
+//! run.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -41,7 +41,7 @@ use self::preparation::Preparation;
 use self::restart::OpenHistory;
 pub use self::restart::{RestartRequired, lock_credentials};
 use crate::SiteRevoked;
-use crate::decisions::DecisionKeeper;
+use crate::decisions::DecisionStore;
 use crate::heartbeat::{compute_retry_delay, run_heartbeat, run_renewal, watch_health};
 use crate::log_source::LogSource;
 use crate::report::Report;
@@ -81,7 +81,7 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
         state.fill_outbox(round);
     }
     let probe_listener = ProbeListener::bind_address(config.probe_listen_address)?;
-    let decisions = DecisionKeeper::open_directory(&config.data_directory, state.get_history())?;
+    let decisions = DecisionStore::open_directory(&config.data_directory, state.get_history())?;
     let store = PolicyStore::new(&config);
     let open_history = OpenHistory::new(&config.data_directory, history.share_length())?;
     // A directory of release 0.2.0 has only these copies.

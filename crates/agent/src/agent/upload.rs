@@ -55,7 +55,7 @@ impl Agent<'_> {
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
             let sent_fraction = 1.0 - unsent_bytes.load(Ordering::Relaxed) as f64 / size_bytes as f64;
-            // A complete transfer costs nothing more, and its receipt tells the operator why it was rejected.
+            // A complete transfer costs nothing more, and its receipt tells the administrator why it was rejected.
             if sent_fraction == 1.0 {
                 continue;
             }

@@ -49,7 +49,7 @@ pub async fn show_last_decision(client: &Client, data_directory: &Path) -> anyho
     }
 }
 
-pub(crate) struct DecisionKeeper {
+pub(crate) struct DecisionStore {
     data_directory: PathBuf,
     log: Arc<Mutex<DecisionLog>>,
     /// Covers the views too, which the agent uses before their decisions are durable.
@@ -62,7 +62,7 @@ pub(crate) struct DecisionKeeper {
     pub(crate) is_behind: bool,
 }
 
-impl DecisionKeeper {
+impl DecisionStore {
     /// `history` is from the site's own history file.
     pub(crate) fn open_directory(data_directory: &Path, history: SiteHistory) -> anyhow::Result<Self> {
         let log = Arc::new(Mutex::new(DecisionLog::open_directory(data_directory)?));

@@ -39,7 +39,7 @@ fn describe_fallbacks(controller: &Controller) -> String {
 }
 
 #[test]
-fn the_mode_control_declines_every_step_until_a_proposed_rest_is_confirmed() {
+fn the_mode_control_declines_every_step_until_a_proposed_idle_value_is_confirmed() {
     let signals_text = "columns.flow = { kind = 'sample', max_constant_seconds = 21600, rests_at = [0] }";
     for (mode, is_declared, is_declined) in
         [(PlantMode::Control, false, true), (PlantMode::Control, true, false), (PlantMode::Advice, false, false)]

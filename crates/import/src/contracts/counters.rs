@@ -69,7 +69,7 @@ pub(crate) fn settle_rewards(
 ) {
     let Some(rows) = chains.first().zip(chains.last()).map(|(first, last)| first.start..last.end) else { return };
     let counters = contracts.list_reward_counters().filter(|(contract, _)| !is_absent[contract.field_index]);
-    // A rest condition reads the other counters as logged.
+    // An idle condition reads the other counters as logged.
     let changes: Vec<_> = counters
         .map(|(contract, interval)| {
             (
@@ -105,8 +105,8 @@ fn interpolate_counter(
 ) -> Vec<(usize, f64)> {
     let (grid, is_slow) = (contracts.grid, interval > contracts.grid.step);
     let timeout = interval.saturating_mul(COUNTER_TIMEOUT_FACTOR);
-    // If the contract allows long constant runs, a missed update shows that the equipment rests.
-    let rest_delay = if contract.max_constant_microseconds > timeout { 2 * interval - grid.step } else { timeout };
+    // If the contract allows long constant runs, a missed update shows that the equipment is idle.
+    let idle_delay = if contract.max_constant_microseconds > timeout { 2 * interval - grid.step } else { timeout };
     let find_period = |time| grid.get_time(grid.find_index(time)).div_euclid(contracts.get_merged_microseconds());
     let mut values: Vec<(usize, f64)> = Vec::new();
     // The latest reading that was the true count, the latest change, and the first of `values` after the former.
@@ -132,13 +132,13 @@ fn interpolate_counter(
             continue;
         }
         let is_unchanged = change.is_some_and(|(_, previous)| value == previous);
-        let is_resting = is_unchanged && contract.has_rest_condition(steps, rows.start, row, settings);
+        let is_idle = is_unchanged && contract.meets_idle_condition(steps, rows.start, row, settings);
         let is_exact = match change {
             None => !is_slow,
-            Some((change_time, _)) if is_unchanged => is_resting || time - change_time >= rest_delay - grid.tolerance,
+            Some((change_time, _)) if is_unchanged => is_idle || time - change_time >= idle_delay - grid.tolerance,
             Some((change_time, _)) => !is_slow || find_period(time) != find_period(change_time),
         };
-        if !is_unchanged || is_resting {
+        if !is_unchanged || is_idle {
             change = Some((time, value));
         }
         if !is_exact {

@@ -91,7 +91,7 @@ pub(crate) fn find_unconfirmed_key(proposal: &Signals, settings: &Settings) -> O
         let is_slow = contract.kind == Some(SignalKind::Counter)
             && contract.interval_seconds.is_some_and(|seconds| seconds > settings.task.step_seconds);
         let interval = contract.interval_seconds.unwrap_or(settings.task.step_seconds);
-        let has_long_rests = contract.kind == Some(SignalKind::Counter)
+        let has_long_idle_periods = contract.kind == Some(SignalKind::Counter)
             && contract.max_constant_seconds.is_some_and(|seconds| {
                 seconds
                     > (COUNTER_TIMEOUT_FACTOR as f64 * interval)
@@ -101,7 +101,7 @@ pub(crate) fn find_unconfirmed_key(proposal: &Signals, settings: &Settings) -> O
             () if settings.fields[index].keeps_suspect_values => return None,
             () if contract.rests_at != declared.rests_at => "rests_at",
             () if contract.rests_when != declared.rests_when => "rests_when",
-            () if has_long_rests && declared.max_constant_seconds.is_none() => "max_constant_seconds",
+            () if has_long_idle_periods && declared.max_constant_seconds.is_none() => "max_constant_seconds",
             () if is_slow && declared.interval_seconds.is_none() => "interval_seconds",
             () => return None,
         };
@@ -166,7 +166,7 @@ impl Contracts {
 
 impl Contract {
     /// Returns true if the plant is stopped in `row`, or `rests_when` holds. The series starts at `first_row`.
-    pub fn has_rest_condition(&self, steps: &Table, first_row: usize, row: usize, settings: &Settings) -> bool {
+    pub fn meets_idle_condition(&self, steps: &Table, first_row: usize, row: usize, settings: &Settings) -> bool {
         let mut evaluator = self.rests_when.as_ref().and_then(|field| ExpressionEvaluator::new(field, &[]));
         let value =
             evaluator.as_mut().map(|evaluator| evaluator.evaluate_row(steps, row, &(first_row..row + 1), settings));

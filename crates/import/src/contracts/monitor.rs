@@ -50,7 +50,7 @@ pub(crate) struct SignalState {
     /// The bits of the newest reading. Parsing it from JSON could round it to another number.
     value_bits: Option<u64>,
     newest_microseconds: Option<i64>,
-    /// The steps with that reading since it changed, or last rested.
+    /// The steps with that reading since it changed, or was last idle.
     pub row_count: usize,
     /// Whether a setpoint was switched off as that run started, and still is.
     is_switched_off: bool,
@@ -114,7 +114,7 @@ impl SignalState {
             self.coarse_change_count =
                 if is_coarse { self.coarse_change_count + usize::from(self.row_count > 1) } else { 0 };
         }
-        if value != previous || self.is_resting(contract, steps, (first_row, row), settings) {
+        if value != previous || self.is_idle(contract, steps, (first_row, row), settings) {
             self.row_count = 0;
         }
         self.row_count += 1;
@@ -153,7 +153,7 @@ impl SignalState {
     }
 
     /// Returns true if the contract, or a setpoint, explains why the reading in `row` has not changed.
-    fn is_resting(
+    fn is_idle(
         &mut self,
         contract: &Contract,
         steps: &Table,
@@ -174,7 +174,7 @@ impl SignalState {
         self.is_switched_off
             || is_readback && contract.counter.is_none()
             || contract.rests_at.contains(&(value as f32))
-            || contract.has_rest_condition(steps, first_row, row, settings)
+            || contract.meets_idle_condition(steps, first_row, row, settings)
     }
 }
 
@@ -240,7 +240,7 @@ impl Monitor {
                 && !contract.is_observed
                 && contract.counter.is_none()
                 && contract.max_constant_microseconds < i64::MAX
-                && !state.clone().is_resting(contract, steps, (first_row, row), settings);
+                && !state.clone().is_idle(contract, steps, (first_row, row), settings);
             // The supervisor must still see a frozen observation, whose row has a problem anyway.
             let is_reported = verdict == Verdict::Frozen && contract.counter.is_none();
             if is_failed_cost

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `kind` | A counter, if the task uses its differences and it falls only by resets |
 //! | `max_constant_seconds` | [`FROZEN_STEP_COUNT`] steps, and more for a coarse sensor. For a counter, a multiple of its interval or of its long runs. No limit for a flag or a tariff |
-//! | `rests_at` | Readings at which a long run has ended: once at 0 or a bound, twice at an extreme, or [`MIN_REST_COUNT`] times |
+//! | `rests_at` | Readings at which a long run has ended: once at 0 or a bound, twice at an extreme, or [`MIN_IDLE_PERIOD_COUNT`] times |
 //! | `rests_when` | That another counter consumes instead, as for a standby boiler |
 //! | `max_increase` | [`MAX_INCREASE_FACTOR`] times the largest sustained increase |
 //! | `grid_offset_seconds` | The phase at which the setpoints change |
@@ -32,7 +32,7 @@ const COARSE_WEATHER_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
 /// A counter's `max_increase` is this many of its largest sustained increases, which covers another season.
 pub(super) const MAX_INCREASE_FACTOR: f64 = 20.0;
 /// Fewer constant periods than this may be repeated failures.
-const MIN_REST_COUNT: usize = 10;
+const MIN_IDLE_PERIOD_COUNT: usize = 10;
 /// A counter with less of the cost must not delay the measurement of the other costs until its next update.
 const MIN_MAJOR_COST_FRACTION: f64 = 0.1;
 /// The rows from which the grid's offset and a counter's share of the cost are measured.
@@ -175,7 +175,7 @@ fn propose_sample(
     // A signed power or flow is 0 while it is off, but a temperature, a pressure or a disturbance only passes 0.
     let is_intensive = is_disturbance || matches!(quantity, Some("temperature" | "pressure") | None);
     let is_off_at_zero = !(field.min < 0.0 && is_intensive);
-    let is_rest = |runs: &[&Run]| {
+    let is_idle = |runs: &[&Run]| {
         let (value, ended_count) = (runs[0].value, runs.iter().filter(|run| has_ended(run)).count());
         let is_at_bound = (value - field.min).min(field.max - value) <= 0.01 * (statistics.max - statistics.min);
         let can_be_off = value == 0.0 && is_off_at_zero;
@@ -188,12 +188,12 @@ fn propose_sample(
         } else if is_extreme {
             2
         } else {
-            MIN_REST_COUNT
+            MIN_IDLE_PERIOD_COUNT
         };
         !is_weather && ended_count >= required_count && !(statistics.is_zero(value) && has_outages)
     };
-    let rest_runs = runs.chunk_by(|first, second| first.value == second.value).filter(|runs| is_rest(runs));
-    let mut rests_at: Vec<_> = rest_runs.map(|runs| f64::from(runs[0].value as f32)).collect();
+    let idle_runs = runs.chunk_by(|first, second| first.value == second.value).filter(|runs| is_idle(runs));
+    let mut rests_at: Vec<_> = idle_runs.map(|runs| f64::from(runs[0].value as f32)).collect();
     // Equipment that is often off for a short time may also be off for long.
     let zero_count: usize = statistics.zero_runs.iter().filter(|run| has_ended(run)).map(|run| run.reading_count).sum();
     let passes_zero = !is_off_at_zero && statistics.min < 0.0 && zero_count < 4 * statistics.zero_runs.len();
@@ -205,7 +205,9 @@ fn propose_sample(
 
     let longest_count = runs.iter().map(|run| run.reading_count).max().unwrap_or(0);
     let step_count = match () {
-        () if runs.len() >= MIN_REST_COUNT.max(rows.table.count_rows() / 1000) && statistics.is_measurement() => {
+        () if runs.len() >= MIN_IDLE_PERIOD_COUNT.max(rows.table.count_rows() / 1000)
+            && statistics.is_measurement() =>
+        {
             2 * longest_count
         }
         () if statistics.is_measurement() && !statistics.is_coarse(field) => FROZEN_STEP_COUNT,
@@ -293,34 +295,36 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
     let sustained_increase = updates.windows(2).map(|pair| pair[0].increase.min(pair[1].increase)).fold(0.0, f64::max);
     let usual_rate = compute_quantile(updates.iter().map(|update| update.increase / update.rows.len() as f64), 0.5);
     let timeout = COUNTER_TIMEOUT_FACTOR as usize * interval;
-    // A counter that catches up was stalled. One that continues as before was resting, or frozen.
-    let (stalls, rests): (Vec<_>, Vec<_>) = (updates.iter().filter(|update| update.rows.len() > timeout))
+    // A counter that catches up was stalled. One that continues as before was idle, or frozen.
+    let (stalls, idle_periods): (Vec<_>, Vec<_>) = (updates.iter().filter(|update| update.rows.len() > timeout))
         .partition(|update| update.increase >= 0.5 * usual_rate * update.rows.len() as f64);
-    // Twice the length that `count` such periods reach is normal. Longer ones are faults, and must not set their own limit.
+    // Twice the length that `count` such periods reach is normal. Longer ones are faults, and must not set their own
+    // limit.
     let find_limit = |updates: &[&Update], count: usize| {
         let mut lengths: Vec<_> = updates.iter().map(|update| update.rows.len()).collect();
         lengths.sort_unstable();
         lengths.iter().nth_back(count - 1).map_or(timeout, |count| 2 * count)
     };
     let stall_limit = find_limit(&stalls, 3);
-    // Regular short stalls must be interpolated over, and not be taken for rests.
+    // Regular short stalls must be interpolated over, and not be taken for idle periods.
     let is_stalling = declared_seconds.is_none()
         && (timeout + 1..=FROZEN_STEP_COUNT).contains(&stall_limit)
         && 5 * updates.iter().filter(|update| update.rows.len() > 1).count() < updates.len()
         && cost_fraction > MIN_MAJOR_COST_FRACTION;
     let interval = if is_stalling { stall_limit.div_ceil(COUNTER_TIMEOUT_FACTOR as usize) } else { interval };
-    let min_count = if cost_fraction > MIN_MAJOR_COST_FRACTION { MIN_REST_COUNT } else { 3 };
+    let min_count = if cost_fraction > MIN_MAJOR_COST_FRACTION { MIN_IDLE_PERIOD_COUNT } else { 3 };
     let stall_limit = if is_stalling { stall_limit } else { find_limit(&stalls, min_count) };
     let last_rows = updates.last().map_or(0, |update| update.rows.end)..rows.table.count_rows() - 1;
-    let mut rest_rows: Vec<_> = rests.iter().map(|update| update.rows.clone()).chain([last_rows]).collect();
-    rest_rows.retain(|rows| rows.len() > stall_limit);
+    let mut idle_rows: Vec<_> = idle_periods.iter().map(|update| update.rows.clone()).chain([last_rows]).collect();
+    idle_rows.retain(|rows| rows.len() > stall_limit);
     let others = counters.iter().map(|&index| &settings.schema.fields[index]).filter(|other| other.slot != field.slot);
     let rests_when = others
         .clone()
-        .filter(|_| !rest_rows.is_empty())
-        .find_map(|other| propose_standby(rows, other, &rest_rows, settings));
+        .filter(|_| !idle_rows.is_empty())
+        .find_map(|other| propose_standby(rows, other, &idle_rows, settings));
     // A peak boiler may be off when the log starts, and a season starts slowly. A repaired meter resumes at full rate.
-    let starts_late = rests.first().zip(updates.first()).is_some_and(|(rest, first)| rest.rows == first.rows);
+    let starts_late =
+        idle_periods.first().zip(updates.first()).is_some_and(|(idle_period, first)| idle_period.rows == first.rows);
     let measure_rate = |updates: &[Update]| {
         updates.iter().map(|update| update.increase).sum::<f64>()
             / updates.iter().map(|update| update.rows.len()).sum::<usize>() as f64
@@ -333,17 +337,18 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
     let is_off_at_start = starts_late
         && (cost_fraction < 0.5
             || others.clone().any(replaces_counter)
-            || 4.0 * measure_rate(&updates[1..updates.len().min(MIN_REST_COUNT)]) < measure_rate(&updates[1..]));
-    // Failures keep no daily or weekly schedule, so three such rests suffice.
-    let get_period =
-        |rest: &&Update| (rows.table.timestamps[rest.rows.start], rows.table.timestamps[rest.rows.end - 1]);
-    let mut periods: Vec<_> = rests.iter().map(get_period).collect();
+            || 4.0 * measure_rate(&updates[1..updates.len().min(MIN_IDLE_PERIOD_COUNT)]) < measure_rate(&updates[1..]));
+    // Failures keep no daily or weekly schedule, so three such idle periods suffice.
+    let get_period = |idle_period: &&Update| {
+        (rows.table.timestamps[idle_period.rows.start], rows.table.timestamps[idle_period.rows.end - 1])
+    };
+    let mut periods: Vec<_> = idle_periods.iter().map(get_period).collect();
     periods.sort_unstable();
-    let scheduled_rests: Vec<_> =
-        rests.iter().filter(|rest| is_recurring(get_period(rest), &periods)).copied().collect();
-    let rest_limit =
-        find_limit(&rests, if is_off_at_start { 1 } else { min_count }).max(find_limit(&scheduled_rests, 3));
-    let limit = if rests_when.is_some() { stall_limit } else { stall_limit.max(rest_limit) };
+    let scheduled_idle_periods: Vec<_> =
+        idle_periods.iter().filter(|idle_period| is_recurring(get_period(idle_period), &periods)).copied().collect();
+    let idle_limit = find_limit(&idle_periods, if is_off_at_start { 1 } else { min_count })
+        .max(find_limit(&scheduled_idle_periods, 3));
+    let limit = if rests_when.is_some() { stall_limit } else { stall_limit.max(idle_limit) };
     SignalContract {
         kind: Some(SignalKind::Counter),
         interval_seconds: convert_to_seconds(interval, settings),
@@ -358,7 +363,7 @@ fn propose_counter(rows: &AlignedRows, field: &Field, counters: &[usize], settin
 fn propose_interval(rows: &AlignedRows, field: &Field, updates: &[Update], settings: &Settings) -> usize {
     let lengths = || updates.iter().map(|update| update.rows.len());
     let step_count: usize = lengths().sum();
-    // A burner that rests runs for several steps, whereas a slow counter's updates are isolated.
+    // An intermittent burner runs for several steps, whereas a slow counter's updates are isolated.
     let pairs = updates.windows(2).map(|pair| [pair[0].rows.len(), pair[1].rows.len()]);
     let isolated_lengths: Vec<_> = pairs.filter(|pair| !pair.contains(&1)).map(|pair| pair[1] as f64).collect();
     let skip_count = lengths().filter(|&length| length == 2).count();
@@ -409,21 +414,28 @@ fn measure_cost_fraction(rows: &AlignedRows, field: &Field, updates: &[Update], 
     f64::from(cost / compute_mean(pairs.map(|(real, _)| real.abs())))
 }
 
-/// Returns the condition that `other` has taken over, if it consumes far more during the `rests` than between them.
-fn propose_standby(rows: &AlignedRows, other: &Field, rests: &[Range<usize>], settings: &Settings) -> Option<String> {
+/// Returns the condition that `other` has taken over, if it consumes far more during the `idle_periods` than between
+/// them.
+fn propose_standby(
+    rows: &AlignedRows,
+    other: &Field,
+    idle_periods: &[Range<usize>],
+    settings: &Settings,
+) -> Option<String> {
     let updates = list_updates(rows, other.slot, settings);
     let lag = compute_quantile(updates.iter().map(|update| update.rows.len() as f64), 0.9) as usize;
-    let (mut resting_increases, mut other_increases) = (Vec::new(), Vec::new());
+    let (mut idle_increases, mut other_increases) = (Vec::new(), Vec::new());
     for row in rows.chains.iter().flat_map(|chain| chain.rows.start + lag..chain.rows.end) {
         let increase = rows.table.get_value(row, other.slot) - rows.table.get_value(row - lag, other.slot);
-        let rest = rests.get(rests.partition_point(|rest| rest.end <= row)).filter(|rest| rest.start < row);
+        let idle_period = idle_periods
+            .get(idle_periods.partition_point(|idle_period| idle_period.end <= row))
+            .filter(|idle_period| idle_period.start < row);
         if increase.is_finite() && !rows.table.is_stopped(row, &settings.schema) {
-            if rest.is_some() { &mut resting_increases } else { &mut other_increases }.push(increase);
+            if idle_period.is_some() { &mut idle_increases } else { &mut other_increases }.push(increase);
         }
     }
     // Half of its low consumption covers milder weather, but not the pumps that the same counter may measure.
-    let threshold =
-        round_estimate(0.5 * compute_quantile(resting_increases, 0.2)).filter(|&threshold| threshold > 0.0)?;
+    let threshold = round_estimate(0.5 * compute_quantile(idle_increases, 0.2)).filter(|&threshold| threshold > 0.0)?;
     let is_successor = !other_increases.is_empty() && compute_quantile(other_increases, 0.5) < threshold;
     is_successor.then(|| format!("{{{0}}} - lag({{{0}}}, {lag}) > {threshold}", other.name))
 }

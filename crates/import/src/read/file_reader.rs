@@ -139,7 +139,7 @@ impl<'a> FileReader<'a> {
             return;
         }
         if self.layout.as_ref().is_some_and(|current| current.names != layout.names) {
-            self.note_lacking_columns(rows);
+            self.record_lacking_columns(rows);
         }
         self.layout = Some(layout.clone());
         // The new header can state another unit.
@@ -222,7 +222,7 @@ impl<'a> FileReader<'a> {
     }
 
     /// Call it after the last row. Reports each text that would change a value if it were a unit.
-    pub fn question_uncertain_units(&mut self, rows: &mut RawRows) {
+    pub fn report_uncertain_units(&mut self, rows: &mut RawRows) {
         for ((column, tag_index, symbol), line) in std::mem::take(&mut self.uncertain_units.lines) {
             let is_flag = symbol.len() == 1 && self.uncertain_units.flag_columns.contains(&column);
             let unit = (!is_flag).then_some(StatedUnit { symbol: &symbol, is_certain: false });
@@ -231,7 +231,7 @@ impl<'a> FileReader<'a> {
     }
 
     /// Notes the fields that the rows under the current header lack, and forgets that header's tags.
-    pub fn note_lacking_columns(&mut self, rows: &mut RawRows) {
+    pub fn record_lacking_columns(&mut self, rows: &mut RawRows) {
         let location = self.label.describe_line(self.layout.as_ref().map_or(0, |layout| layout.line));
         for (index, _) in self.settings.schema.get_logged_fields() {
             if !std::mem::take(&mut self.is_present[index]) && self.has_rows {
@@ -242,7 +242,7 @@ impl<'a> FileReader<'a> {
     }
 
     /// Notes the names that an absent optional column would match, if their brackets did not name a setpoint.
-    pub fn note_setpoint_names(&self, rows: &mut RawRows) {
+    pub fn record_setpoint_names(&self, rows: &mut RawRows) {
         let names = self.layout.iter().flat_map(|layout| &layout.names).chain(self.file_tags.keys());
         for tag in &self.settings.tags {
             if rows.is_present[tag.field_index] || !self.settings.schema.fields[tag.field_index].is_optional {

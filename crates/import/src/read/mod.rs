@@ -202,9 +202,9 @@ fn read_source(
     reader.check_swapped_dates(source.is_sheet, start_row, rows);
     reader.record_year_evidence(start_row, rows);
     reader.resolve_daylight_saving(start_row, rows);
-    reader.question_uncertain_units(rows);
-    reader.note_lacking_columns(rows);
-    reader.note_setpoint_names(rows);
+    reader.report_uncertain_units(rows);
+    reader.record_lacking_columns(rows);
+    reader.record_setpoint_names(rows);
     rows.add_lost_updates(reader.lost_updates.take().unwrap_or_default().collect_updates(settings));
     Ok(reader.describe_columns())
 }

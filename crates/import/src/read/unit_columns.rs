@@ -97,7 +97,7 @@ impl UncertainUnits {
             if distinct_cells.iter().any(|cell| is_letter(cell) && !is_known_unit(cell)) {
                 self.flag_columns.insert(column);
             }
-            // Beside `JK` and `AB`, `MW` may be an operator's initials.
+            // Beside `JK` and `AB`, `MW` may be a plant operator's initials.
             let is_mixed = !is_long
                 && distinct_cells
                     .iter()

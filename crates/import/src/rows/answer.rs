@@ -22,7 +22,7 @@ struct DerivedSteps {
 }
 
 /// One series at the time of an answer.
-pub(super) struct Answerer<'a> {
+pub(super) struct SeriesEvaluator<'a> {
     pub reader: &'a RowReader,
     pub name: &'a str,
     pub series: &'a mut LiveSeries,
@@ -30,7 +30,7 @@ pub(super) struct Answerer<'a> {
     pub is_absent_for_policy: &'a [bool],
 }
 
-impl Answerer<'_> {
+impl SeriesEvaluator<'_> {
     fn list_absent_fields(&self) -> impl Iterator<Item = &[bool]> {
         let differs = self.is_absent_for_policy != self.context.is_absent;
         [self.context.is_absent].into_iter().chain(differs.then_some(self.is_absent_for_policy))

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use answer::Answerer;
+use answer::SeriesEvaluator;
 use history::History;
 pub use history::SensorHistory;
 use jiff::Timestamp;
@@ -384,26 +384,26 @@ impl RowReader {
     /// A sample is taken before its step's decision, so its setpoints and reward are those of the previous step.
     pub fn push_values(&mut self, timestamp: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
         self.insert_sample(series, &self.decode_values(timestamp.as_microsecond(), values));
-        self.access_series(series, |answerer| answerer.answer_time(timestamp.as_microsecond()))
+        self.access_series(series, |evaluator| evaluator.answer_time(timestamp.as_microsecond()))
     }
 
     /// Like [`Self::push_values`] for a sample during the step from `step_start`, but stores nothing.
     pub fn evaluate_poll(&self, step_start: Timestamp, series: &str, values: &[(&str, f64)]) -> Row {
         let sample = self.decode_values(step_start.as_microsecond(), values);
         self.lock_history().record_fields(&sample, &self.settings);
-        self.access_series(series, |answerer| answerer.evaluate_sample(step_start.as_microsecond(), sample))
+        self.access_series(series, |evaluator| evaluator.evaluate_sample(step_start.as_microsecond(), sample))
     }
 
     fn insert_sample(&self, series: &str, sample: &Table) {
         self.lock_history().record_fields(sample, &self.settings);
-        self.access_series(series, |answerer| answerer.series.insert_sample(sample, &answerer.context));
+        self.access_series(series, |evaluator| evaluator.series.insert_sample(sample, &evaluator.context));
     }
 
-    fn access_series<T>(&self, name: &str, access: impl FnOnce(&mut Answerer) -> T) -> T {
+    fn access_series<T>(&self, name: &str, access: impl FnOnce(&mut SeriesEvaluator) -> T) -> T {
         let mut history = self.lock_history();
         let (series, context, is_absent_for_policy) =
             history.open_series(name, &self.settings, self.needed_hold_microseconds);
-        access(&mut Answerer { reader: self, name, series, context, is_absent_for_policy })
+        access(&mut SeriesEvaluator { reader: self, name, series, context, is_absent_for_policy })
     }
 
     fn decode_values(&self, microseconds: i64, values: &[(&str, f64)]) -> Table {

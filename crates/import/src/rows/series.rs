@@ -21,7 +21,7 @@ pub(super) struct Context<'a> {
     pub contracts: &'a Contracts,
     /// See [`Resampler::new`].
     pub grid_hold_microseconds: i64,
-    /// The earlier steps that an expression or a rest condition reads, and one for the previous reward.
+    /// The earlier steps that an expression or an idle condition reads, and one for the previous reward.
     pub history_step_count: usize,
     pub is_absent: &'a [bool],
     pub is_untrained: &'a [bool],
@@ -97,7 +97,8 @@ impl LiveSeries {
         }
     }
 
-    /// Adds the only row of `line`. As in import, it joins a sample with its time, or a close one that lacks its values.
+    /// Adds the only row of `line`. As in import, it joins a sample with its time, or a close one that lacks its
+    /// values.
     pub fn insert_sample(&mut self, line: &Table, context: &Context) {
         let (settings, time) = (context.settings, line.timestamps[0]);
         let (step, hold) = (settings.step_microseconds, settings.find_shortest_hold_microseconds());
@@ -174,7 +175,8 @@ impl LiveSeries {
         self.samples.timestamps.partition_point(|&other| other <= time + settings.tolerance_microseconds)
     }
 
-    /// Returns the steps until `time`. If that is the newest time, the steps that no late sample can change become final.
+    /// Returns the steps until `time`. If that is the newest time, the steps that no late sample can change become
+    /// final.
     pub fn list_steps(&mut self, time: i64, context: &Context) -> Steps {
         let Context { settings, contracts, .. } = *context;
         let (grid, index) = (contracts.grid, contracts.grid.find_index(time));

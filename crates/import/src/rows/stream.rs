@@ -100,7 +100,7 @@ impl RowReader {
                 *violation = self.find_violation(&series, *step_time, time).map(Box::new);
             }
             Action::Answer(time) => {
-                let row = self.access_series(&series, |answerer| answerer.answer_time(time));
+                let row = self.access_series(&series, |evaluator| evaluator.answer_time(time));
                 let violation = states.insert(series, (time, None)).and_then(|state| state.1);
                 let is_earlier = |sample: &Row| {
                     time - sample.timestamp.as_microsecond() > self.settings.tolerance_microseconds
@@ -116,9 +116,9 @@ impl RowReader {
     /// constraint in it. A column that is not held has no value there, which is no violation.
     fn find_violation(&self, series: &str, step_time: i64, time: i64) -> Option<Row> {
         let bounds = Some(&self.settings.constraint_bounds).filter(|bounds| !bounds.is_empty())?;
-        let row = self.access_series(series, |answerer| {
-            let sample = answerer.series.get_sample(time, &self.settings);
-            answerer.evaluate_sample(step_time, sample)
+        let row = self.access_series(series, |evaluator| {
+            let sample = evaluator.series.get_sample(time, &self.settings);
+            evaluator.evaluate_sample(step_time, sample)
         });
         let is_violated = |(index, &(min, max)): (usize, &(f32, f32))| {
             !row.is_constraint_absent[index]

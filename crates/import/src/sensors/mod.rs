@@ -35,9 +35,9 @@ fn summarize_columns(rows: &AlignedRows, is_derived: bool, settings: &Settings) 
 pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Vec<(usize, Statistics, Option<Fault>)> {
     let (fields, signals) = (&settings.schema.fields, settings.declared_signals.with_fallback(&rows.proposal));
     let find_outages = |(field_index, statistics): (usize, Statistics)| {
-        let rests_at_zero =
+        let is_idle_at_zero =
             signals.get_contract(&fields[field_index].name).rests_at.iter().flatten().any(|&value| value == 0.0);
-        let can_fail = settings.is_sensor(&fields[field_index]) && statistics.is_measurement() && !rests_at_zero;
+        let can_fail = settings.is_sensor(&fields[field_index]) && statistics.is_measurement() && !is_idle_at_zero;
         let finder = FaultFinder { rows, settings, field_index, statistics: &statistics };
         let outages = can_fail.then(|| finder.find_outages()).flatten();
         (field_index, statistics, outages)
@@ -50,7 +50,7 @@ pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Ve
         })
         .collect();
     let mut contracts = propose_contracts(rows, &sensors, settings);
-    // A stored contract applies as a whole, so that a later fault cannot add a rest to it.
+    // A stored contract applies as a whole, so that a later fault cannot add an idle value to it.
     contracts.retain(|(name, _)| rows.proposal.get_contract(name).kind.is_none());
     rows.proposal =
         rows.proposal.with_fallback(&Signals { columns: contracts.into_iter().collect(), ..Signals::default() });
@@ -62,7 +62,7 @@ pub(crate) fn inspect_logged_columns(rows: &mut AlignedRows, settings: &Settings
     let columns = propose_signals(rows, settings);
     let (contracts, signals) =
         (Contracts::new(settings, &rows.proposal), settings.declared_signals.with_fallback(&rows.proposal));
-    // A rest condition reads the other columns as they were logged, so all faults are found before any is applied.
+    // An idle condition reads the other columns as they were logged, so all faults are found before any is applied.
     let find_faults = |(field_index, statistics, outages): (usize, Statistics, Option<Fault>)| {
         let finder = FaultFinder { rows, settings, field_index, statistics: &statistics };
         let contract = contracts.sensors.iter().find(|contract| contract.field_index == field_index);

@@ -86,10 +86,10 @@ fn import_signals(distort: impl Fn(usize, f32, f32) -> (f32, f32)) -> ImportRepo
 #[test]
 fn healthy_signals_get_no_warning() {
     assert_eq!(import_signals(|_, load, setpoint| (load, setpoint)).warnings, []);
-    // A load that falls to zero smoothly and rests there, and one that is switched.
+    // A load that falls to zero smoothly and stays there, and one that is switched.
     assert_eq!(import_signals(|_, load, setpoint| ((load - 1100.0).max(0.0), setpoint)).warnings, []);
     assert_eq!(import_signals(|step, _, setpoint| ((step / 100 % 3) as f32, setpoint)).warnings, []);
-    // A load that saturates twice for 100 steps, and a readback of the setpoint while that rests.
+    // A load that saturates twice for 100 steps, and a readback of the setpoint while that is constant.
     assert_eq!(
         import_signals(|step, load, setpoint| (if step % 300 < 100 { 1400.0 } else { load }, setpoint)).warnings,
         []
@@ -168,7 +168,7 @@ fn meter_faults_are_dropped() {
     for (read_faulty_meter, dropped_count) in faults {
         assert_eq!(list_rewards(&task, |step| (read_faulty_meter(step), 0.0)), vec![-1.0; 1999 - dropped_count]);
     }
-    // A boiler that rests, and a peak boiler that starts.
+    // A boiler that is idle, and a peak boiler that starts.
     let read_real_meter = |step: usize| 0.01 * step.max(300) as f64 + 4.0 * step.saturating_sub(1900) as f64;
     assert_eq!(list_rewards(&task, |step| (read_real_meter(step), 0.0)).len(), 1999);
 }

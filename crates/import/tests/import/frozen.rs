@@ -194,7 +194,7 @@ fn detect_freeze_at_zero(unit: &str) -> [bool; 2] {
 }
 
 #[test]
-fn a_signed_power_rests_at_zero_only_if_it_has_recovered_from_that() {
+fn a_signed_power_is_idle_at_zero_only_if_it_has_recovered_from_that() {
     assert_eq!([", unit = 'bar'", ", unit = 'kW'"].map(detect_freeze_at_zero), [[true; 2]; 2]);
     let text =
         format_log(0..900, |step, values| values[OUTDOOR] *= f64::from(!(100.0..200.0).contains(&(step % 700.0))));
@@ -206,12 +206,12 @@ fn a_signed_power_rests_at_zero_only_if_it_has_recovered_from_that() {
 }
 
 /// Returns the number of declined live rows, from `first_step` on, if a signed pressure is 0 wherever `is_zero` holds.
-/// In the site's log, it is 0 for 200 steps in each of `rest_count` weeks.
-fn count_declined_zeros(rest_count: u32, config: &str, first_step: usize, is_zero: impl Fn(f64) -> bool) -> usize {
+/// In the site's log, it is 0 for 200 steps in each of `idle_week_count` weeks.
+fn count_declined_zeros(idle_week_count: u32, config: &str, first_step: usize, is_zero: impl Fn(f64) -> bool) -> usize {
     let task = METER_TASK.replace(r#", unit = "degC", role = "disturbance""#, ", unit = 'bar'");
-    let is_rest = |step: f64| (300.0..500.0).contains(&(step % 2016.0)) && step < f64::from(2016 * rest_count);
+    let is_idle = |step: f64| (300.0..500.0).contains(&(step % 2016.0)) && step < f64::from(2016 * idle_week_count);
     let log_text =
-        format_log(0..2600, |step, values| values[OUTDOOR] = (2.0 + (step * step).sin()) * f64::from(!is_rest(step)));
+        format_log(0..2600, |step, values| values[OUTDOOR] = (2.0 + (step * step).sin()) * f64::from(!is_idle(step)));
     let text = format_log(0..2600, |step, values| values[OUTDOOR] *= f64::from(!is_zero(step)));
     let rows = read_live_rows(&create_trained_reader(&task, config, &log_text), &text);
     rows[first_step..].iter().filter(|row| row.problem.is_some()).count()
@@ -230,10 +230,10 @@ fn a_signed_pressure_may_be_zero_on_the_first_weekend_of_a_feed() {
 /// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
 fn a_signed_pressure_that_fails_at_the_times_of_an_earlier_failure_is_frozen() {
-    for (rest_count, start_step) in [(0, 1300), (0, 2316), (1, 2316), (1, 512)] {
+    for (idle_week_count, start_step) in [(0, 1300), (0, 2316), (1, 2316), (1, 512)] {
         let is_zero = |step| (300.0..500.0).contains(&step) || step >= start_step as f64;
-        let accepted_count = 2600 - start_step - count_declined_zeros(rest_count, "", start_step, is_zero);
-        assert_eq!(accepted_count, 71, "the failure from step {start_step} passes for a rest");
+        let accepted_count = 2600 - start_step - count_declined_zeros(idle_week_count, "", start_step, is_zero);
+        assert_eq!(accepted_count, 71, "the failure from step {start_step} passes for an idle period");
     }
 }
 
@@ -302,7 +302,7 @@ fn two_short_stops_of_a_meter_do_not_excuse_a_long_failure() {
 
 /// See `journal/bugs/fixed/import/bug-repeated-meter-failures-count-as-rests.md`.
 #[test]
-fn repeated_failures_of_a_meter_and_a_dead_start_are_no_rests() {
+fn repeated_failures_of_a_meter_and_a_dead_start_are_no_idle_periods() {
     let rate_task = METER_TASK.replace("price * (meter - next(meter))", "-price * meter");
     for starts in [&[400.0, 1100.0, 1900.0][..], &[0.0], &[0.0, 700.0, 1300.0, 2500.0]] {
         let is_dead = |step: f64| starts.iter().any(|start| (0.0..130.0).contains(&(step - start)));
@@ -324,7 +324,7 @@ fn repeated_failures_of_a_meter_and_a_dead_start_are_no_rests() {
 }
 
 #[test]
-fn a_meter_that_rests_every_day_keeps_its_rests() {
+fn a_meter_that_is_idle_every_day_keeps_its_idle_periods() {
     let read_meter = |step: f64| 150.0 * (step / 288.0).floor() + (step % 288.0).min(150.0);
     for step_count in [5 * 288, 12 * 288] {
         let text = format_log(0..step_count, |step, values| values[METER] = read_meter(step));

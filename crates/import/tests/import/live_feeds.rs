@@ -236,7 +236,7 @@ fn a_violation_of_held_values_between_two_rows_reaches_the_next_row() {
 
 /// See `journal/bugs/fixed/import/bug-trial-continues-on-zero-reward.md`.
 #[test]
-fn a_zero_in_the_reward_is_unknown_unless_the_cost_may_rest() {
+fn a_zero_in_the_reward_is_unknown_unless_the_cost_may_be_idle() {
     let metered_task =
         format!("inputs = [{{ name = 'gas', min = 0, max = 500 }}]\nreward.expression = '-0.01 * gas - load'{TASK}");
     // The log is the first 400 steps of the feed.
@@ -421,7 +421,8 @@ fn a_held_feed_is_answered_without_the_columns_that_only_training_needs() {
     }
 }
 
-/// Returns the rows of a feed with a ramp and a held setpoint, and an error for each unreadable line among `last_lines`.
+/// Returns the rows of a feed with a ramp and a held setpoint, and an error for each unreadable line among
+/// `last_lines`.
 fn follow_on_change_setpoint(contract: &str, last_lines: &str) -> Vec<Result<Row, String>> {
     let config = "format.columns.setpoint.hold_seconds = 3600\nlimits.setpoint.ramp_per_hour = 12";
     let reader = create_reader(TASK, &format!("{config}\n[signals.columns.setpoint]\n{contract}"));

@@ -11,10 +11,10 @@ discount = 0.9
 observations = [{ name = 'flow', min = 0, max = 900 }, { name = 'outdoor', min = -40, max = 45 }]
 actions = [{ name = 'setpoint', min = 50, max = 120 }]";
 
-/// The flow stays at its maximum for 100 of every 300 steps from `first_rest_step` on.
-fn import_steps(plant: &PlantConfig, step_count: usize, first_rest_step: usize) -> ImportReport {
+/// The flow stays at its maximum for 100 of every 300 steps from `first_idle_step` on.
+fn import_steps(plant: &PlantConfig, step_count: usize, first_idle_step: usize) -> ImportReport {
     let format_line = |step: usize| {
-        let flow = if step >= first_rest_step && step % 300 < 100 { 500 } else { 100 + step * 37 % 101 };
+        let flow = if step >= first_idle_step && step % 300 < 100 { 500 } else { 100 + step * 37 % 101 };
         format!("{},{flow},{},{},-{}\n", 3600 * step, (step * 7 % 31) as i64 - 15, 60 + step % 11, 1 + step % 5)
     };
     let lines: String = (0..step_count).map(format_line).collect();
@@ -40,7 +40,7 @@ fn later_rows_do_not_relax_a_stored_contract() {
 }
 
 #[test]
-fn a_proposed_rest_is_unconfirmed_until_the_config_declares_or_omits_it() {
+fn a_proposed_idle_value_is_unconfirmed_until_the_config_declares_or_omits_it() {
     let proposal = import_steps(&PlantConfig::default(), 3000, 0).proposed_signals;
     let find_key = |config: &str| {
         let reader = RowReader::new(&Task::parse_toml(TASK).unwrap(), &toml::from_str(config).unwrap()).unwrap();
@@ -57,7 +57,7 @@ fn a_proposed_rest_is_unconfirmed_until_the_config_declares_or_omits_it() {
 }
 
 #[test]
-fn a_signed_sensor_that_often_passes_zero_does_not_rest_there() {
+fn a_signed_sensor_that_often_passes_zero_is_not_idle_there() {
     let report = import_steps(&PlantConfig::default(), 900, 900);
     assert_eq!(report.proposed_signals.get_contract("outdoor").rests_at, None);
 }

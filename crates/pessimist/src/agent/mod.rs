@@ -14,7 +14,6 @@ use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, upgrade_shared_columns, write_shared_columns};
 use pessimist_task::Task;
-pub use policy::format_percent_interval;
 use serde_json::json;
 
 use crate::log_writer::SITE_LOG_DIRECTORY;

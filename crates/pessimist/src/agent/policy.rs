@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use pessimist_agent::run_policy_command;
+use pessimist_report::format_percent_interval;
 use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, PolicyStore, SiteConfig};
-use pessimist_types::GainInterval;
 
 use crate::local::find_unlinked_output_directory;
 use crate::operator::run_to_completion;
@@ -63,10 +63,6 @@ pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::
     output.print_result(&status, || format_status(&status))
 }
 
-pub fn format_percent_interval(interval: Option<GainInterval>) -> String {
-    interval.map_or("-".into(), |GainInterval { mean, lower, upper }| format!("{mean:.1}% ({lower:.1} to {upper:.1})"))
-}
-
 fn format_status(status: &PolicyStatus) -> String {
     let installed = status.installed.as_ref().filter(|_| status.has_policy);
     let mut text = installed.map_or("No policy is installed, so the plant's own controller acts.\n".into(), |record| {
@@ -87,7 +83,7 @@ fn format_status(status: &PolicyStatus) -> String {
         text += &format_record("Latest", latest);
     }
     if let Some(savings) = status.latest.as_ref().and_then(|record| record.measured_savings.as_ref()) {
-        let percent = format_percent_interval(Some(savings.percent));
+        let percent = format_percent_interval(savings.percent);
         text += &format!("Saving measured in {:.0} days of trial: {percent}\n", savings.trial_days);
     }
     if status.is_held_after_data_loss {

@@ -6,13 +6,13 @@ use anyhow::Result;
 use pessimist_experiment::{DirectoryTrial, TrialOptions};
 use pessimist_heating_sim::field::{FieldFleet, FieldSite};
 use pessimist_heating_sim::{FleetSettings, Form, PolicyScorer};
+use pessimist_report::format_percent_interval;
 use pessimist_supervisor::PercentEstimate;
 
 use super::night::run_night;
 use super::site_results::SiteResult;
 use super::{DEFAULT_REPLICA_COUNT, LocalArguments, run_local};
-use crate::agent::format_percent_interval;
-use crate::output::{format_table, format_variant, print_text};
+use crate::output::{format_option, format_table, format_variant, print_text};
 
 const SITE_COUNT: usize = 8;
 const LOG_SCALE: f64 = 0.25;
@@ -86,7 +86,7 @@ fn format_plant(site: &FieldSite, result: &SiteResult, true_saving_percent: f64)
         format!("{:.0} MW", site.design.power_megawatts),
         format_variant(site.operator.quality),
         if result.adopted { "adopted" } else { "not adopted" }.into(),
-        format_percent_interval(result.measured_savings.as_ref().map(|savings| savings.percent)),
+        format_option(result.measured_savings.as_ref().map(|savings| format_percent_interval(savings.percent))),
         format!("{true_saving_percent:.1}%"),
     ]
 }

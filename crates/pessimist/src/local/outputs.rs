@@ -10,7 +10,8 @@ use pessimist_files::{PRIVATE_MODE, PUBLIC_MODE, write_atomically};
 use pessimist_ledger::{Manifest, Round, Run, RunStatus};
 use pessimist_protocol::Client;
 use pessimist_report::{
-    Night, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant, render_plant_page, render_report,
+    ClusterSnapshot, PLANT_PAGE_FILE, find_site_problem, format_score, format_variant_words, render_plant_page,
+    render_report,
 };
 use pessimist_site_store::{POLICY_FILE, SiteConfig};
 use pessimist_types::{Adoption, RejectionReason, SiteId};
@@ -25,7 +26,7 @@ use crate::output::format_reason;
 
 /// Everything that the files need from the cluster.
 pub struct Outputs {
-    night: Night,
+    snapshot: ClusterSnapshot,
     ledger: Vec<u8>,
     /// The policy of the release in effect.
     released_policy: Option<Vec<u8>>,
@@ -45,29 +46,32 @@ pub struct Outputs {
 impl Outputs {
     /// `run_number` is this night's run. If it has not started, no earlier run is reported as this night's.
     pub async fn fetch_from_cluster(client: &Client, layout: &Layout, run_number: Option<u64>) -> Result<Self> {
-        let (mut night, ledger) = (Night::fetch_from_cluster(client).await?, client.export_ledger().await?);
-        if night.status.run.take_if(|run| Some(run.run) != run_number).is_some() {
-            night.rounds.clear();
+        let (mut snapshot, ledger) =
+            (ClusterSnapshot::fetch_from_cluster(client).await?, client.export_ledger().await?);
+        if snapshot.status.run.take_if(|run| Some(run.run) != run_number).is_some() {
+            snapshot.rounds.clear();
         }
-        let released_task_hash = night.released_version.as_ref().map(|version| version.manifest.task_hash);
-        let release =
-            night.status.release.filter(|_| released_task_hash == night.status.run.as_ref().map(|run| run.task_hash));
-        let released_policy = match night.status.release {
+        let released_task_hash = snapshot.released_version.as_ref().map(|version| version.manifest.task_hash);
+        let release = snapshot
+            .status
+            .release
+            .filter(|_| released_task_hash == snapshot.status.run.as_ref().map(|run| run.task_hash));
+        let released_policy = match snapshot.status.release {
             Some(release) => Some(client.download_onnx(release.version).await?),
             None => None,
         };
         let (mut upload_bytes_max, mut rejection_counts) = (0, BTreeMap::new());
-        for rounds in night.rounds.chunks(8) {
+        for rounds in snapshot.rounds.chunks(8) {
             let uploads = try_join_all(rounds.iter().map(|round| client.list_round_uploads(round.round))).await?;
             for upload in uploads.into_iter().flatten() {
                 upload_bytes_max = upload.receipt.size_bytes.max(upload_bytes_max);
                 if let Some(reason @ (RejectionReason::Malformed | RejectionReason::NonFinite)) = upload.reason {
-                    *rejection_counts.entry((upload.receipt.site, format_variant(reason))).or_default() += 1;
+                    *rejection_counts.entry((upload.receipt.site, format_variant_words(reason))).or_default() += 1;
                 }
             }
         }
         // The report shows the last heartbeats, but `local` may have removed a policy after its agent stopped.
-        for report in &mut night.sites {
+        for report in &mut snapshot.sites {
             let Some((store, health)) = layout.policy_stores.get(&report.site.id).zip(report.health.as_mut()) else {
                 continue;
             };
@@ -76,10 +80,10 @@ impl Outputs {
                 (health.estimated_gain, health.estimated_gain_percent) = (None, None);
             }
         }
-        let sites = read_site_results(layout, &night.sites, release)?;
+        let sites = read_site_results(layout, &snapshot.sites, release)?;
         let site_config_paths = layout.site_config_paths.clone();
         Ok(Self {
-            night,
+            snapshot,
             ledger,
             released_policy,
             is_task_released: release.is_some(),
@@ -95,7 +99,7 @@ impl Outputs {
     /// `local` can end a run only by cancelling it, so the ledger has neither the failure nor its cause.
     pub fn record_failure(&mut self, error: &anyhow::Error) {
         self.failure = Some(format!("{error:#}"));
-        if let Some(run) = self.night.status.run.as_mut().filter(|run| run.status == RunStatus::Cancelled) {
+        if let Some(run) = self.snapshot.status.run.as_mut().filter(|run| run.status == RunStatus::Cancelled) {
             (run.status, run.detail) = (RunStatus::Failed, self.failure.clone());
         }
     }
@@ -130,9 +134,9 @@ impl Outputs {
         });
         let has_page =
             |site: &SiteId| output_directory.join("sites").join(site.as_str()).join(PLANT_PAGE_FILE).exists();
-        let linked_sites = self.night.sites.iter().map(|report| report.site.id.clone()).filter(has_page).collect();
+        let linked_sites = self.snapshot.sites.iter().map(|report| report.site.id.clone()).filter(has_page).collect();
         let benchmarks = self.evaluation.as_ref().map(|evaluation| &evaluation.benchmarks);
-        let report = render_report(&task_directory.task.name, &self.night, linked_sites, benchmarks);
+        let report = render_report(&task_directory.task.name, &self.snapshot, linked_sites, benchmarks);
         Ok(write_file(REPORT_FILE, report.as_bytes())?)
     }
 
@@ -142,9 +146,9 @@ impl Outputs {
                 "warning: site {site} had {count} uploads rejected as {reason}; run `pessimist check-log` on its log"
             );
         }
-        for report in &self.night.sites {
+        for report in &self.snapshot.sites {
             let is_flagged = report.site.statistics.last_evidence.is_some_and(|evidence| evidence.flagged);
-            if let Some(problem) = find_site_problem(report, &self.night.status).filter(|_| is_flagged) {
+            if let Some(problem) = find_site_problem(report, &self.snapshot.status).filter(|_| is_flagged) {
                 eprintln!("warning: site {} {problem}", report.site.id);
             }
         }
@@ -154,10 +158,10 @@ impl Outputs {
     pub fn format_result(&self, output_directory: &Path) -> String {
         let format_path = |name: &str| output_directory.join(name).display().to_string();
         let mut lines = Vec::from_iter(self.evaluation.as_ref().map(NightEvaluation::format_costs));
-        if let Some(run) = self.night.status.run.as_ref().filter(|run| !self.is_release_from_run(run)) {
+        if let Some(run) = self.snapshot.status.run.as_ref().filter(|run| !self.is_release_from_run(run)) {
             lines.push(format!("The earlier release stays: {}", run.describe_outcome()));
         }
-        if let Some(version) = &self.night.released_version {
+        if let Some(version) = &self.snapshot.released_version {
             let Manifest { version, run, score, .. } = version.manifest;
             let (path, score) = (format_path(POLICY_FILE), format_score(score));
             lines.push(format!("Policy: {path} (version {version} from run {run}, reference score {score})"));
@@ -172,7 +176,7 @@ impl Outputs {
     }
 
     fn create_summary(&self, wall_time: Duration) -> Summary<'_> {
-        let status = &self.night.status;
+        let status = &self.snapshot.status;
         let get_seconds = |round: &Round| Some(round.closed_at_ms?.saturating_sub(round.opened_at_ms) as f64 / 1000.0);
         Summary {
             final_version: status.state.latest_version,
@@ -180,7 +184,7 @@ impl Outputs {
             status: status.run.as_ref().map(|run| run.status),
             error: self.check_outcome().err().map(|error| error.to_string()),
             wall_seconds: wall_time.as_secs_f64(),
-            round_seconds: self.night.rounds.iter().filter_map(get_seconds).collect(),
+            round_seconds: self.snapshot.rounds.iter().filter_map(get_seconds).collect(),
             rounds_refused: status.run.as_ref().map_or(0, |run| run.refused_count),
             upload_bytes_max: self.upload_bytes_max,
             sites: &self.sites,
@@ -189,7 +193,7 @@ impl Outputs {
     }
 
     fn is_release_from_run(&self, run: &Run) -> bool {
-        self.night.released_version.as_ref().is_some_and(|version| version.manifest.run == run.run)
+        self.snapshot.released_version.as_ref().is_some_and(|version| version.manifest.run == run.run)
     }
 
     /// Fails unless the run completed with a usable version, and a policy for its task is released.
@@ -197,7 +201,7 @@ impl Outputs {
         if let Some(failure) = &self.failure {
             bail!("{failure}");
         }
-        let run = self.night.status.run.as_ref().context("the run did not start")?;
+        let run = self.snapshot.status.run.as_ref().context("the run did not start")?;
         if run.status != RunStatus::Completed {
             bail!("the run ended as {}", format_reason(run.status, run.detail.as_ref()));
         }
@@ -205,7 +209,7 @@ impl Outputs {
             return Ok(());
         }
         let failure = run.describe_failure().or_else(|| (!self.is_task_released).then(|| run.describe_outcome()));
-        match (failure, self.night.rounds.iter().rfind(|round| round.reason.is_some())) {
+        match (failure, self.snapshot.rounds.iter().rfind(|round| round.reason.is_some())) {
             (None, _) => Ok(()),
             (Some(failure), None) => bail!(failure),
             (Some(failure), Some(round)) => {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use indicatif::{HumanDuration, ProgressBar};
 use pessimist_ledger::{Round, Run};
-use pessimist_report::{format_score, format_variant};
+use pessimist_report::{format_score, format_variant_words};
 
 pub struct Progress {
     bar: ProgressBar,
@@ -35,7 +35,7 @@ impl Progress {
         let mut line = describe_round(run, round);
         line.extend(round.candidate_score.map(|score| format!(", score {}", format_score(score))));
         line.extend(round.version.map(|version| format!(", published version {version}")));
-        line.extend(round.reason.map(|reason| format!(", refused: {}", format_variant(reason))));
+        line.extend(round.reason.map(|reason| format!(", refused: {}", format_variant_words(reason))));
         line.extend(round.detail.as_ref().map(|detail| format!(" ({detail})")));
         let elapsed = self.first_closed_at.get_or_init(Instant::now).elapsed();
         let remaining_count = run.round_count - round.index_in_run - 1;

@@ -7,33 +7,33 @@ use pessimist_ledger::{ChangeKind, HoldReason};
 
 use super::history::render_change;
 use super::links::Links;
-use super::night::Night;
 use super::nodes::needs_attention;
 use super::policy_state::PolicyState;
-use super::runs::render_night_answer;
+use super::runs::render_production_answer;
 use super::savings::render_savings_answer;
 use super::sites::render_problem_section;
-use crate::format::{format_quantity, format_variant};
+use super::snapshot::ClusterSnapshot;
+use crate::format::{format_quantity, format_variant_words};
 use crate::nodes::NodeReport;
 use crate::page::{Severity, render_answer, render_sentence, render_time};
 
 /// `nodes` is empty in a report.
-pub fn render_answers(night: &Night, nodes: &[NodeReport], links: &Links) -> Markup {
-    let schedule = html! { @if let Links::Dashboard(_) = links { p #schedule { (render_schedule(night)) } } };
+pub fn render_answers(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &Links) -> Markup {
+    let schedule = html! { @if let Links::Dashboard(_) = links { p #schedule { (render_schedule(snapshot)) } } };
     html! {
         .columns {
-            (render_night_answer(night, links, schedule))
-            (render_release_answer(night, links))
-            (render_savings_answer(night))
-            (render_attention_answer(night, nodes, links))
+            (render_production_answer(snapshot, links, schedule))
+            (render_release_answer(snapshot, links))
+            (render_savings_answer(snapshot))
+            (render_attention_answer(snapshot, nodes, links))
         }
-        (render_problem_section(night, night.sites.iter().collect(), links))
+        (render_problem_section(snapshot, snapshot.sites.iter().collect(), links))
     }
 }
 
-fn render_schedule(night: &Night) -> Markup {
+fn render_schedule(snapshot: &ClusterSnapshot) -> Markup {
     html! {
-        @match night.status.schedule.as_ref().map(|schedule| schedule.find_next_start(night.fetched_at_ms)) {
+        @match snapshot.status.schedule.as_ref().map(|schedule| schedule.find_next_start(snapshot.fetched_at_ms)) {
             Some(Ok(start)) => { "The next run starts on " (render_time(start.start_at_ms)) "." }
             Some(Err(error)) => span.error { "The schedule starts no run: " (error) }
             None => "No run is scheduled.",
@@ -41,34 +41,34 @@ fn render_schedule(night: &Night) -> Markup {
     }
 }
 
-pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
-    let state = &night.status.state;
+pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Markup {
+    let state = &snapshot.status.state;
     let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    let unrecorded_release = night.status.find_unrecorded_release();
-    let last_release = night.status.get_last_release();
-    for report in night.iterate_plants() {
+    let unrecorded_release = snapshot.status.find_unrecorded_release();
+    let last_release = snapshot.status.get_last_release();
+    for report in snapshot.iterate_plants() {
         groups
-            .entry(PolicyState::from_report(report, night.status.get_site_release(&report.site)))
+            .entry(PolicyState::from_report(report, snapshot.status.get_site_release(&report.site)))
             .or_default()
             .push(&report.site.id);
     }
-    let plant_count = format_quantity(night.iterate_plants().count(), "plant");
+    let plant_count = format_quantity(snapshot.iterate_plants().count(), "plant");
     let adopted_count: usize =
         groups.iter().filter(|(policy, _)| policy.has_adopted_last_release()).map(|(_, sites)| sites.len()).sum();
     groups.remove(&PolicyState::ADOPTED);
-    let answer = match night.status.release {
+    let answer = match snapshot.status.release {
         _ if unrecorded_release.is_some() => {
             format!("{adopted_count} of {plant_count} adopted release {last_release}, which is later than the backup")
         }
         Some(_) => format!("{adopted_count} of {plant_count} adopted the release"),
-        None if night.status.candidate.is_some() => "Their own controllers, except at the pilots".into(),
+        None if snapshot.status.candidate.is_some() => "Their own controllers, except at the pilots".into(),
         None if state.last_release == 0 => "Their own controllers: nothing is released".into(),
         None => "The policy is withdrawn".into(),
     };
     let has_outdated_plant = groups.keys().any(|policy| policy.find_outdated_release().is_some());
     let severity = if has_outdated_plant { Severity::Warning } else { Severity::Neutral };
     let details = html! {
-        @if let Some(release) = night.status.release.filter(|_| unrecorded_release.is_none()) {
+        @if let Some(release) = snapshot.status.release.filter(|_| unrecorded_release.is_none()) {
             p {
                 "Since " (render_time(release.released_at_ms)) ", " (links.link_record("release", release.release))
                 " is "
@@ -76,35 +76,35 @@ pub fn render_release_answer(night: &Night, links: &Links) -> Markup {
                 (links.link_record("version", release.version)) "."
             }
         }
-        @if let Some((candidate, policy)) = night.status.candidate.zip(night.status.staging_policy.as_ref()) {
+        @if let Some((candidate, policy)) = snapshot.status.candidate.zip(snapshot.status.staging_policy.as_ref()) {
             p {
                 "Since " (render_time(candidate.released_at_ms)) ", the pilots (tag " code { (policy.pilot_tag) } ") have "
                 (links.link_record("release", candidate.release)) ", which is " (links.link_record("version", candidate.version)) "."
             }
         }
-        (render_change(night.changes.iter().find(|change| change.release == Some(last_release))))
+        (render_change(snapshot.changes.iter().find(|change| change.release == Some(last_release))))
         @for (policy, sites) in groups.into_iter().filter(|_| last_release > 0) {
             .line { (policy.render_label(links)) " (" (sites.len()) "): " (links.link_sites(sites)) }
         }
         @if state.release_held {
             p.warning {
-                "Releases are held" @if let Some(reason) = state.hold_reason { " (" (format_variant(reason)) ")" }
+                "Releases are held" @if let Some(reason) = state.hold_reason { " (" (format_variant_words(reason)) ")" }
                 " until " code { "pessimist releases resume" } "."
             }
             @if state.hold_reason == Some(HoldReason::Operator) {
-                (render_change(night.changes.iter().find(|change| change.kind == ChangeKind::HoldReleases)))
+                (render_change(snapshot.changes.iter().find(|change| change.kind == ChangeKind::HoldReleases)))
             }
         }
     };
     render_answer("release", "What do the plants run now?", severity, answer, details)
 }
 
-fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -> Markup {
+fn render_attention_answer(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &Links) -> Markup {
     const MAX_DESCRIBED_COUNT: usize = 3;
-    let sites = night.sites.iter().map(|report| (&report.site.id, night.list_problems(report)));
+    let sites = snapshot.sites.iter().map(|report| (&report.site.id, snapshot.list_problems(report)));
     let sites: Vec<_> = sites.filter(|(_, problems)| !problems.is_empty()).collect();
     let failing_nodes: Vec<_> = nodes.iter().filter(|node| needs_attention(node, nodes)).collect();
-    let restore = night.status.state.restore.as_ref();
+    let restore = snapshot.status.state.restore.as_ref();
     let counts = [(usize::from(restore.is_some()), "restore"), (failing_nodes.len(), "node"), (sites.len(), "plant")];
     let subjects: Vec<_> =
         counts.iter().filter(|(count, _)| *count > 0).map(|(count, noun)| format_quantity(*count, noun)).collect();
@@ -114,7 +114,7 @@ fn render_attention_answer(night: &Night, nodes: &[NodeReport], links: &Links) -
                 "No run starts until the restore is finished."
                 @if !restore.awaited_sites.is_empty() {
                     " It waits for " (links.link_sites(&restore.awaited_sites))
-                } @else if let Some(gap) = &night.status.restore_gap {
+                } @else if let Some(gap) = &snapshot.status.restore_gap {
                     " It waits because " (gap) ". If that lasts, run "
                     code { "pessimist recover --force" } "."
                 }

@@ -7,7 +7,7 @@ use pessimist_types::Release;
 use super::links::Links;
 use super::runs::classify_run;
 use super::sites::format_weight;
-use crate::format::{format_score, format_variant};
+use crate::format::{format_score, format_variant_words};
 use crate::page::{render_cells, render_optional, render_table, render_time};
 use crate::scores::{describe_gate, rescale_scores};
 
@@ -77,7 +77,7 @@ pub fn render_versions(versions: &[Version], links: &Links) -> Markup {
             links.link_record("version", manifest.version),
             render_time(manifest.published_at_ms),
             links.link_record("run", manifest.run),
-            if manifest.is_releasable() { format_variant(manifest.kind) } else { "untrained".into() },
+            if manifest.is_releasable() { format_variant_words(manifest.kind) } else { "untrained".into() },
             format_score(score),
             describe_gate(manifest),
             format!("{} of {}", manifest.upload_count, manifest.roster_size),

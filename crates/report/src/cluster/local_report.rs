@@ -1,4 +1,4 @@
-//! The files of a `pessimist local`, which hold the night's result after its cluster has stopped.
+//! The files of a `pessimist local`, which hold the run's result after its cluster has stopped.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -26,21 +26,21 @@ struct ProcessEntry {
 pub struct LocalOutput(PathBuf);
 
 impl LocalOutput {
-    /// Returns `None` unless `directory` holds the operator's credentials that `local` issues.
+    /// Returns `None` unless `directory` holds the administrator's credentials that `local` issues.
     pub fn from_credentials(directory: &Path) -> Option<Self> {
         let directory = directory.canonicalize().ok().filter(|directory| directory.ends_with("state/operator"))?;
         let state_directory = directory.parent().filter(|parent| parent.join("membership.toml").exists())?;
         Some(Self(state_directory.parent()?.into()))
     }
 
-    /// `local` writes cluster.json when a night starts, and the report when it has ended.
+    /// `local` writes cluster.json when a run starts, and the report when it has ended.
     fn has_ended(&self) -> bool {
         let [started_at, ended_at] = ["cluster.json", "report.html"]
             .map(|name| fs::metadata(self.0.join(name)).and_then(|file| file.modified()));
         ended_at.ok() > started_at.ok()
     }
 
-    /// Returns whether every replica has exited. A paused replica is as silent, but its process exists.
+    /// Returns whether every replica has exited. A paused replica does not respond either, but its process exists.
     pub fn is_cluster_stopped(&self) -> bool {
         let has_exited =
             |entry: &ProcessEntry| Pid::from_raw(entry.pid).is_none_or(|pid| test_kill_process(pid).is_err());
@@ -49,7 +49,7 @@ impl LocalOutput {
             || serde_json::from_slice(&bytes).is_ok_and(|file: ClusterFile| file.replicas.iter().all(has_exited))
     }
 
-    /// Returns the contents of the last night's report, unless another night has started since.
+    /// Returns the contents of the last run's report, unless another run has started since.
     pub fn read_report(&self) -> Option<Markup> {
         let document = fs::read_to_string(self.0.join("report.html")).ok().filter(|_| self.has_ended())?;
         let (content, _) = document.split_once("<main>")?.1.rsplit_once("</main>")?;

@@ -7,11 +7,12 @@ use crate::format::format_gigabytes;
 use crate::nodes::NodeReport;
 use crate::page::{Severity, render_cells, render_optional, render_section, render_table, render_time};
 
-/// While a node is silent, the others report that they cannot reach it. That is no fault of theirs.
+/// While a node is unreachable, the others report that they cannot reach it. That is no fault of theirs.
 pub fn needs_attention(node: &NodeReport, nodes: &[NodeReport]) -> bool {
-    let has_silent_node = nodes.iter().any(|peer| peer.health.is_none());
+    let has_unreachable_node = nodes.iter().any(|peer| peer.health.is_none());
     let problems = node.health.iter().filter(|health| health.is_ready).flat_map(|health| &health.problems);
-    let explained = problems.filter(|problem| has_silent_node && problem.kind == NodeProblemKind::UnreachablePeers);
+    let explained =
+        problems.filter(|problem| has_unreachable_node && problem.kind == NodeProblemKind::UnreachablePeers);
     node.list_problems(nodes).len() > explained.count()
 }
 

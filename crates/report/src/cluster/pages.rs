@@ -15,11 +15,11 @@ use super::answers::{render_answers, render_release_answer};
 use super::history::{render_changes, render_merged_uploads, render_releases, render_runs, render_versions};
 use super::links::Links;
 use super::listing::Listing;
-use super::night::Night;
 use super::runs::{render_live_round, render_rounds, render_run_answer, render_scores};
 use super::sites::{
     get_search_text, render_agent, render_problem_section, render_problems, render_sites, render_uploads,
 };
+use super::snapshot::ClusterSnapshot;
 use super::tasks::render_tasks;
 use crate::fetch::{convert_not_found, fetch_changes, fetch_releases, fetch_upload_list};
 use crate::nodes::{NodeReport, inspect_cluster};
@@ -126,38 +126,38 @@ impl PageRenderer {
         let status;
         (status, *nodes) = inspect_cluster(client, &known_members).await?;
         *self.known_members.lock().expect("no holder panics") = status?.nodes;
-        let night = Night::fetch_from_cluster(client).await?;
-        let render_rows = |reports| render_sites(&night, reports, links);
+        let snapshot = ClusterSnapshot::fetch_from_cluster(client).await?;
+        let render_rows = |reports| render_sites(&snapshot, reports, links);
         Ok(html! {
-            (render_tasks(&night.status, links))
-            (render_answers(&night, nodes, links))
-            (render_live_round(&night, links))
-            (render_section("sites", "Plants", links.render_first_items("sites", night.sites.iter().collect(), render_rows)))
-            (render_scores(&night, None))
-            (render_rounds(&night, links, OVERVIEW_ROUND_COUNT))
+            (render_tasks(&snapshot.status, links))
+            (render_answers(&snapshot, nodes, links))
+            (render_live_round(&snapshot, links))
+            (render_section("sites", "Plants", links.render_first_items("sites", snapshot.sites.iter().collect(), render_rows)))
+            (render_scores(&snapshot, None))
+            (render_rounds(&snapshot, links, OVERVIEW_ROUND_COUNT))
         })
     }
 
     fn render_matching_sites<'a>(
         &self,
-        night: &Night,
+        snapshot: &ClusterSnapshot,
         reports: impl IntoIterator<Item = &'a SiteReport>,
         listing: &Listing,
     ) -> Markup {
-        let render_rows = |reports| render_sites(night, reports, &self.links);
-        listing.render_items("", reports, |report| get_search_text(night, report), render_rows)
+        let render_rows = |reports| render_sites(snapshot, reports, &self.links);
+        listing.render_items("", reports, |report| get_search_text(snapshot, report), render_rows)
     }
 
     async fn render_site_list(&self, listing: &Listing) -> Result<Markup> {
-        let night = Night::fetch_without_rounds(&self.client).await?;
-        Ok(html! { section #sites { (self.render_matching_sites(&night, &night.sites, listing)) } })
+        let snapshot = ClusterSnapshot::fetch_without_rounds(&self.client).await?;
+        Ok(html! { section #sites { (self.render_matching_sites(&snapshot, &snapshot.sites, listing)) } })
     }
 
     async fn render_problem_list(&self, listing: &Listing) -> Result<Markup> {
-        let night = Night::fetch_without_rounds(&self.client).await?;
+        let snapshot = ClusterSnapshot::fetch_without_rounds(&self.client).await?;
         let (reports, render_rows) =
-            (night.list_sites_with_problems(), |reports| render_problems(&night, reports, &self.links));
-        let table = listing.render_items("", reports, |report| get_search_text(&night, report), render_rows);
+            (snapshot.list_sites_with_problems(), |reports| render_problems(&snapshot, reports, &self.links));
+        let table = listing.render_items("", reports, |report| get_search_text(&snapshot, report), render_rows);
         Ok(html! { section #problems { (table) } })
     }
 
@@ -190,12 +190,12 @@ impl PageRenderer {
     }
 
     async fn render_release_list(&self, query: PageQuery) -> Result<Markup> {
-        let (night, releases) =
-            (Night::fetch_without_rounds(&self.client).await?, fetch_releases(&self.client, query).await?);
+        let (snapshot, releases) =
+            (ClusterSnapshot::fetch_without_rounds(&self.client).await?, fetch_releases(&self.client, query).await?);
         let (releases, older) = split_page(&releases);
         let table = self.render_release_table(releases).await?;
         Ok(html! {
-            (render_release_answer(&night, &self.links))
+            (render_release_answer(&snapshot, &self.links))
             section #releases { (table) (link_older_page(older.map(|release| release.release))) }
         })
     }
@@ -226,30 +226,31 @@ impl PageRenderer {
     async fn render_run(&self, number: u64) -> Result<Option<Markup>> {
         let Self { client, links, .. } = self;
         let Some(run) = convert_not_found(client.get_run(number).await)? else { return Ok(None) };
-        let night = Night::fetch_with_run(client, Some(run)).await?;
-        let releases: Vec<_> = night.releases.iter().copied().filter(|release| release.run == Some(number)).collect();
+        let snapshot = ClusterSnapshot::fetch_with_run(client, Some(run)).await?;
+        let releases: Vec<_> =
+            snapshot.releases.iter().copied().filter(|release| release.run == Some(number)).collect();
         let table = self.render_release_table(&releases).await?;
         Ok(Some(html! {
-            (render_run_answer(&night, links, html! {}))
-            (render_live_round(&night, links))
+            (render_run_answer(&snapshot, links, html! {}))
+            (render_live_round(&snapshot, links))
             (render_section("releases", "Releases", table))
-            (render_scores(&night, None))
-            (render_rounds(&night, links, usize::MAX))
+            (render_scores(&snapshot, None))
+            (render_rounds(&snapshot, links, usize::MAX))
         }))
     }
 
     async fn render_release(&self, number: u64, listing: &Listing) -> Result<Option<Markup>> {
         let client = &self.client;
         let releases = fetch_releases(client, PageQuery { from: Some(number), limit: Some(1) }).await?;
-        let night = Night::fetch_without_rounds(client).await?;
+        let snapshot = ClusterSnapshot::fetch_without_rounds(client).await?;
         let table = self.render_release_table(&releases).await?;
-        let sites = night
+        let sites = snapshot
             .iterate_plants()
             .filter(|report| report.health.as_ref().is_some_and(|health| health.release == Some(number)));
         Ok(releases.iter().any(|release| release.release == number).then(|| {
             html! {
                 section #releases { (table) }
-                (render_section("sites", "Plants that have this release now", self.render_matching_sites(&night, sites, listing)))
+                (render_section("sites", "Plants that have this release now", self.render_matching_sites(&snapshot, sites, listing)))
             }
         }))
     }
@@ -278,17 +279,17 @@ impl PageRenderer {
 
     async fn render_site(&self, id: &SiteId, query: PageQuery) -> Result<Option<Markup>> {
         let Self { client, links, .. } = self;
-        let night = Night::fetch_without_rounds(client).await?;
-        let Some(report) = night.sites.iter().find(|report| report.site.id == *id) else { return Ok(None) };
+        let snapshot = ClusterSnapshot::fetch_without_rounds(client).await?;
+        let Some(report) = snapshot.sites.iter().find(|report| report.site.id == *id) else { return Ok(None) };
         let uploads = client.list_site_uploads(&report.site.id, query).await?;
         let is_flagged = report.site.statistics.flagged_count > 0;
-        let max_count = if is_flagged { MAX_EVIDENCE_ENTRY_COUNT / night.sites.len() } else { PAGE_SIZE };
+        let max_count = if is_flagged { MAX_EVIDENCE_ENTRY_COUNT / snapshot.sites.len() } else { PAGE_SIZE };
         let (uploads, older) = uploads.split_at(uploads.len().min(max_count.clamp(1, PAGE_SIZE)));
         let (older, evidence) = (older.first(), self.fetch_evidence(if is_flagged { uploads } else { &[] }).await?);
         Ok(Some(html! {
-            (render_problem_section(&night, vec![report], links))
+            (render_problem_section(&snapshot, vec![report], links))
             section #sites {
-                (render_sites(&night, [report], links))
+                (render_sites(&snapshot, [report], links))
                 @if let Some(release) = report.health.as_ref().and_then(|health| health.release) {
                     p { "The plant has " (links.link_record("release", release)) "." }
                 }

@@ -7,9 +7,9 @@ use pessimist_types::SiteId;
 
 use super::answers::render_answers;
 use super::links::Links;
-use super::night::Night;
 use super::runs::{render_rounds, render_scores};
 use super::sites::render_sites;
+use super::snapshot::ClusterSnapshot;
 use crate::page::{render_cells, render_date, render_page, render_section, render_table};
 
 /// Results that only a simulator can give.
@@ -23,19 +23,19 @@ pub struct Benchmarks {
 /// `linked_sites` are those that have a page beside the report.
 pub fn render_report(
     task_name: &str,
-    night: &Night,
+    snapshot: &ClusterSnapshot,
     linked_sites: BTreeSet<SiteId>,
     benchmarks: Option<&Benchmarks>,
 ) -> String {
     let links = &Links::Report(linked_sites);
     let content = html! {
-        (render_answers(night, &[], links))
+        (render_answers(snapshot, &[], links))
         @if let Some(benchmarks) = benchmarks { (render_benchmarks(benchmarks)) }
-        (render_section("sites", "Plants", render_sites(night, &night.sites, links)))
-        (render_scores(night, benchmarks.and_then(|benchmarks| benchmarks.best_plant_reference_score)))
-        (render_rounds(night, links, usize::MAX))
+        (render_section("sites", "Plants", render_sites(snapshot, &snapshot.sites, links)))
+        (render_scores(snapshot, benchmarks.and_then(|benchmarks| benchmarks.best_plant_reference_score)))
+        (render_rounds(snapshot, links, usize::MAX))
     };
-    render_page(&format!("Pessimist report: {task_name}"), render_date(night.fetched_at_ms), None, content)
+    render_page(&format!("Pessimist report: {task_name}"), render_date(snapshot.fetched_at_ms), None, content)
 }
 
 fn render_benchmarks(benchmarks: &Benchmarks) -> Markup {

@@ -8,15 +8,15 @@ use pessimist_types::Release;
 
 use super::history::render_change;
 use super::links::Links;
-use super::night::Night;
+use super::snapshot::ClusterSnapshot;
 use crate::chart::{Chart, Scale, Shape, render_chart};
 use crate::diagnosis::can_train;
-use crate::format::{format_interval, format_quantity, format_score, format_variant};
+use crate::format::{format_interval, format_quantity, format_score, format_variant_words};
 use crate::page::{
     Severity, render_answer, render_cells, render_optional, render_section, render_sentence, render_table, render_time,
 };
 
-const NIGHT_QUESTION: &str = "Did the night work?";
+const RUN_QUESTION: &str = "Did the night work?";
 
 /// Says how the last release of `version` was undone, if it was. `releases` are newest first.
 fn find_reversal(version: u64, releases: &[Release]) -> Option<&'static str> {
@@ -84,17 +84,17 @@ fn compare_scores(check_id: &str, scores: [f64; 2]) -> String {
     }
 }
 
-fn get_check_id(night: &Night) -> &str {
-    night.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
+fn get_check_id(snapshot: &ClusterSnapshot) -> &str {
+    snapshot.status.run.as_ref().and_then(|run| run.baselines.as_ref()).map_or("", |baselines| &baselines.check_id)
 }
 
 /// Says why the open round cannot reach its quorum, if too few of the awaited sites can upload.
-fn find_stall_cause(night: &Night) -> Option<String> {
-    let round = night.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())?;
-    let awaited = night.sites.iter().filter(|report| night.awaited_sites.contains(&report.site.id));
-    let training_count = awaited.filter(|report| can_train(report, &night.status, night.fetched_at_ms)).count();
+fn find_stall_cause(snapshot: &ClusterSnapshot) -> Option<String> {
+    let round = snapshot.rounds.last().filter(|round| round.status == RoundStatus::Open && !round.has_quorum())?;
+    let awaited = snapshot.sites.iter().filter(|report| snapshot.awaited_sites.contains(&report.site.id));
+    let training_count = awaited.filter(|report| can_train(report, &snapshot.status, snapshot.fetched_at_ms)).count();
     let (able_count, quorum_size) = (round.reported_count + training_count as u32, round.quorum_size);
-    match night.status.live_site_count {
+    match snapshot.status.live_site_count {
         live_count if live_count < quorum_size => {
             Some(format!("{live_count} of {quorum_size} required plants are online"))
         }
@@ -103,13 +103,14 @@ fn find_stall_cause(night: &Night) -> Option<String> {
 }
 
 /// Answers for the last production run, so that a later experiment does not hide its outcome.
-pub fn render_night_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
-    let Some(experiment) = night.status.run.as_ref().filter(|run| run.get_experiment().is_some()) else {
-        return render_run_answer(night, links, footer);
+pub fn render_production_answer(snapshot: &ClusterSnapshot, links: &Links, footer: Markup) -> Markup {
+    let Some(experiment) = snapshot.status.run.as_ref().filter(|run| run.get_experiment().is_some()) else {
+        return render_run_answer(snapshot, links, footer);
     };
-    let production = night.production_run.as_ref();
-    let (severity, answer) = production
-        .map_or((Severity::Neutral, "No production run has started".into()), |run| classify_run(run, &night.releases));
+    let production = snapshot.production_run.as_ref();
+    let (severity, answer) = production.map_or((Severity::Neutral, "No production run has started".into()), |run| {
+        classify_run(run, &snapshot.releases)
+    });
     let details = html! {
         @if let Some(run) = production {
             p { "That is " (links.link_record("run", run.run)) ", which started on " (render_time(run.started_at_ms)) "." }
@@ -119,27 +120,27 @@ pub fn render_night_answer(night: &Night, links: &Links, footer: Markup) -> Mark
         }
         (footer)
     };
-    render_answer("night", NIGHT_QUESTION, severity, answer, details)
+    render_answer("night", RUN_QUESTION, severity, answer, details)
 }
 
-pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup {
-    let Some(run) = &night.status.run else {
-        return render_answer("night", NIGHT_QUESTION, Severity::Neutral, "No run has started", footer);
+pub fn render_run_answer(snapshot: &ClusterSnapshot, links: &Links, footer: Markup) -> Markup {
+    let Some(run) = &snapshot.status.run else {
+        return render_answer("night", RUN_QUESTION, Severity::Neutral, "No run has started", footer);
     };
-    let question = if run.get_experiment().is_some() { "Did the experiment work?" } else { NIGHT_QUESTION };
-    // After a change of the task's columns, the operator or `local` makes the run's release.
-    let manual_release = (night.released_version.as_ref().map(|version| &version.manifest))
+    let question = if run.get_experiment().is_some() { "Did the experiment work?" } else { RUN_QUESTION };
+    // After a change of the task's columns, the administrator or `local` makes the run's release.
+    let manual_release = (snapshot.released_version.as_ref().map(|version| &version.manifest))
         .filter(|manifest| manifest.run == run.run && run.release_outcome == Some(ReleaseOutcome::NotCompared));
     let run = &Run {
         released_version: run.released_version.or(manual_release.map(|manifest| manifest.version)),
         ..run.clone()
     };
-    let (mut severity, mut answer) = classify_run(run, &night.releases);
-    if let Some(cause) = find_stall_cause(night) {
+    let (mut severity, mut answer) = classify_run(run, &snapshot.releases);
+    if let Some(cause) = find_stall_cause(snapshot) {
         (severity, answer) = (Severity::Warning, format!("Stalled: {cause}"));
     }
     let quorum_failures: Vec<_> =
-        night.rounds.iter().filter(|round| round.reason == Some(RefusalReason::NoQuorum)).collect();
+        snapshot.rounds.iter().filter(|round| round.reason == Some(RefusalReason::NoQuorum)).collect();
     if !quorum_failures.is_empty() && severity != Severity::Error {
         severity = Severity::Warning;
     }
@@ -157,7 +158,7 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
         @if let Some((best, earlier)) = run.best.zip(run.released_baseline) {
             p {
                 "Its best policy, " (links.link_record("version", best.version)) ", "
-                (compare_scores(get_check_id(night), [best.score, earlier.score])) " for the earlier release, "
+                (compare_scores(get_check_id(snapshot), [best.score, earlier.score])) " for the earlier release, "
                 (links.link_record("version", earlier.version)) "."
             }
         }
@@ -167,7 +168,7 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
                 @if let Some(sites) = &round.missing_sites { (links.link_missing_sites(round.round, sites)) } @else { "not recorded" }
             }
         }
-        @for change in night.changes.iter().rev().filter(|change| change.run == Some(run.run)) {
+        @for change in snapshot.changes.iter().rev().filter(|change| change.run == Some(run.run)) {
             (render_change(Some(change)))
         }
         (footer)
@@ -175,12 +176,12 @@ pub fn render_run_answer(night: &Night, links: &Links, footer: Markup) -> Markup
     render_answer("night", question, severity, answer, details)
 }
 
-pub fn render_live_round(night: &Night, links: &Links) -> Markup {
-    let round = night.rounds.last().filter(|round| round.closed_at_ms.is_none());
-    let Some((round, run)) = round.zip(night.status.run.as_ref()) else { return html! {} };
+pub fn render_live_round(snapshot: &ClusterSnapshot, links: &Links) -> Markup {
+    let round = snapshot.rounds.last().filter(|round| round.closed_at_ms.is_none());
+    let Some((round, run)) = round.zip(snapshot.status.run.as_ref()) else { return html! {} };
     let is_open = round.status == RoundStatus::Open;
     let format_remainder =
-        |start_ms: u64, timeout_ms| format_interval(night.fetched_at_ms, start_ms.saturating_add(timeout_ms));
+        |start_ms: u64, timeout_ms| format_interval(snapshot.fetched_at_ms, start_ms.saturating_add(timeout_ms));
     let content = html! {
         progress value=(round.reported_count) max=(round.roster_size) aria-label="Sites that have reported" {}
         p {
@@ -197,7 +198,7 @@ pub fn render_live_round(night: &Night, links: &Links) -> Markup {
                 }
             }
         }
-        .line { @if !night.awaited_sites.is_empty() { "Waiting for " (links.link_sites(&night.awaited_sites)) } }
+        .line { @if !snapshot.awaited_sites.is_empty() { "Waiting for " (links.link_sites(&snapshot.awaited_sites)) } }
     };
     render_section(
         "live-round",
@@ -215,19 +216,19 @@ fn find_score_cutoff(mut scores: Vec<f64>) -> f64 {
     }
 }
 
-pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
-    let check_id = get_check_id(night);
+pub fn render_scores(snapshot: &ClusterSnapshot, best_plant_score: Option<f64>) -> Markup {
+    let check_id = get_check_id(snapshot);
     let is_fleet = is_fleet_check(check_id);
     let levels = [
         ("Today's operation", "neutral", is_fleet.then_some(FLEET_BASELINE_SCORE)),
         (
             "The earlier release",
             "warning",
-            night.status.run.as_ref().and_then(|run| Some(run.released_baseline?.score)),
+            snapshot.status.run.as_ref().and_then(|run| Some(run.released_baseline?.score)),
         ),
         ("The best plant's operator", "success", best_plant_score),
     ];
-    let scores = night.rounds.iter().filter_map(|round| round.candidate_score);
+    let scores = snapshot.rounds.iter().filter_map(|round| round.candidate_score);
     let cutoff = find_score_cutoff(scores.clone().chain(levels.iter().filter_map(|level| level.2)).collect());
     let omitted_count = scores.filter(|&score| score < cutoff).count();
     let list_points = |status| {
@@ -235,7 +236,7 @@ pub fn render_scores(night: &Night, best_plant_score: Option<f64>) -> Markup {
             let score = round.candidate_score.filter(|&score| round.status == status && score >= cutoff)?;
             Some([round.round as f64, convert_score(check_id, score)])
         };
-        night.rounds.iter().filter_map(create_point).collect()
+        snapshot.rounds.iter().filter_map(create_point).collect()
     };
     let mut layers = vec![
         ("", "policy", Shape::Line(list_points(RoundStatus::Published))),
@@ -283,13 +284,13 @@ fn describe_refusal(round: &Round, links: &Links) -> Option<Markup> {
 }
 
 /// Lists the last `max_count` rounds, newest first.
-pub fn render_rounds(night: &Night, links: &Links, max_count: usize) -> Markup {
-    let rows = night.rounds.iter().rev().take(max_count).map(|round| {
+pub fn render_rounds(snapshot: &ClusterSnapshot, links: &Links, max_count: usize) -> Markup {
+    let rows = snapshot.rounds.iter().rev().take(max_count).map(|round| {
         render_cells![
             round.round,
-            html! { span.error[round.status == RoundStatus::Refused] { (format_variant(round.status)) } },
+            html! { span.error[round.status == RoundStatus::Refused] { (format_variant_words(round.status)) } },
             render_optional(round.version.map(|version| links.link_record("version", version))),
-            render_optional(round.candidate_score.map(|score| describe_score(get_check_id(night), score))),
+            render_optional(round.candidate_score.map(|score| describe_score(get_check_id(snapshot), score))),
             format!("{} of {}", round.reported_count, round.roster_size),
             render_optional(round.closed_at_ms.map(|end_ms| format_interval(round.opened_at_ms, end_ms))),
             render_optional(describe_refusal(round, links)),
@@ -297,8 +298,8 @@ pub fn render_rounds(night: &Night, links: &Links, max_count: usize) -> Markup {
     });
     let content = html! {
         (render_table(["Round", "Outcome", "Version", "Score", "Sites", "Duration", "Reason"], rows))
-        @if night.rounds.len() > max_count {
-            p { "All rounds are in " (links.link_record("run", night.rounds[0].run)) "." }
+        @if snapshot.rounds.len() > max_count {
+            p { "All rounds are in " (links.link_record("run", snapshot.rounds[0].run)) "." }
         }
     };
     render_section("rounds", "Rounds", content)

@@ -5,8 +5,8 @@ use pessimist_protocol::wire::SiteReport;
 use pessimist_supervisor::{Interval, PercentEstimate};
 use pessimist_types::{GainInterval, SavingsReport, SiteHealth};
 
-use super::night::Night;
 use super::policy_state::PolicyState;
+use super::snapshot::ClusterSnapshot;
 use crate::chart::SECONDS_PER_DAY;
 use crate::format::{
     describe_estimate, describe_gain, format_number, format_percent_interval, format_quantity, format_rate,
@@ -44,17 +44,17 @@ fn sum_pairs(pairs: &[[f64; 2]]) -> [f64; 2] {
     [0, 1].map(|index| pairs.iter().map(|pair| pair[index]).sum())
 }
 
-pub fn render_savings_answer(night: &Night) -> Markup {
+pub fn render_savings_answer(snapshot: &ClusterSnapshot) -> Markup {
     let trials: Vec<_> =
-        night.iterate_plants().filter_map(|report| report.health.as_ref()?.measured_savings.as_ref()).collect();
+        snapshot.iterate_plants().filter_map(|report| report.health.as_ref()?.measured_savings.as_ref()).collect();
     // A plant that holds an earlier release still saves with it, unless the alliance took that release back.
-    let adopters = night.iterate_plants().filter(|report| {
-        let policy = PolicyState::from_report(report, night.status.get_site_release(&report.site));
+    let adopters = snapshot.iterate_plants().filter(|report| {
+        let policy = PolicyState::from_report(report, snapshot.status.get_site_release(&report.site));
         policy.is_adopted()
-            && !policy.find_outdated_release().is_some_and(|number| night.status.is_release_undone(number))
+            && !policy.find_outdated_release().is_some_and(|number| snapshot.status.is_release_undone(number))
     });
     let is_earlier = |report: &&SiteReport| {
-        let expected = Some(night.status.get_site_release(&report.site));
+        let expected = Some(snapshot.status.get_site_release(&report.site));
         report
             .health
             .as_ref()
@@ -66,7 +66,7 @@ pub fn render_savings_answer(night: &Night) -> Markup {
     let estimates: Vec<_> = adopters.iter().filter_map(|health| health.estimated_gain_percent).collect();
     let (measured, estimated) = (pool_measurements(&trials), average_estimates(&estimates));
 
-    let task = night.released_task.as_ref();
+    let task = snapshot.released_task.as_ref();
     // Each is an amount, and the cost that its percentage refers to.
     let totals: Vec<_> = trials.iter().filter_map(|trial| Some([trial.total?.mean, trial.baseline_cost?])).collect();
     let convert_estimate = |health: &&SiteHealth| {
@@ -99,7 +99,7 @@ pub fn render_savings_answer(night: &Night) -> Markup {
                     " Constraints were violated " (format_rate(policy)) " of the time under the policy, and "
                     (format_rate(baseline)) " in the trials' baseline blocks."
                 }
-            } @else if night.iterate_plants().flat_map(|report| &report.health).any(|health| health.has_trial) {
+            } @else if snapshot.iterate_plants().flat_map(|report| &report.health).any(|health| health.has_trial) {
                 "nothing yet. No plant's log holds enough of its trial."
             } @else { "nothing yet. It needs a trial at a plant." }
         }
@@ -124,7 +124,7 @@ pub fn render_savings_answer(night: &Night) -> Markup {
             }
         }
     };
-    let describe_scope = |count: usize| match night.iterate_plants().count() {
+    let describe_scope = |count: usize| match snapshot.iterate_plants().count() {
         plant_count if count < plant_count => format!(", at {count} of {plant_count} plants"),
         _ => String::new(),
     };

@@ -8,9 +8,9 @@ use pessimist_protocol::wire::SiteReport;
 use pessimist_types::{Hash, Upload, UploadStatus};
 
 use super::links::Links;
-use super::night::Night;
 use super::policy_state::PolicyState;
-use crate::format::{format_count, format_percent_interval, format_variant};
+use super::snapshot::ClusterSnapshot;
+use crate::format::{format_count, format_percent_interval, format_variant_words};
 use crate::page::{render_cells, render_optional, render_section, render_sentence, render_table, render_time};
 
 /// Returns whether the merge left a flagged upload out. Some faults only flag it.
@@ -23,20 +23,22 @@ pub fn format_weight(evidence: Evidence) -> String {
 }
 
 /// Returns what a search looks at: the site's name, state, policy, tags, mode, agent version and problems.
-pub fn get_search_text(night: &Night, report: &SiteReport) -> String {
-    let policy = PolicyState::from_report(report, night.status.get_site_release(&report.site));
-    let mut parts = vec![report.site.id.to_string(), format_variant(report.site.status), policy.format_label()];
+pub fn get_search_text(snapshot: &ClusterSnapshot, report: &SiteReport) -> String {
+    let policy = PolicyState::from_report(report, snapshot.status.get_site_release(&report.site));
+    let mut parts = vec![report.site.id.to_string(), format_variant_words(report.site.status), policy.format_label()];
     parts.extend(report.health.as_ref().map(|health| health.agent_version.clone()));
     parts.extend(report.site.tags.iter().cloned());
     parts.extend(report.health.as_ref().and_then(|health| Some(format!("mode {}", health.mode?.as_str()))));
-    parts.extend(night.list_problems(report).into_iter().map(|problem| format!("needs attention {}", problem.summary)));
+    parts.extend(
+        snapshot.list_problems(report).into_iter().map(|problem| format!("needs attention {}", problem.summary)),
+    );
     parts.join(" ")
 }
 
 /// Is empty if none of `reports` has a problem.
-pub fn render_problem_section(night: &Night, mut reports: Vec<&SiteReport>, links: &Links) -> Markup {
-    reports.retain(|report| !night.list_problems(report).is_empty());
-    let render_rows = |reports| render_problems(night, reports, links);
+pub fn render_problem_section(snapshot: &ClusterSnapshot, mut reports: Vec<&SiteReport>, links: &Links) -> Markup {
+    reports.retain(|report| !snapshot.list_problems(report).is_empty());
+    let render_rows = |reports| render_problems(snapshot, reports, links);
     match reports.len() {
         0 => html! {},
         1 => render_section("problems", "Problems", render_rows(reports)),
@@ -44,9 +46,9 @@ pub fn render_problem_section(night: &Night, mut reports: Vec<&SiteReport>, link
     }
 }
 
-pub fn render_problems(night: &Night, reports: Vec<&SiteReport>, links: &Links) -> Markup {
+pub fn render_problems(snapshot: &ClusterSnapshot, reports: Vec<&SiteReport>, links: &Links) -> Markup {
     let rows = reports.into_iter().map(|report| {
-        let (site, problems) = (&report.site.id, night.list_problems(report));
+        let (site, problems) = (&report.site.id, snapshot.list_problems(report));
         let remedies = problems.chunk_by(|left, right| left.remedy == right.remedy);
         [
             links.link_site(site),
@@ -65,19 +67,23 @@ fn render_merged_count(statistics: &SiteStatistics) -> Markup {
     }
 }
 
-pub fn render_sites<'a>(night: &Night, reports: impl IntoIterator<Item = &'a SiteReport>, links: &Links) -> Markup {
+pub fn render_sites<'a>(
+    snapshot: &ClusterSnapshot,
+    reports: impl IntoIterator<Item = &'a SiteReport>,
+    links: &Links,
+) -> Markup {
     let rows = reports.into_iter().map(|report| {
         let (statistics, health) = (&report.site.statistics, report.health.as_ref());
-        let has_problem = !night.list_problems(report).is_empty();
+        let has_problem = !snapshot.list_problems(report).is_empty();
         let measured = health.and_then(|health| Some(health.measured_savings.as_ref()?.percent));
         render_cells![
             links.link_site(&report.site.id),
             html! {
-                @if has_problem { span.error { "needs attention" } } @else { (format_variant(report.site.status)) }
+                @if has_problem { span.error { "needs attention" } } @else { (format_variant_words(report.site.status)) }
                 @for tag in &report.site.tags { .note.message { (tag) } }
             },
             html! {
-                (PolicyState::from_report(report, night.status.get_site_release(&report.site)).render_label(links))
+                (PolicyState::from_report(report, snapshot.status.get_site_release(&report.site)).render_label(links))
                 @if let Some(reason) = health.and_then(|health| health.decline_reason.as_ref()) {
                     .note.message { (render_sentence(reason)) }
                 }
@@ -120,7 +126,7 @@ pub fn render_agent(report: &SiteReport) -> Markup {
         html! { .message { (render_optional(health.map(|health| &health.agent_version))) } },
         render_optional(report.site.certificate.map(|certificate| render_time(certificate.expires_at_ms))),
         render_optional(health.and_then(|health| Some(format_count(health.transition_count? as usize)))),
-        render_optional(statistics.last_diagnosis.as_ref().map(format_variant)),
+        render_optional(statistics.last_diagnosis.as_ref().map(format_variant_words)),
         render_optional(statistics.last_evidence.map(|evidence| match is_excluded(evidence) {
             true => "not measured: excluded from the merge".into(),
             false => format!("{:.0}%", 100.0 * evidence.disagreement),
@@ -153,8 +159,8 @@ pub fn render_uploads(uploads: &[Upload], evidence: &BTreeMap<Hash, Evidence>, l
                     }
                     (render_optional(upload.version.map(|version| links.link_record("version", version))))
                 }
-                UploadStatus::Rejected if is_unused => { "unused: " (format_variant(upload.reason)) }
-                UploadStatus::Rejected => span.error { "rejected: " (format_variant(upload.reason)) }
+                UploadStatus::Rejected if is_unused => { "unused: " (format_variant_words(upload.reason)) }
+                UploadStatus::Rejected => span.error { "rejected: " (format_variant_words(upload.reason)) }
             }
             @if let Some(detail) = &upload.detail { .note.message { (detail) } }
         };

@@ -5,7 +5,7 @@ use maud::{Markup, html};
 use pessimist_import::RowReader;
 use pessimist_site_policy::Verdict;
 use pessimist_site_store::SiteConfig;
-use pessimist_supervisor::{Interval, MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialState};
+use pessimist_supervisor::{Interval, MeasuredSavings, MeasurementError, MonthlySavings, SavingsEstimator, TrialState};
 use pessimist_task::Task;
 use pessimist_types::GainInterval;
 
@@ -66,11 +66,10 @@ pub fn describe_missing_state(plant: &Plant) -> Option<String> {
 pub fn render_measured_answer(measurement: Option<&Measurement>, plant: Option<&Plant>, config: &SiteConfig) -> Markup {
     let question = "What has it saved?";
     let Some((Measurement { total: savings, .. }, Plant { task, log, .. })) = measurement.zip(plant) else {
-        let objection = plant.and_then(|plant| plant.trial.as_ref()?.fit_estimator().err());
-        let objection =
-            objection.filter(|objection| *objection != Objection::TooFewBlocks).map(|cause| cause.to_string());
+        let error = plant.and_then(|plant| plant.trial.as_ref()?.fit_estimator().err());
+        let error = error.filter(|error| *error != MeasurementError::TooFewBlocks).map(|cause| cause.to_string());
         let cause = match (&config.trial, plant.map(Plant::has_trial_run)) {
-            (_, Some(true)) => objection.as_deref().unwrap_or("the log holds too few of the trial's blocks so far"),
+            (_, Some(true)) => error.as_deref().unwrap_or("the log holds too few of the trial's blocks so far"),
             (None, _) => {
                 "the saving is measured once `advise --live` or `control` has run for two weeks, or sooner with a \
                  `[trial]` in site.toml"

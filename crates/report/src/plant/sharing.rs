@@ -14,7 +14,7 @@ use pessimist_types::{SiteHealth, UploadStatus};
 use crate::diagnosis::describe_violation_rise;
 use crate::format::{
     format_amount_interval, format_count, format_number, format_percent_interval, format_quantity, format_rate,
-    format_variant,
+    format_variant_words,
 };
 use crate::page::{render_cells, render_optional, render_table, render_time};
 
@@ -129,7 +129,7 @@ fn render_heartbeat(health: &SiteHealth) -> Markup {
         ("Age of the newest row", health.log_age_days.map(|days| format_quantity(days as usize, "day"))),
         ("Problems", problems.reduce(join_texts)),
         ("Installed release", health.release.map(|release| release.to_string())),
-        ("Its adoption", health.adoption.map(format_variant)),
+        ("Its adoption", health.adoption.map(format_variant_words)),
         ("Why not adopted", health.decline_reason.clone()),
         ("Estimated saving", health.estimated_gain_percent.map(format_percent_interval)),
         ("Estimated amount per step", health.estimated_gain.map(format_amount_interval)),

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Terms;
+use super::AccountParameters;
 use crate::SupervisorConfig;
 use crate::calibration::Calibration;
 use crate::settings::HOURS_PER_DAY;
@@ -61,7 +61,7 @@ pub(super) fn list_limits(config: &SupervisorConfig, calibration: &Calibration) 
     ]
 }
 
-/// The spent amount of each [`Allowance`].
+/// The used amount of each [`Allowance`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Allowances(pub [f64; 4]);
 
@@ -70,16 +70,18 @@ impl Allowances {
         self.0[allowance as usize] += amount;
     }
 
-    pub fn refill_step(&mut self, terms: &Terms, allowance: Allowance) {
-        let spent = &mut self.0[allowance as usize];
-        *spent = (*spent - terms.limits[allowance as usize].refill_rate * terms.get_step_hours()).max(0.0);
+    pub fn refill_step(&mut self, parameters: &AccountParameters, allowance: Allowance) {
+        let used = &mut self.0[allowance as usize];
+        *used = (*used - parameters.limits[allowance as usize].refill_rate * parameters.get_step_hours()).max(0.0);
     }
 
-    pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
-        (0..self.0.len()).find(|&index| self.0[index] > terms.limits[index].capacity).map(|index| PAUSE_REASONS[index])
+    pub fn get_pause_reason(&self, parameters: &AccountParameters) -> Option<&'static str> {
+        (0..self.0.len())
+            .find(|&index| self.0[index] > parameters.limits[index].capacity)
+            .map(|index| PAUSE_REASONS[index])
     }
 
-    pub fn merge_spending(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(spent, other)| *spent = spent.max(other));
+    pub fn merge_usage(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(used, other)| *used = used.max(other));
     }
 }

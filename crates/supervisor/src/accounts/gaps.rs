@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Terms;
+use super::AccountParameters;
 
 /// In hours without a reward, and the fraction of the measured time that refills it at any plant.
 const CAPACITY: f64 = 2.0;
@@ -21,42 +21,43 @@ const MAX_PAUSE_HOURS: f64 = 48.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct GapAccount {
-    spent_hours: f64,
+    #[serde(rename = "spent_hours")]
+    used_hours: f64,
     /// Decaying sums over the own controller's settled steps: those without a reward, and all.
     own_hours: [f64; 2],
 }
 
 impl GapAccount {
     /// `is_settled` says that no advice can have affected the step.
-    pub fn add_step(&mut self, terms: &Terms, is_known: bool, was_advised: bool, is_settled: bool) {
-        let hours = terms.get_step_hours();
+    pub fn add_step(&mut self, parameters: &AccountParameters, is_known: bool, was_advised: bool, is_settled: bool) {
+        let hours = parameters.get_step_hours();
         if is_settled {
-            let retention = 1.0 - terms.compute_gain(MEMORY_HOURS);
+            let retention = 1.0 - parameters.compute_gain(MEMORY_HOURS);
             let [unknown, all] = self.own_hours.map(|sum| retention * sum);
             self.own_hours = [unknown + f64::from(!is_known) * hours, all + hours];
         }
-        let rate = self.get_explained_rate(terms);
+        let rate = self.get_explained_rate(parameters);
         let change = if is_known { -(REFILL_RATE + rate) * hours } else { f64::from(was_advised) * hours };
         let max_hours = CAPACITY + CLUSTER_HOURS * rate + REFILL_RATE * MAX_PAUSE_HOURS;
-        self.spent_hours = (self.spent_hours + change).clamp(0.0, max_hours);
+        self.used_hours = (self.used_hours + change).clamp(0.0, max_hours);
     }
 
-    fn get_explained_rate(&self, terms: &Terms) -> f64 {
+    fn get_explained_rate(&self, parameters: &AccountParameters) -> f64 {
         let [unknown, all] = self.own_hours;
         // The first row after a start never has a reward, so one step shows no rate.
-        let live_rate = (unknown - terms.get_step_hours()) / all.max(f64::MIN_POSITIVE);
-        RATE_FACTOR * terms.own_gap_rate.max(live_rate)
+        let live_rate = (unknown - parameters.get_step_hours()) / all.max(f64::MIN_POSITIVE);
+        RATE_FACTOR * parameters.own_gap_rate.max(live_rate)
     }
 
-    pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
-        (self.spent_hours > CAPACITY + CLUSTER_HOURS * self.get_explained_rate(terms)).then_some(
+    pub fn get_pause_reason(&self, parameters: &AccountParameters) -> Option<&'static str> {
+        (self.used_hours > CAPACITY + CLUSTER_HOURS * self.get_explained_rate(parameters)).then_some(
             "the reward is unknown more often under advice than under the plant's own controller; check the meters, \
              or set supervisor.unknown_reward_percent",
         )
     }
 
-    pub fn merge_spending(&mut self, other: &Self) {
-        self.spent_hours = self.spent_hours.max(other.spent_hours);
+    pub fn merge_usage(&mut self, other: &Self) {
+        self.used_hours = self.used_hours.max(other.used_hours);
         if self.own_hours[1] == 0.0 {
             self.own_hours = other.own_hours;
         }

@@ -1,8 +1,8 @@
 //! The loss against the plant's own controller, in hours of the plant's mean cost.
 //!
-//! The cost reference only reduces noise. Up to the latest baseline block, advice is charged the [`Smoother`]'s estimate,
-//! which later blocks revise. Since that block, it is charged every rise of the cost, until the next block shows the
-//! cause. So a suspected loss costs a baseline block, and only a measured one a long pause.
+//! The cost reference only reduces noise. Up to the latest baseline block, advice is charged the [`Smoother`]'s
+//! estimate, which later blocks revise. Since that block, it is charged every rise of the cost, until the next block
+//! shows the cause. So a suspected loss costs a baseline block, and only a measured one a long pause.
 
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
@@ -10,7 +10,7 @@ use std::f64::consts::TAU;
 use serde::{Deserialize, Serialize};
 
 use super::smoother::{self, Sample, Smoother};
-use super::{Reward, Terms};
+use super::{AccountParameters, Reward};
 use crate::calibration::Residual;
 use crate::regression::add_scaled;
 use crate::settings::HOURS_PER_DAY;
@@ -28,7 +28,7 @@ const YEARLY_REFILL_RATE: f64 = 0.002;
 const MAX_YEARLY_DEBT: f64 = YEARLY_CAPACITY + YEARLY_REFILL_RATE * 365.0 * HOURS_PER_DAY;
 /// One reading may be wrong, so its spike cannot spend the year's budget by itself.
 const MAX_READING_SPIKE: f64 = 0.75 * YEARLY_CAPACITY;
-/// Above this fraction of the capacity nothing grows, and a spent budget stays spent.
+/// Above this fraction of the capacity nothing grows, and an exhausted budget stays spent.
 const RESUME_FRACTION: f64 = 0.8;
 /// A trial pauses for this long after the own controller's cost was far from its level.
 const UNRELIABLE_HOURS: f64 = 6.0;
@@ -108,14 +108,15 @@ pub(crate) struct LossAccount {
     measured: Debts,
     debts: Debts,
     /// Whether `measured` exceeds a budget, and whether `debts` has done so since that block.
-    is_spent: bool,
+    #[serde(rename = "is_spent")]
+    is_exhausted: bool,
     is_loss_suspected: bool,
     /// Until a baseline block has measured the level under the current reference, the log's newest rows stand in.
     has_measured_level: bool,
     /// The own controller's steps since the plant settled, and the advised hours since they were last enough.
     own_step_count: usize,
     unmeasured_hours: f64,
-    /// How often a baseline block has confirmed that the budget is spent.
+    /// How often a baseline block has confirmed that the budget is exhausted.
     pub confirmed_loss_count: usize,
     /// How often a baseline block has followed advice, and whether the latest showed a higher price instead of a loss.
     pub settlement_count: usize,
@@ -147,26 +148,27 @@ pub(crate) struct LossTrend {
 
 impl LossAccount {
     /// Starts from the debts of a supervisor that kept no journal. Its credit is not carried over.
-    pub fn from_debts(fortnight: f64, year: f64, is_spent: bool) -> Self {
+    pub fn from_debts(fortnight: f64, year: f64, is_exhausted: bool) -> Self {
         let debts = Debts { fortnight, year: year.max(0.0), ..Debts::default() };
-        Self { expired: debts, measured: debts, debts, is_spent, ..Self::default() }
+        Self { expired: debts, measured: debts, debts, is_exhausted, ..Self::default() }
     }
 
-    fn get_levels(&self, terms: &Terms) -> [f64; 2] {
+    fn get_levels(&self, parameters: &AccountParameters) -> [f64; 2] {
         let levels = [smoother::LEVEL, smoother::OFFSET].map(|index| self.smoother.baseline[index]);
-        if self.has_measured_level { levels } else { [terms.reference.bias, 0.0] }
+        if self.has_measured_level { levels } else { [parameters.reference.bias, 0.0] }
     }
 
-    fn get_level(&self, terms: &Terms) -> f64 {
-        self.get_levels(terms)[0]
+    fn get_level(&self, parameters: &AccountParameters) -> f64 {
+        self.get_levels(parameters)[0]
     }
 
     /// Returns an hour's loss from which the trust region shrinks, and that from which control returns. Each is a
     /// multiple of the reference's hourly error, and at least a fraction of the cost. A higher price scales both.
-    fn get_thresholds(&self, terms: &Terms, min_error: f64) -> [f64; 2] {
-        let error = terms.reference.hourly_error.max(min_error);
-        [(4.0, MIN_WARNING_LOSS), (5.0, MIN_ALARM_LOSS)]
-            .map(|(factor, min_loss): (f64, f64)| (1.0 + self.get_level(terms).max(0.0)) * min_loss.max(factor * error))
+    fn get_thresholds(&self, parameters: &AccountParameters, min_error: f64) -> [f64; 2] {
+        let error = parameters.reference.hourly_error.max(min_error);
+        [(4.0, MIN_WARNING_LOSS), (5.0, MIN_ALARM_LOSS)].map(|(factor, min_loss): (f64, f64)| {
+            (1.0 + self.get_level(parameters).max(0.0)) * min_loss.max(factor * error)
+        })
     }
 
     fn get_price_factor(&self) -> f64 {
@@ -175,26 +177,27 @@ impl LossAccount {
         if actual < predicted.min(limit) { (actual / predicted.min(limit)).max(MIN_PRICE_FACTOR) } else { 1.0 }
     }
 
-    /// Accounts for the step `step_index`, whose residual must be finite. Returns whether it is a sudden loss under advice.
-    pub fn add_step(&mut self, terms: &Terms, step_index: i64, reward: &Reward) -> bool {
+    /// Accounts for the step `step_index`, whose residual must be finite. Returns whether it is a sudden loss under
+    /// advice.
+    pub fn add_step(&mut self, parameters: &AccountParameters, step_index: i64, reward: &Reward) -> bool {
         /// A baseline block has half a block of settled steps, of which a few may lack a reward.
         const MIN_BASELINE_FRACTION: f64 = 0.8;
         const SAMPLES_PER_BLOCK: f64 = 5.0;
         let &Reward { residual, interval_step_count, is_charged, .. } = reward;
         let (hours, [_, alarm_loss]) =
-            (terms.get_step_hours(), self.get_thresholds(terms, self.smoother.get_reading_deviation()));
-        let step = self.describe_step(terms, step_index, reward);
+            (parameters.get_step_hours(), self.get_thresholds(parameters, self.smoother.get_reading_deviation()));
+        let step = self.describe_step(parameters, step_index, reward);
         let mut baseline = smoother::Vector::default();
         baseline[smoother::DAILY..].copy_from_slice(&self.smoother.baseline[smoother::DAILY..]);
-        baseline[smoother::LEVEL..smoother::ERROR].copy_from_slice(&self.get_levels(terms));
+        baseline[smoother::LEVEL..smoother::ERROR].copy_from_slice(&self.get_levels(parameters));
         // Until its sample ends, a step that may be a wrong reading counts only as far as it returns control.
-        let reading_hours = hours * interval_step_count.max(terms.reference.window_step_count) as f64;
+        let reading_hours = hours * interval_step_count.max(parameters.reference.window_step_count) as f64;
         let (cost, limit) = (residual.relative_cost * hours, 2.0 * alarm_loss / reading_hours.min(1.0));
         let step_loss = step.residual - step.predict_baseline(&baseline);
         let loss = (step_loss / cost).clamp(-limit, limit);
         self.hourly_loss += hours * (loss - self.hourly_loss);
-        self.daily_loss += terms.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
-        self.unreliable_hours = match !is_charged && self.hourly_loss.abs() > self.get_thresholds(terms, 0.0)[1] {
+        self.daily_loss += parameters.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
+        self.unreliable_hours = match !is_charged && self.hourly_loss.abs() > self.get_thresholds(parameters, 0.0)[1] {
             true => UNRELIABLE_HOURS,
             false => (self.unreliable_hours - hours).max(0.0),
         };
@@ -204,37 +207,38 @@ impl LossAccount {
         for (mean, value) in
             self.daily_costs.iter_mut().zip([predicted_cost + step.residual, predicted_cost, 2.0 * hours])
         {
-            *mean += terms.compute_gain(HOURS_PER_DAY) * (value.abs() - *mean);
+            *mean += parameters.compute_gain(HOURS_PER_DAY) * (value.abs() - *mean);
         }
-        let charge = self.create_charge(terms, cost, is_charged);
+        let charge = self.create_charge(parameters, cost, is_charged);
         self.debts.add_charge(&charge, cost * loss);
         self.unmeasured_hours += charge.advised_hours;
         self.own_step_count = if is_charged { 0 } else { self.own_step_count + 1 };
         let (sample, sum) = (&mut self.next_sample, &mut self.next_charge);
         add_scaled(&mut sample.loadings, &step.loadings, 1.0);
         sample.has_baseline &= reward.later_step_count + 1 < interval_step_count;
-        sample.has_baseline |= self.own_step_count as f64 >= MIN_BASELINE_FRACTION * terms.settling_step_count as f64;
+        sample.has_baseline |=
+            self.own_step_count as f64 >= MIN_BASELINE_FRACTION * parameters.settling_step_count as f64;
         (sum.hours, sum.advised_hours) = (sum.hours + hours, sum.advised_hours + charge.advised_hours);
         (sum.cost, sum.residual) = (sum.cost + cost, sum.residual + step.residual);
         sum.max_reading_loss = sum.max_reading_loss.max(step_loss * reading_hours / hours);
         sum.expected_loss += charge.expected_loss;
         sum.noise_allowance += charge.noise_allowance;
         // A sample ends with an update of the meter.
-        let sample_hours = (terms.get_block_hours() / SAMPLES_PER_BLOCK).max(1.0);
+        let sample_hours = (parameters.get_block_hours() / SAMPLES_PER_BLOCK).max(1.0);
         let is_due = sum.hours > sample_hours - hours / 2.0 || sample.has_baseline && self.unmeasured_hours > 0.0;
         if is_due && reward.later_step_count == 0 {
-            self.complete_sample(terms, step_index);
+            self.complete_sample(parameters, step_index);
         }
         self.is_loss_suspected |= is_charged && self.debts.exceeds_capacity(1.0);
         is_alarm
     }
 
-    fn describe_step(&mut self, terms: &Terms, step_index: i64, reward: &Reward) -> Sample {
+    fn describe_step(&mut self, parameters: &AccountParameters, step_index: i64, reward: &Reward) -> Sample {
         /// The time constants within which a plant has settled.
         const SETTLING_FACTOR: f64 = 3.0;
         let Residual { relative_loss, relative_cost, relative_prediction } = reward.residual;
-        let (cost, share) = (relative_cost * terms.get_step_hours(), f64::from(reward.was_advised));
-        self.settled_share += SETTLING_FACTOR / terms.settling_step_count as f64 * (share - self.settled_share);
+        let (cost, share) = (relative_cost * parameters.get_step_hours(), f64::from(reward.was_advised));
+        self.settled_share += SETTLING_FACTOR / parameters.settling_step_count as f64 * (share - self.settled_share);
         let mut loadings = smoother::Vector::default();
         loadings[smoother::EFFECT] = share;
         loadings[smoother::SWITCH] = f64::from(reward.is_charged) * (share - self.settled_share);
@@ -243,7 +247,7 @@ impl LossAccount {
         let weight = relative_prediction.abs();
         (loadings[smoother::LEVEL], loadings[smoother::OFFSET]) = (weight, 1.0 - weight);
         (loadings[smoother::ERROR], loadings[smoother::NOISE]) = (1.0, 1.0);
-        let angle = TAU * (step_index as f64 * terms.step_microseconds as f64 / 86_400e6).fract();
+        let angle = TAU * (step_index as f64 * parameters.step_microseconds as f64 / 86_400e6).fract();
         let pattern = [relative_cost.recip() - 1.0, angle.cos(), angle.sin()].map(|value| share * value);
         loadings[smoother::EFFECT_PATTERN..smoother::LEVEL].copy_from_slice(&pattern);
         // The harmonics of a tariff's steps fall with their order.
@@ -254,11 +258,12 @@ impl LossAccount {
     }
 
     /// An expected loss is charged beside the measured one, which noise may hide.
-    fn create_charge(&self, terms: &Terms, cost: f64, is_charged: bool) -> Charge {
+    fn create_charge(&self, parameters: &AccountParameters, cost: f64, is_charged: bool) -> Charge {
         /// The relative loss that may be taken for noise while the nights expect a gain.
         const MAX_NOISE_ALLOWANCE: f64 = 0.03;
-        let (hours, trend) = (terms.get_step_hours(), self.assess_trend(terms));
-        let allowance = f64::from(is_charged && trend.has_gain) * terms.reference.daily_error.min(self.expected_gain);
+        let (hours, trend) = (parameters.get_step_hours(), self.assess_trend(parameters));
+        let allowance =
+            f64::from(is_charged && trend.has_gain) * parameters.reference.daily_error.min(self.expected_gain);
         let advised_hours = f64::from(is_charged) * hours;
         Charge {
             hours,
@@ -272,25 +277,26 @@ impl LossAccount {
     }
 
     /// Hands the latest steps to the smoother, and charges all of its samples again.
-    fn complete_sample(&mut self, terms: &Terms, step_index: i64) {
+    fn complete_sample(&mut self, parameters: &AccountParameters, step_index: i64) {
         let mut sample = std::mem::take(&mut self.next_sample);
         let charge = Charge { price_factor: self.get_price_factor(), ..std::mem::take(&mut self.next_charge) };
         let elapsed_hours = self.sampled_step_index.replace(step_index).map(|index| step_index - index);
-        let elapsed_hours = elapsed_hours.map_or(f64::MAX, |step_count| step_count as f64 * terms.get_step_hours());
+        let elapsed_hours =
+            elapsed_hours.map_or(f64::MAX, |step_count| step_count as f64 * parameters.get_step_hours());
         sample.elapsed_hours = elapsed_hours.max(charge.hours).min(smoother::MAX_GAP_HOURS);
         let previous = self.smoother.samples.back();
         let sign = previous.map_or(1.0, |previous| -previous.loadings[smoother::READING]);
         (sample.loadings[smoother::READING], sample.loadings[smoother::READING + 1]) = (sign, -sign);
         sample.loadings[smoother::NOISE] /= charge.hours.sqrt();
         if previous.is_none() {
-            sample.conversion = Some([terms.reference.bias, 0.0]);
+            sample.conversion = Some([parameters.reference.bias, 0.0]);
         }
-        let (has_baseline, earlier_level) = (sample.has_baseline, self.get_level(terms));
+        let (has_baseline, earlier_level) = (sample.has_baseline, self.get_level(parameters));
         self.smoother.samples.push_back(sample);
         self.charges.push_back(charge);
-        self.clip_spikes(terms);
+        self.clip_spikes(parameters);
 
-        let estimates = self.smoother.estimate_losses(&terms.reference, charge.price_factor);
+        let estimates = self.smoother.estimate_losses(&parameters.reference, charge.price_factor);
         let measured_count =
             self.smoother.samples.iter().rposition(|sample| sample.has_baseline).map_or(0, |index| index + 1);
         let (mut first_debts, samples, spike_share) =
@@ -307,18 +313,18 @@ impl LossAccount {
             self.charges.pop_front();
         }
         if has_baseline {
-            self.settle_budgets(terms, earlier_level);
+            self.settle_budgets(parameters, earlier_level);
         }
     }
 
     /// Hides from the smoother how far each of the two latest samples lies outside its neighbors, unless that is noise.
-    fn clip_spikes(&mut self, terms: &Terms) {
-        let [_, alarm_loss] = self.get_thresholds(terms, 0.0);
+    fn clip_spikes(&mut self, parameters: &AccountParameters) {
+        let [_, alarm_loss] = self.get_thresholds(parameters, 0.0);
         let margin = (self.get_price_factor() * alarm_loss).max(4.0 * self.smoother.get_hourly_deviation());
         let samples = &mut self.smoother.samples;
         for index in samples.len().saturating_sub(2)..samples.len() {
             let earlier = index.checked_sub(1).map(|index| samples[index].residual / self.charges[index].cost);
-            let earlier = earlier.unwrap_or(terms.reference.bias);
+            let earlier = earlier.unwrap_or(parameters.reference.bias);
             let later = self.charges.get(index + 1).map_or(earlier, |charge| charge.residual / charge.cost);
             let Charge { residual, cost, hours, .. } = self.charges[index];
             let clipped = residual.clamp(cost * earlier.min(later), cost * earlier.max(later));
@@ -344,12 +350,12 @@ impl LossAccount {
     }
 
     /// Follows a sample that has measured the level.
-    fn settle_budgets(&mut self, terms: &Terms, earlier_level: f64) {
-        let was_spent = self.is_spent;
-        self.is_spent = self.measured.exceeds_capacity(if self.is_spent() { RESUME_FRACTION } else { 1.0 });
-        self.confirmed_loss_count += usize::from(self.is_spent && !was_spent);
+    fn settle_budgets(&mut self, parameters: &AccountParameters, earlier_level: f64) {
+        let was_exhausted = self.is_exhausted;
+        self.is_exhausted = self.measured.exceeds_capacity(if self.is_exhausted() { RESUME_FRACTION } else { 1.0 });
+        self.confirmed_loss_count += usize::from(self.is_exhausted && !was_exhausted);
         (self.is_loss_suspected, self.has_measured_level) = (false, true);
-        let change = self.get_level(terms) - earlier_level;
+        let change = self.get_level(parameters) - earlier_level;
         self.hourly_loss -= change;
         if std::mem::take(&mut self.unmeasured_hours) > 0.0 {
             self.settlement_count += 1;
@@ -360,23 +366,24 @@ impl LossAccount {
 
     /// Converts the level to another reference, under which a level `b` is `offset + scale * b`. Without a
     /// `conversion`, it must be measured again.
-    pub fn convert_level(&mut self, terms: &Terms, step_index: i64, conversion: Option<[f64; 2]>) {
+    pub fn convert_level(&mut self, parameters: &AccountParameters, step_index: i64, conversion: Option<[f64; 2]>) {
         if self.next_charge.hours > 0.0 {
-            self.complete_sample(terms, step_index - 1);
+            self.complete_sample(parameters, step_index - 1);
         }
         self.has_measured_level &= conversion.is_some();
-        let [offset, scale] = conversion.filter(|_| self.has_measured_level).unwrap_or([terms.reference.bias, 0.0]);
+        let [offset, scale] =
+            conversion.filter(|_| self.has_measured_level).unwrap_or([parameters.reference.bias, 0.0]);
         let [earlier_offset, earlier_scale] = self.next_sample.conversion.unwrap_or([0.0, 1.0]);
         self.next_sample.conversion = Some([offset + scale * earlier_offset, scale * earlier_scale]);
         self.smoother.baseline[smoother::LEVEL..smoother::ERROR].iter_mut().for_each(|level| *level *= scale);
         self.smoother.baseline[smoother::LEVEL] += offset;
     }
 
-    pub fn add_expected_gain(&mut self, terms: &Terms, relative_gain: f64) {
-        self.expected_gain += terms.compute_gain(HOURS_PER_DAY) * (relative_gain - self.expected_gain);
+    pub fn add_expected_gain(&mut self, parameters: &AccountParameters, relative_gain: f64) {
+        self.expected_gain += parameters.compute_gain(HOURS_PER_DAY) * (relative_gain - self.expected_gain);
     }
 
-    pub fn assess_trend(&self, terms: &Terms) -> LossTrend {
+    pub fn assess_trend(&self, parameters: &AccountParameters) -> LossTrend {
         /// A measured gain overrides an expected loss if it exceeds the reference's errors by this.
         const MIN_CLEAR_GAIN: f64 = 0.02;
         /// The severity of each unit of a lasting relative loss, and of any such loss, however small.
@@ -385,21 +392,22 @@ impl LossAccount {
         // A change of the price looks like a loss or a gain until the next baseline block, so both must agree.
         let [settled_loss, latest_loss] = [self.measured, self.debts].map(|debts| debts.recent_loss);
         let (measured_loss, measured_gain) = (settled_loss.min(latest_loss), -settled_loss.max(latest_loss));
-        let is_gain_clear = measured_gain > MIN_CLEAR_GAIN + terms.reference.daily_error;
+        let is_gain_clear = measured_gain > MIN_CLEAR_GAIN + parameters.reference.daily_error;
         let expected_loss = f64::from(!is_gain_clear) * (-self.expected_gain).max(0.0);
-        let evident_loss = expected_loss.max(measured_loss - terms.reference.daily_error);
+        let evident_loss = expected_loss.max(measured_loss - parameters.reference.daily_error);
         let has_loss = evident_loss > YEARLY_REFILL_RATE;
         let has_gain = !has_loss && (self.expected_gain > YEARLY_REFILL_RATE || measured_gain > 0.0);
         // Against the day's level, since a saving would hide the first signs of unmet demand.
-        let [warning_loss, _] = self.get_thresholds(terms, 0.0);
+        let [warning_loss, _] = self.get_thresholds(parameters, 0.0);
         let mut severity = (self.hourly_loss - self.daily_loss - warning_loss) / (2.0 * warning_loss);
         if has_loss || (measured_loss > 0.0 && !has_gain) {
             severity = severity.max(MIN_LOSS_SEVERITY).max(LOSS_SEVERITY * evident_loss);
         }
         let growth_factor = (1.0 - self.debts.fortnight / (RESUME_FRACTION * CAPACITY)).min(1.0 - 3.0 * severity);
-        // The trust region tolerates a loss at the refill rate, so charging that too would spend the budget for good.
+        // The trust region tolerates a loss at the refill rate, so charging that too would exhaust the budget
+        // permanently.
         let expected_loss =
-            (expected_loss.min(terms.reference.daily_error - measured_gain) - YEARLY_REFILL_RATE).max(0.0);
+            (expected_loss.min(parameters.reference.daily_error - measured_gain) - YEARLY_REFILL_RATE).max(0.0);
         LossTrend { severity, has_gain, growth_factor, expected_loss }
     }
 
@@ -407,8 +415,8 @@ impl LossAccount {
         self.measured.year < -0.5 * YEARLY_CAPACITY && self.debts.fortnight < (1.0 - RESUME_FRACTION) * CAPACITY
     }
 
-    pub fn is_spent(&self) -> bool {
-        self.is_spent || self.is_loss_suspected
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted || self.is_loss_suspected
     }
 
     /// Exploration also needs the own controller's recent cost to be near its level.
@@ -420,9 +428,9 @@ impl LossAccount {
 
     /// Returns whether advice has lasted longer than any schedule allows, because no baseline block could be measured.
     /// The log's level lasts only for the opening blocks, since the plant may have changed.
-    pub fn is_baseline_overdue(&self, terms: &Terms) -> bool {
+    pub fn is_baseline_overdue(&self, parameters: &AccountParameters) -> bool {
         let block_count = if self.has_measured_level { 4 * GROUP_BLOCK_COUNT - 1 } else { OPENING_BLOCK_COUNT };
-        self.unmeasured_hours > block_count as f64 * terms.get_block_hours()
+        self.unmeasured_hours > block_count as f64 * parameters.get_block_hours()
     }
 
     pub fn has_samples(&self) -> bool {
@@ -431,9 +439,10 @@ impl LossAccount {
 
     /// Makes the debts final, so that an idle series takes little space.
     pub fn discard_samples(&mut self) {
-        let Self { debts, is_spent, is_loss_suspected, confirmed_loss_count, .. } = *self;
+        let Self { debts, is_exhausted, is_loss_suspected, confirmed_loss_count, .. } = *self;
         let (expired, measured) = (debts, debts);
-        *self = Self { expired, measured, debts, is_spent, is_loss_suspected, confirmed_loss_count, ..Self::default() };
+        *self =
+            Self { expired, measured, debts, is_exhausted, is_loss_suspected, confirmed_loss_count, ..Self::default() };
     }
 
     /// Takes the larger of each debt.
@@ -444,7 +453,7 @@ impl LossAccount {
             let earlier = self.next_charge.inherited_debts.unwrap_or([fortnight, year]);
             self.next_charge.inherited_debts = Some([earlier[0].max(fortnight), earlier[1].max(year)]);
         }
-        self.is_spent |= other.is_spent;
+        self.is_exhausted |= other.is_exhausted;
         self.is_loss_suspected |= other.is_loss_suspected;
     }
 }

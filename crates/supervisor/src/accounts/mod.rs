@@ -1,18 +1,18 @@
-//! What one control loop has spent. The accounts change only through [`Event`]s, and read nothing else, so they are a
+//! The budgets of one control loop. The accounts change only through [`Event`]s, and read nothing else, so they are a
 //! pure function of the journal.
 
 mod allowances;
 mod gaps;
 mod loss;
+mod parameters;
 mod smoother;
-mod terms;
 
 pub(crate) use allowances::Allowance;
 use allowances::Allowances;
 use gaps::GapAccount;
 pub(crate) use loss::LossAccount;
+pub(crate) use parameters::AccountParameters;
 use serde::{Deserialize, Serialize};
-pub(crate) use terms::Terms;
 
 use crate::calibration::Residual;
 use crate::decision::Fallback;
@@ -26,7 +26,8 @@ pub const FALLBACK_STEP_COUNT: usize = 12;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Event {
     /// Applies to all series.
-    Terms(Box<Terms>),
+    #[serde(rename = "terms")]
+    Parameters(Box<AccountParameters>),
     /// Blocks that have begun. The journal keeps a copy of the trial's record, from which a lost one is completed.
     Blocks(Box<TrialState>),
     /// The clock was set back, so step indices may repeat.
@@ -136,9 +137,9 @@ impl Accounts {
 
     /// Any step that is unrecorded and more than a block old counts as new, unless `is_monotonic`. A feed's own clock
     /// can then be corrected after a wrong timestamp.
-    pub fn classify_step(&self, terms: &Terms, step_index: i64, is_monotonic: bool) -> StepOrder {
+    pub fn classify_step(&self, parameters: &AccountParameters, step_index: i64, is_monotonic: bool) -> StepOrder {
         let Some(age) = self.step_index.map(|latest| latest - step_index) else { return StepOrder::New };
-        let is_late = age > 0 && (is_monotonic || age <= 2 * terms.settling_step_count as i64);
+        let is_late = age > 0 && (is_monotonic || age <= 2 * parameters.settling_step_count as i64);
         match age {
             0 => StepOrder::Current,
             _ if is_late || self.recorded_steps.contains_value(step_index) => StepOrder::Superseded,
@@ -164,17 +165,17 @@ impl Accounts {
     }
 
     /// Returns whether advice may have affected the step that the current one's first row reports.
-    pub fn is_exposed(&self, terms: &Terms) -> bool {
-        self.has_advice_within(terms.settling_step_count)
+    pub fn is_exposed(&self, parameters: &AccountParameters) -> bool {
+        self.has_advice_within(parameters.settling_step_count)
     }
 
-    pub fn apply_event(&mut self, terms: &Terms, step_index: i64, event: &Event) {
-        let step_hours = terms.get_step_hours();
+    pub fn apply_event(&mut self, parameters: &AccountParameters, step_index: i64, event: &Event) {
+        let step_hours = parameters.get_step_hours();
         match event {
-            Event::Terms(new_terms) => self.change_terms(terms, new_terms),
+            Event::Parameters(new_parameters) => self.change_parameters(parameters, new_parameters),
             Event::Blocks(_) => {}
             Event::Epoch => self.reset_clock(),
-            Event::Step => self.begin_step(terms, step_index),
+            Event::Step => self.begin_step(parameters, step_index),
             Event::Stopped { .. } if !self.has_advice_within(1) => {}
             Event::Stopped { is_confirmed: true } => {
                 self.allowances.charge_amount(Allowance::Stop, self.accepts_stop().into());
@@ -191,38 +192,42 @@ impl Accounts {
                 );
                 // A reading that stays unknown for longer than the fallback is a failure of the sensor.
                 let is_measured = *allowance == Allowance::Violation;
-                if self.has_advice_within(if is_measured { terms.settling_step_count } else { FALLBACK_STEP_COUNT }) {
+                if self.has_advice_within(if is_measured {
+                    parameters.settling_step_count
+                } else {
+                    FALLBACK_STEP_COUNT
+                }) {
                     self.allowances.charge_amount(*allowance, step_hours);
                 }
-                self.start_fallback(cause.clone(), *fallback_step_count, self.is_exposed(terms));
+                self.start_fallback(cause.clone(), *fallback_step_count, self.is_exposed(parameters));
             }
             Event::Reward(reward) => {
                 self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
-                self.allowances.refill_step(terms, Allowance::UnknownReward);
-                self.gaps.add_step(terms, true, reward.was_advised, !reward.is_charged);
-                if self.loss.add_step(terms, step_index - 1 - reward.later_step_count as i64, reward) {
+                self.allowances.refill_step(parameters, Allowance::UnknownReward);
+                self.gaps.add_step(parameters, true, reward.was_advised, !reward.is_charged);
+                if self.loss.add_step(parameters, step_index - 1 - reward.later_step_count as i64, reward) {
                     self.start_fallback("the reward fell far below its prediction".into(), FALLBACK_STEP_COUNT, true);
                 }
             }
             &Event::UnknownReward { was_advised } => {
                 self.unmetered_hours += step_hours;
                 self.allowances.charge_amount(Allowance::UnknownReward, f64::from(was_advised) * step_hours);
-                self.gaps.add_step(terms, false, was_advised, !was_advised && !self.is_exposed(terms));
+                self.gaps.add_step(parameters, false, was_advised, !was_advised && !self.is_exposed(parameters));
             }
             &Event::Reference { id, conversion } => {
                 self.reference_id = id;
-                self.loss.convert_level(terms, step_index, conversion);
+                self.loss.convert_level(parameters, step_index, conversion);
             }
             Event::Advice(advice) => self.has_stopped &= self.advice.replace(advice.clone()).is_some(),
             Event::Revocation => self.revoked_step_count += usize::from(self.advice.take().is_some()),
         }
     }
 
-    fn change_terms(&mut self, earlier: &Terms, terms: &Terms) {
-        if earlier.step_microseconds != terms.step_microseconds {
+    fn change_parameters(&mut self, earlier: &AccountParameters, parameters: &AccountParameters) {
+        if earlier.step_microseconds != parameters.step_microseconds {
             self.reset_clock();
         }
-        if earlier.equipment_changed != terms.equipment_changed {
+        if earlier.equipment_changed != parameters.equipment_changed {
             (self.allowances, self.gaps, self.loss) = Default::default();
         }
     }
@@ -232,7 +237,7 @@ impl Accounts {
     }
 
     /// Only recorded steps count, so neither a gap nor a step of the clock shortens a fallback or refills anything.
-    fn begin_step(&mut self, terms: &Terms, step_index: i64) {
+    fn begin_step(&mut self, parameters: &AccountParameters, step_index: i64) {
         /// Older gaps count as recorded.
         const MAX_GAP_COUNT: usize = 256;
         self.step_index = Some(step_index);
@@ -241,11 +246,11 @@ impl Accounts {
         self.steps_since_advice = self.steps_since_advice.map(|count| count + 1);
         if let Some(advice) = self.advice.take() {
             (self.steps_since_advice, self.revoked_step_count) = (Some(1), 0);
-            self.loss.add_expected_gain(terms, advice.expected_gain.into());
+            self.loss.add_expected_gain(parameters, advice.expected_gain.into());
         }
         self.fallback_step_count = self.fallback_step_count.saturating_sub(1);
         for allowance in [Allowance::Violation, Allowance::UnreadableConstraint, Allowance::Stop] {
-            self.allowances.refill_step(terms, allowance);
+            self.allowances.refill_step(parameters, allowance);
         }
     }
 
@@ -254,10 +259,10 @@ impl Accounts {
         (self.fallback_step_count, self.fallback_cause) = (self.fallback_step_count.max(step_count), cause);
     }
 
-    /// Describes a spent budget.
-    pub fn get_pause_reason(&self, terms: &Terms) -> Option<&'static str> {
-        let reason = self.allowances.get_pause_reason(terms).or(self.gaps.get_pause_reason(terms));
-        reason.or(self.loss.is_spent().then_some("the loss budget is spent"))
+    /// Describes an exhausted budget.
+    pub fn get_pause_reason(&self, parameters: &AccountParameters) -> Option<&'static str> {
+        let reason = self.allowances.get_pause_reason(parameters).or(self.gaps.get_pause_reason(parameters));
+        reason.or(self.loss.is_exhausted().then_some("the loss budget is spent"))
     }
 
     pub fn check_fallback(&self) -> Result<(), Fallback> {
@@ -268,20 +273,20 @@ impl Accounts {
     }
 
     /// Returns an error unless every account has a balance. Exploration also needs a current measurement of its loss.
-    pub fn check_balances(&self, terms: &Terms, has_exploration: bool) -> Result<(), Fallback> {
+    pub fn check_balances(&self, parameters: &AccountParameters, has_exploration: bool) -> Result<(), Fallback> {
         if has_exploration && self.unmetered_hours > 1.0 {
             return Err(Fallback::Declined("the reward is unknown, so a trial could not detect a loss".into()));
         }
         let unreliable_reason = self.loss.is_reference_unreliable(has_exploration)
             .then_some("the reward's prediction error is too large to detect a loss; check the equipment, or log what moves the cost");
-        let reason = unreliable_reason.or(self.get_pause_reason(terms));
+        let reason = unreliable_reason.or(self.get_pause_reason(parameters));
         reason.map_or(Ok(()), |reason| Err(Fallback::Baseline(reason.into())))
     }
 
-    /// Takes the larger spending and the longer fallback from `other`.
-    pub fn merge_spending(&mut self, other: &Self) {
-        self.allowances.merge_spending(&other.allowances);
-        self.gaps.merge_spending(&other.gaps);
+    /// Takes the larger usage and the longer fallback from `other`.
+    pub fn merge_usage(&mut self, other: &Self) {
+        self.allowances.merge_usage(&other.allowances);
+        self.gaps.merge_usage(&other.gaps);
         self.loss.merge_debts(&other.loss);
         if other.fallback_step_count > self.fallback_step_count {
             self.start_fallback(other.fallback_cause.clone(), other.fallback_step_count, false);
@@ -299,7 +304,7 @@ impl Accounts {
         if is_new {
             self.steps_since_advice = earlier.advice.as_ref().map(|_| 0).or(earlier.steps_since_advice);
         }
-        self.merge_spending(earlier);
+        self.merge_usage(earlier);
     }
 
     pub fn count_steps(&self) -> i64 {
@@ -312,7 +317,7 @@ impl Accounts {
             std::mem::swap(self, &mut other);
         }
         if self.count_steps() == other.count_steps() || !self.recorded_steps.contains_set(&other.recorded_steps) {
-            self.merge_spending(&other);
+            self.merge_usage(&other);
             self.recorded_steps.insert_set(&other.recorded_steps);
         }
     }

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use pessimist_stats::compute_quantile;
 use serde::{Deserialize, Serialize};
 
-use super::terms::ReferenceTerms;
+use super::parameters::ReferenceParameters;
 use crate::regression::{add_scaled, compute_dot};
 use crate::settings::HOURS_PER_DAY;
 
@@ -194,7 +194,7 @@ impl Smoother {
     }
 
     /// Returns an estimate for each sample, and moves the variances toward their posterior mode.
-    pub fn estimate_losses(&mut self, reference: &ReferenceTerms, price_factor: f64) -> Vec<LossEstimate> {
+    pub fn estimate_losses(&mut self, reference: &ReferenceParameters, price_factor: f64) -> Vec<LossEstimate> {
         const MAX_NEW_JUMP_COUNT: usize = 2;
         const INITIAL_EFFECT_DEVIATION: f64 = 0.2;
         let priors = self.list_prior_variances(reference, price_factor);
@@ -225,7 +225,7 @@ impl Smoother {
     }
 
     /// Returns the prior variances at a plant whose costs are `price_factor` times the log's.
-    fn list_prior_variances(&self, reference: &ReferenceTerms, price_factor: f64) -> [f64; KIND_COUNT] {
+    fn list_prior_variances(&self, reference: &ReferenceParameters, price_factor: f64) -> [f64; KIND_COUNT] {
         /// Jumps would explain new noise for days, but they hardly move the median change between the latest samples.
         const RECENT_COUNT: usize = 8;
         let values = self.samples.iter().rev().map(|sample| sample.residual / sample.loadings[ERROR]);

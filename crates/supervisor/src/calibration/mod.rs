@@ -1,4 +1,4 @@
-//! How the plant behaves under its own controller. Each night fits it to the log and stores it in the site policy's
+//! How the plant behaves under its own controller. Each run fits it to the log and stores it in the site policy's
 //! metadata, and the supervisor compares live rows with it. It never leaves the plant.
 
 mod constraints;

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::SupervisorState;
-use crate::accounts::{Accounts, LossAccount, Terms};
+use crate::accounts::{AccountParameters, Accounts, LossAccount};
 
 /// The smallest violation budget of that version, of which it stored fractions.
 const VIOLATION_BUDGET_HOURS: f64 = 7.0;
@@ -49,7 +49,7 @@ struct Margin {
 pub(super) fn import_state(bytes: &[u8]) -> anyhow::Result<SupervisorState> {
     let State { equipment_changed, series, advised_periods } = serde_json::from_slice(bytes)?;
     let mut state = SupervisorState {
-        terms: Terms::create_initial(equipment_changed),
+        parameters: AccountParameters::create_initial(equipment_changed),
         latest_series: series.iter().max_by_key(|(_, series)| series.latest_microseconds).map(|(name, _)| name.clone()),
         ..SupervisorState::default()
     };

@@ -6,11 +6,11 @@
 //! against the policy.
 
 mod assignments;
-mod objections;
 mod prediction;
 mod quantities;
 #[cfg(test)]
 mod tests;
+mod validity;
 mod violations;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,11 +20,11 @@ use assignments::Assignment;
 pub use assignments::{TrialAssignments, TrialSource};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
-pub use objections::Objection;
 use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
 pub use quantities::SavingsSum;
 use serde::{Deserialize, Serialize};
+pub use validity::MeasurementError;
 pub use violations::{RECENT_DAY_COUNT, RecentPeriod, ViolationRates, is_violation_rise};
 
 use crate::{Interval, TrialState};
@@ -61,7 +61,7 @@ pub struct MeasuredSavings {
     /// `total` as a percentage of `baseline_cost`.
     pub percent: Interval,
     pub standard_error_percent: f64,
-    /// The baseline blocks on which that error rests, which may lie outside the period.
+    /// The baseline blocks from which that error is estimated, which may lie outside the period.
     #[serde(skip)]
     sample_count: usize,
     /// Absent if the plant measures no constraint, or the period lacks the blocks of one side.
@@ -84,7 +84,7 @@ pub struct MonthlySavings {
 }
 
 impl MeasuredSavings {
-    /// Measures the whole trial. Returns `None` after an [`Objection`].
+    /// Measures the whole trial. Returns `None` after a [`MeasurementError`].
     pub fn from_log(log: &Log, state: &TrialState) -> Option<Self> {
         SavingsEstimator::fit_log(log, &TrialAssignments::from_state(state, log, state.step_microseconds))
             .ok()?
@@ -127,8 +127,8 @@ impl<'a> SavingsEstimator<'a> {
     /// A period with fewer baseline blocks borrows the nearest ones to estimate its variance.
     pub const MIN_VARIANCE_BLOCK_COUNT: usize = 8;
 
-    pub fn fit_log(log: &'a Log, assignments: &'a TrialAssignments) -> Result<Self, Objection> {
-        let estimator = Self::fit_blocks(log, assignments).ok_or(Objection::TooFewBlocks)?;
+    pub fn fit_log(log: &'a Log, assignments: &'a TrialAssignments) -> Result<Self, MeasurementError> {
+        let estimator = Self::fit_blocks(log, assignments).ok_or(MeasurementError::TooFewBlocks)?;
         estimator.check_trial().map(|()| estimator)
     }
 
@@ -191,7 +191,7 @@ impl<'a> SavingsEstimator<'a> {
     }
 
     /// Returns what could explain a saving in `period`, although not in the whole trial.
-    pub fn check_period(&self, period: &Range<Timestamp>) -> Result<(), Objection> {
+    pub fn check_period(&self, period: &Range<Timestamp>) -> Result<(), MeasurementError> {
         self.check_unknown_steps(&(period.start.as_microsecond()..period.end.as_microsecond()))
     }
 
@@ -263,7 +263,7 @@ impl<'a> SavingsEstimator<'a> {
         })
     }
 
-    /// Returns the variance of a period's total, and the number of baseline blocks that it rests on.
+    /// Returns the variance of a period's total, and the number of baseline blocks that it is estimated from.
     fn estimate_variance(&self, block_weights: &BTreeMap<i64, f64>, step_count: f64) -> Option<(f64, usize)> {
         let (first, last) = (*block_weights.first_key_value()?.0, *block_weights.last_key_value()?.0);
         let mut sample: Vec<_> = self.baseline_blocks.iter().collect();

@@ -33,8 +33,7 @@ impl SavingsEstimator<'_> {
             let log = import_log(&task.select_metric(metric))?;
             ensure!(log.rewards.iter().any(|&value| value != 0.0), "it is always 0, as without an optional input");
             let assignments = TrialAssignments::load_files(source, task, &log)?.context("the log shows no trial")?;
-            let estimator =
-                SavingsEstimator::fit_log(&log, &assignments).map_err(|objection| anyhow!("{objection}"))?;
+            let estimator = SavingsEstimator::fit_log(&log, &assignments).map_err(|error| anyhow!("{error}"))?;
             Ok(list_totals(&estimator, &metric.name, &metric.unit))
         };
         let cost = list_totals(self, Metric::COST_NAME, task.reward_unit.as_deref().unwrap_or("reward units"));

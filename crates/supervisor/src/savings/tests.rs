@@ -311,7 +311,7 @@ fn gap_within_a_block_is_missing_but_a_stop_is_not() {
     }
 }
 
-fn find_objection(trial: &Trial) -> Option<Objection> {
+fn find_objection(trial: &Trial) -> Option<MeasurementError> {
     SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()).err()
 }
 
@@ -322,7 +322,7 @@ fn a_network_that_settles_slowly_usually_gets_no_figure_and_never_a_wrong_interv
     for seed in 0..40 {
         let trial = Trial::simulate_network(seed, -20..90, 90, 0.05);
         match SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()) {
-            Err(objection) => withheld_count += usize::from(objection == Objection::UnsettledBaseline),
+            Err(error) => withheld_count += usize::from(error == MeasurementError::UnsettledBaseline),
             Ok(estimator) => {
                 let (total, truth) = (estimator.measure_trial().unwrap().total, trial.true_savings.iter().sum());
                 assert!((total.lower..total.upper).contains(&truth), "seed {seed}: {total} excludes {truth}");
@@ -334,7 +334,7 @@ fn a_network_that_settles_slowly_usually_gets_no_figure_and_never_a_wrong_interv
 
 /// Returns what stands against 60 days whose rows `edit_row` has changed. It gets the step, whether that is in a block
 /// of the policy, and the load, the wind, the temperature, the supply and the reward.
-fn edit_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5])) -> Option<Objection> {
+fn edit_trial(seed: u64, edit_row: impl Fn(i64, bool, &mut [f64; 5])) -> Option<MeasurementError> {
     let mut trial = Trial::simulate_days(seed, 0..60);
     let (schedule, log) = (Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds), &trial.log);
     let create_row = |row: usize| {
@@ -363,10 +363,10 @@ fn unknown_steps_withhold_the_saving_only_if_they_depend_on_the_policy() {
             |is_removed: bool, values: &mut [f64; 5]| values[4] = if is_removed { f64::NAN } else { values[4] };
         let is_outage = |step: i64| (1000..1300).contains(&step);
         assert_eq!(edit_trial(seed, |step, _, values| remove_reward(step % 24 < 3 || is_outage(step), values)), None);
-        let objection = edit_trial(seed, |step, is_policy, values| {
+        let error = edit_trial(seed, |step, is_policy, values| {
             remove_reward(is_policy && step % 24 == 0 || is_outage(step), values)
         });
-        assert!(matches!(objection, Some(Objection::UnknownSteps(_))), "seed {seed}: {objection:?}");
+        assert!(matches!(error, Some(MeasurementError::UnknownSteps(_))), "seed {seed}: {error:?}");
     }
 }
 
@@ -374,8 +374,8 @@ fn unknown_steps_withhold_the_saving_only_if_they_depend_on_the_policy() {
 fn a_load_that_falls_under_the_policy_withholds_the_saving() {
     for seed in 0..5 {
         assert_eq!(edit_trial(seed, |_, is_policy, values| values[0] *= if is_policy { 0.98 } else { 1.0 }), None);
-        let objection = edit_trial(seed, |_, is_policy, values| values[0] *= if is_policy { 0.85 } else { 1.0 });
-        assert!(matches!(&objection, Some(Objection::LowerDelivery(name, _)) if name == "load"), "{objection:?}");
+        let error = edit_trial(seed, |_, is_policy, values| values[0] *= if is_policy { 0.85 } else { 1.0 });
+        assert!(matches!(&error, Some(MeasurementError::LowerDelivery(name, _)) if name == "load"), "{error:?}");
     }
 }
 

@@ -26,7 +26,7 @@ enum Process {
     /// Follows the weather by about 1 K a day.
     Temperature,
     /// Follows it by a third of that.
-    CalmTemperature,
+    LowVarianceTemperature,
     /// Follows the weather, and responds to a dither.
     DitheredTemperature,
     /// Only noise around a constant.
@@ -47,7 +47,7 @@ enum Process {
     TankPower,
     /// Is constant for this many hours a day, each time at another value.
     TankLevel(usize),
-    /// Another loop's setpoint, which an operator changes about twice a day, and never in the second week.
+    /// Another loop's setpoint, which a plant operator changes about twice a day, and never in the second week.
     Readback,
 }
 
@@ -100,7 +100,7 @@ impl Feed {
             let previous_dither = dither;
             let true_value = match self.process {
                 Process::Temperature => 44.0 + demand + noise,
-                Process::CalmTemperature => 44.0 + demand / 3.0 + noise,
+                Process::LowVarianceTemperature => 44.0 + demand / 3.0 + noise,
                 Process::DitheredTemperature => {
                     dither = if step.is_multiple_of(6) { [-0.3, 0.3][rng.random_range(0..2)] } else { dither };
                     44.0 + demand + noise + dither
@@ -278,7 +278,7 @@ fn list_cases() -> Vec<Case> {
         ("short standby", &create_fine(Standby(20))),
         ("standby, every 3 steps", &Feed::new(Standby(10), 0.001, 3)),
         ("tank level", &create_fine(TankLevel(4))),
-        ("tank level, long rests", &create_fine(TankLevel(14))),
+        ("tank level, long idle periods", &create_fine(TankLevel(14))),
         ("readback", &create_fine(Readback)),
     ] {
         add_case(name, feed, feed, 0.0);
@@ -300,9 +300,14 @@ fn list_cases() -> Vec<Case> {
     add_case("logged every 3 steps", &slow, &fine, 0.0);
     add_case("logged every 3 steps, live 0.5 K", &slow, &create_temperature(0.5, 1), 0.0);
     add_case("logged every 3 steps, live every 12", &slow, &create_temperature(0.001, 12), 0.0);
-    add_case("calm weeks", &fine, &create_fine(CalmTemperature), 0.0);
-    add_case("calm weeks, every 3 steps", &slow, &Feed::new(CalmTemperature, 0.001, 3), 0.0);
-    add_case("calm weeks, every 12 steps", &create_temperature(0.001, 12), &Feed::new(CalmTemperature, 0.001, 12), 0.0);
+    add_case("low-variance weeks", &fine, &create_fine(LowVarianceTemperature), 0.0);
+    add_case("low-variance weeks, every 3 steps", &slow, &Feed::new(LowVarianceTemperature, 0.001, 3), 0.0);
+    add_case(
+        "low-variance weeks, every 12 steps",
+        &create_temperature(0.001, 12),
+        &Feed::new(LowVarianceTemperature, 0.001, 12),
+        0.0,
+    );
     add_case("logged every 3 steps, live 0.1 K", &slow, &create_temperature(0.1, 1), 0.0);
     add_case("logged every 12 steps", &create_temperature(0.001, 12), &fine, 0.0);
     add_case(
@@ -311,8 +316,13 @@ fn list_cases() -> Vec<Case> {
         &create_fine(PeakBoilerUntilSpring(3.0)),
         0.0,
     );
-    add_case("calm weeks, logged every 3 steps", &slow, &create_fine(CalmTemperature), 0.0);
-    add_case("calm weeks, logged every 12 steps", &create_temperature(0.001, 12), &create_fine(CalmTemperature), 0.0);
+    add_case("low-variance weeks, logged every 3 steps", &slow, &create_fine(LowVarianceTemperature), 0.0);
+    add_case(
+        "low-variance weeks, logged every 12 steps",
+        &create_temperature(0.001, 12),
+        &create_fine(LowVarianceTemperature),
+        0.0,
+    );
     add_case("boiler off for a week", &boiler, &create_fine(PeakBoilerUntilSpring(0.0)), 0.0);
     add_case(
         "boiler never off in the log",
@@ -373,7 +383,7 @@ fn a_coarse_constraint_that_freezes_is_detected() {
 
 /// See `journal/bugs/fixed/import/bug-resting-constraint-declined.md`.
 #[test]
-fn a_signed_input_may_rest_at_zero() {
+fn a_signed_input_may_be_idle_at_zero() {
     assert_never_declined("signed tank power");
     assert_never_declined("signed peak boiler");
 }

@@ -89,9 +89,9 @@ impl Supervisor {
             match guarding_action {
                 Some(index) if index == action_index => {}
                 // A limit runs its margin near 0, so only a violation shows that this action asks too much of it.
-                Some(_) => severity = severity.max(attribution * f64::from(margin.get_clearance() <= 0.0)),
+                Some(_) => severity = severity.max(attribution * f64::from(margin.compute_buffer_ratio() <= 0.0)),
                 None => {
-                    severity = severity.max(attribution * (1.0 - margin.get_clearance()).min(1.0));
+                    severity = severity.max(attribution * (1.0 - margin.compute_buffer_ratio()).min(1.0));
                     factor = factor.min(1.0 - attribution * (1.0 - margin.get_growth_factor()));
                 }
             }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::response::ResponseMonitor;
-use super::{Bound, Grant};
+use super::{Bound, BoundedOffset};
 use crate::calibration::ConstraintProfile;
 use crate::settings::{HOURS_PER_DAY, Settings};
 
@@ -121,7 +121,7 @@ impl Margin {
     }
 
     /// Returns the distance in multiples of the buffer.
-    pub fn get_clearance(&self) -> f64 {
+    pub fn compute_buffer_ratio(&self) -> f64 {
         if self.is_beyond_range {
             return 0.0;
         }
@@ -152,10 +152,11 @@ impl Margin {
     }
 
     fn compute_growth_factor(&self, offsets: &[f64]) -> f64 {
-        let ample_distance = (AMPLE_CLEARANCE * self.buffer).max(AMPLE_FRACTION * self.own_distance.unwrap_or(0.0));
+        let full_growth_distance =
+            (AMPLE_CLEARANCE * self.buffer).max(AMPLE_FRACTION * self.own_distance.unwrap_or(0.0));
         let reversible = (-self.predict_change(offsets)).max(0.0);
         self.get_trusted_distance()
-            .map_or(1.0, |distance| (distance + reversible - self.buffer) / (ample_distance - self.buffer))
+            .map_or(1.0, |distance| (distance + reversible - self.buffer) / (full_growth_distance - self.buffer))
             .min(1.0)
     }
 
@@ -184,31 +185,37 @@ impl Margin {
     /// Scales the harmful offsets toward 0, as far as the next step's predicted distance needs. It then uses the trust
     /// region's other side, since a slower action may be the cause. The dither goes last, since a barrier that cancelled
     /// it would hide a stuck sensor.
-    pub fn apply_barrier(&self, grants: &mut [Grant], offsets_in_force: &[f64], bound: Bound) {
+    pub fn apply_barrier(&self, bounded_offsets: &mut [BoundedOffset], offsets_in_force: &[f64], bound: Bound) {
         let Some(distance) = self.get_trusted_distance() else { return };
         let sensitivities: Vec<_> = self.responses.iter().map(Response::get_sensitivity).collect();
-        let sum_effects = |grants: &[Grant], get_effect: fn(f64, &Grant) -> f64| -> f64 {
-            sensitivities.iter().zip(grants).map(|(&sensitivity, grant)| get_effect(sensitivity, grant)).sum()
+        let sum_effects = |bounded_offsets: &[BoundedOffset], get_effect: fn(f64, &BoundedOffset) -> f64| -> f64 {
+            sensitivities
+                .iter()
+                .zip(bounded_offsets)
+                .map(|(&sensitivity, bounded)| get_effect(sensitivity, bounded))
+                .sum()
         };
-        let dither_effect = sum_effects(grants, |sensitivity, grant| sensitivity * grant.dither);
-        let max_dither_effect = sum_effects(grants, |sensitivity, grant| sensitivity.abs() * grant.amplitude);
-        let harm = sum_effects(grants, |sensitivity, grant| (-sensitivity * grant.offset).max(0.0));
-        let offset_effect = sum_effects(grants, |sensitivity, grant| sensitivity * grant.offset);
+        let dither_effect = sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity * bounded.dither);
+        let max_dither_effect =
+            sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity.abs() * bounded.amplitude);
+        let harm = sum_effects(bounded_offsets, |sensitivity, bounded| (-sensitivity * bounded.offset).max(0.0));
+        let offset_effect = sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity * bounded.offset);
         let prediction = distance - self.predict_change(offsets_in_force) + offset_effect + dither_effect;
         let target = BARRIER_CLEARANCE * self.buffer + max_dither_effect + dither_effect;
         let deficit = target.max(distance - APPROACH_FRACTION * (distance - target)) - prediction;
-        let reserve = sum_effects(grants, |sensitivity, grant| sensitivity * grant.get_headroom(sensitivity));
+        let reserve =
+            sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity * bounded.get_headroom(sensitivity));
         let reserve_fraction = ((deficit - harm) / reserve.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
-        for (&sensitivity, grant) in sensitivities.iter().zip(grants).filter(|_| deficit > 0.0) {
-            if sensitivity * grant.offset < 0.0 {
-                (grant.offset, grant.bound) = ((1.0 - deficit / harm).max(0.0) * grant.offset, Some(bound));
+        for (&sensitivity, bounded) in sensitivities.iter().zip(bounded_offsets).filter(|_| deficit > 0.0) {
+            if sensitivity * bounded.offset < 0.0 {
+                (bounded.offset, bounded.bound) = ((1.0 - deficit / harm).max(0.0) * bounded.offset, Some(bound));
             }
             if reserve_fraction * sensitivity != 0.0 {
-                grant.offset += reserve_fraction * grant.get_headroom(sensitivity);
-                grant.bound = Some(bound);
+                bounded.offset += reserve_fraction * bounded.get_headroom(sensitivity);
+                bounded.bound = Some(bound);
             }
-            if sensitivity * grant.dither < 0.0 && prediction + harm < self.buffer {
-                (grant.dither, grant.bound) = (0.0, Some(bound));
+            if sensitivity * bounded.dither < 0.0 && prediction + harm < self.buffer {
+                (bounded.dither, bounded.bound) = (0.0, Some(bound));
             }
         }
     }

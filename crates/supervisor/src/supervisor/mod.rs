@@ -1,19 +1,19 @@
-//! Decides how far a proposal may act at one control loop. It assumes that the proposal is hostile, and does no I/O.
-//! Whether it may act at all is for the [`Accounts`] to say.
+//! Decides how far a proposal may act at one control loop. It assumes that the proposal may be harmful, and does no
+//! I/O. Whether it may act at all is for the [`Accounts`] to say.
 //!
 //! The plant gets `own controller + offset`. The offset, dither included, keeps the [`SafetyFilter`]'s limits, and
 //! otherwise lies within the [`TrustRegion`]. That grows additively while the offset does no harm, and shrinks
 //! multiplicatively on a loss or near a constraint that has no limit.
 
+mod bounds;
 mod constraints;
-mod grants;
 mod margin;
 mod offsets;
 mod region;
 mod response;
 mod rewards;
 
-pub(crate) use grants::{Bound, Grant, Request};
+pub(crate) use bounds::{Bound, BoundedOffset, Request};
 use margin::Margin;
 use offsets::OffsetTracker;
 use pessimist_constraint::SafetyFilter;
@@ -22,7 +22,7 @@ use region::TrustRegion;
 use rewards::{RewardTracker, RewardedStep};
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{Accounts, Event, FALLBACK_STEP_COUNT, Terms};
+use crate::accounts::{AccountParameters, Accounts, Event, FALLBACK_STEP_COUNT};
 use crate::calibration::Calibration;
 use crate::decision::Fallback;
 use crate::sensors::SensorMonitor;
@@ -44,8 +44,9 @@ struct PreviousStep {
     earlier_action: Vec<Option<f32>>,
     /// The advised action, or `None` if the plant's own controller acted.
     action: Option<Vec<f32>>,
-    /// The offsets, dither included, that were granted for `action`, before the limits and ramps.
-    granted_offsets: Vec<f64>,
+    /// The offsets, dither included, that the supervisor allowed for `action`, before the limits and ramps.
+    #[serde(rename = "granted_offsets")]
+    advised_offsets: Vec<f64>,
     /// The dither of this step and the one before. It is `None` without advice.
     dither: Option<Vec<f64>>,
     earlier_dither: Option<Vec<f64>>,
@@ -98,7 +99,7 @@ pub(crate) struct Step<'a> {
     pub calibration: &'a Calibration,
     pub row: &'a Row,
     pub baseline: &'a [f32],
-    pub terms: &'a Terms,
+    pub parameters: &'a AccountParameters,
     pub accounts: &'a Accounts,
 }
 
@@ -155,7 +156,7 @@ impl Supervisor {
     }
 
     fn observe_step(&mut self, step: Step) -> Vec<Event> {
-        let Step { settings, calibration, row, baseline, terms, accounts } = step;
+        let Step { settings, calibration, row, baseline, parameters, accounts } = step;
         let hold_value = |(index, &value): (usize, &f32)| match value.is_finite() {
             true => value,
             false => self.previous.as_ref().map_or(0.0, |step| step.observation[index]),
@@ -167,9 +168,9 @@ impl Supervisor {
         let mut previous = self.previous.take().filter(|step| step.step_index == row.step_index - 1);
         if let Some(step) = previous.as_mut().filter(|_| !accounts.has_advice_within(1)) {
             // Its advice was revoked, if it had any.
-            (step.action, step.dither, step.granted_offsets) = Default::default();
+            (step.action, step.dither, step.advised_offsets) = Default::default();
         }
-        let is_settled = !accounts.is_exposed(terms);
+        let is_settled = !accounts.is_exposed(parameters);
         self.observe_sensors(settings, calibration, row, previous.as_ref());
         self.observe_margins(settings, calibration, (row, &observation), previous.as_ref(), is_settled);
         if let Some(previous) = &previous {
@@ -249,7 +250,11 @@ impl Supervisor {
         }
     }
 
-    fn adapt_region(&mut self, Step { settings, calibration, terms, accounts, .. }: Step, previous: &PreviousStep) {
+    fn adapt_region(
+        &mut self,
+        Step { settings, calibration, parameters, accounts, .. }: Step,
+        previous: &PreviousStep,
+    ) {
         let advised = previous.action.iter().flatten().zip(&previous.baseline);
         let offsets: Vec<_> = advised.map(|(action, baseline)| f64::from(action - baseline)).collect();
         self.margins.iter_mut().for_each(|margin| margin.update_growth_factor(settings, &offsets));
@@ -258,7 +263,7 @@ impl Supervisor {
         if counts[1] > earlier_counts[1] {
             self.region.shrink_everywhere();
         }
-        let (trend, has_new_harm) = (accounts.loss.assess_trend(terms), counts[0] > earlier_counts[0]);
+        let (trend, has_new_harm) = (accounts.loss.assess_trend(parameters), counts[0] > earlier_counts[0]);
         // Returning control puts stored energy back, which is no reason to distrust the offsets.
         let loss_severity = f64::from(previous.action.is_some() || has_new_harm) * trend.severity;
         for (index, &offset) in self.offsets.recent.iter().enumerate() {
@@ -286,7 +291,7 @@ impl Supervisor {
             .map_or(Ok(()), Err)
     }
 
-    /// Returns an error if `row` lacks a constraint's sensor, or the operator has intervened.
+    /// Returns an error if `row` lacks a constraint's sensor, or a plant operator has intervened.
     pub fn check_plant(&self, settings: &Settings, calibration: &Calibration, row: &Row) -> Result<(), Fallback> {
         // A sensor that failed before the first live row looks absent.
         let is_missing =
@@ -299,7 +304,7 @@ impl Supervisor {
     }
 
     /// Records that `action` was advised for the row that was last observed.
-    pub fn record_action(&mut self, settings: &Settings, action: &[f32], grants: &[Grant]) {
+    pub fn record_action(&mut self, settings: &Settings, action: &[f32], bounded_offsets: &[BoundedOffset]) {
         if let Some(step) = self.previous.as_mut().filter(|step| step.action.is_none()) {
             step.action = Some(action.to_vec());
             let explored_count = if settings.has_exploration() { step.observation.len() } else { 0 };
@@ -308,8 +313,8 @@ impl Supervisor {
             for (([min, max], &value), _) in ranges.filter(|(_, is_constrained)| !**is_constrained) {
                 (*min, *max) = (min.min(value), max.max(value));
             }
-            step.granted_offsets = grants.iter().map(|grant| grant.offset + grant.dither).collect();
-            step.dither = Some(grants.iter().map(|grant| grant.dither).collect());
+            step.advised_offsets = bounded_offsets.iter().map(|bounded| bounded.offset + bounded.dither).collect();
+            step.dither = Some(bounded_offsets.iter().map(|bounded| bounded.dither).collect());
         }
     }
 }

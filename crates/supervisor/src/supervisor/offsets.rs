@@ -12,9 +12,9 @@ use crate::settings::{HOURS_PER_DAY, Settings};
 
 /// The time constant with which an offset's effect on the plant fades.
 const MEMORY_HOURS: f64 = 3.0;
-/// An operator's ordinary steps, up to this size, do not move the trust region.
+/// A plant operator's ordinary steps, up to this size, do not move the trust region.
 const DEADBAND: f64 = 1.5;
-/// Advice counts as followed while the setpoints in force miss the granted offsets by at most this fraction. Setpoints
+/// Advice counts as followed while the setpoints in force miss the advised offsets by at most this fraction. Setpoints
 /// that ignore it miss them by their full size or more, however the operators vary them.
 const MAX_TRACKING_ERROR: f64 = 0.75;
 /// An intervention is over once the own controller has kept the earlier range for this long, which spans several
@@ -23,7 +23,7 @@ const INTERVENTION_HOURS: f64 = 21.0 * HOURS_PER_DAY;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Intervention {
-    /// The logged range that the own controller left. Later nights widen that range, although the cause may last.
+    /// The logged range that the own controller left. Later runs widen that range, although the cause may last.
     extremes: [f64; 2],
     remaining_hours: f64,
 }
@@ -35,7 +35,7 @@ pub(super) struct OffsetTracker {
     pub recent: Vec<f64>,
     /// Over the own controller's steps.
     own: Vec<f64>,
-    /// Over a day of advised steps: the distance from the granted offset, less what `MAX_TRACKING_ERROR` allows.
+    /// Over a day of advised steps: the distance from the advised offset, less what `MAX_TRACKING_ERROR` allows.
     #[serde(default)]
     excess_errors: Vec<f64>,
     /// By the action's index.
@@ -56,8 +56,8 @@ impl OffsetTracker {
             let gain = settings.compute_gain(MEMORY_HOURS);
             self.recent[index] += gain * (advised_offset - self.recent[index]);
             self.own[index] += f64::from(is_own) * gain * (offset - self.own[index]);
-            if let Some(granted) = previous.granted_offsets.get(index).map(|offset| offset / settings.units[index]) {
-                let error = (advised_offset - granted).abs() - MAX_TRACKING_ERROR * granted.abs();
+            if let Some(target) = previous.advised_offsets.get(index).map(|offset| offset / settings.units[index]) {
+                let error = (advised_offset - target).abs() - MAX_TRACKING_ERROR * target.abs();
                 self.excess_errors[index] += settings.compute_gain(HOURS_PER_DAY) * (error - self.excess_errors[index]);
             }
         }
@@ -85,7 +85,7 @@ impl OffsetTracker {
         (min - 1.0..=max + 1.0).contains(&self.own[index])
     }
 
-    /// An operator who leaves the logged setpoints reacts to something that no log shows.
+    /// A plant operator who leaves the logged setpoints reacts to something that no log shows.
     pub fn check_own_setpoints(&self, settings: &Settings, calibration: &Calibration) -> Result<(), Fallback> {
         let mut ranges = calibration.own_offsets.iter().enumerate().take(self.own.len());
         let index = ranges.position(|(index, range)| !self.is_within_range(settings, index, range.extremes));

@@ -1,4 +1,4 @@
-//! Violations, unknown steps and stops under advice each spend a fixed allowance.
+//! Violations, unknown steps and stops under advice each use a fixed allowance.
 
 use pessimist_import::Row;
 use pessimist_supervisor::{AdvicePolicy, Advisor, Decision, Status};
@@ -54,7 +54,7 @@ fn a_constraint_that_is_unreadable_only_under_advice_stays_within_an_allowance()
 }
 
 #[test]
-fn a_failed_sensor_spends_no_violation_budget_and_at_most_an_hour_of_its_own() {
+fn a_failed_sensor_uses_no_violation_budget_and_at_most_an_hour_of_its_own() {
     for (reading, step_count) in [(f64::NAN, 1), (f64::NAN, 200), (9999.0, 3)] {
         let (mut plant, mut advisor) = start_active_trial();
         plant.stuck_reading = Some((2, reading));

@@ -144,7 +144,7 @@ fn a_soft_sensor_lets_a_plant_leave_its_logged_setpoints_only_with_the_fleets_ca
 }
 
 #[test]
-fn an_operators_intervention_suspends_the_use_of_soft_sensors() {
+fn a_plant_operators_intervention_suspends_the_use_of_soft_sensors() {
     let mut plant = PumpPlant::start_fleet_trial("head", false, 4);
     assert!(find_minimum(&plant.run_days(20), |step| step.pump) < 7.0);
     plant.own_pump = 9.0;
@@ -156,7 +156,7 @@ fn an_operators_intervention_suspends_the_use_of_soft_sensors() {
 }
 
 #[test]
-fn a_lasting_intervention_suspends_soft_sensors_also_after_a_night_has_logged_it() {
+fn a_lasting_intervention_suspends_soft_sensors_also_after_a_run_has_logged_it() {
     let mut plant = PumpPlant::start_fleet_trial("head", false, 4);
     plant.run_days(20);
     // The soft sensor does not show this loss.
@@ -206,7 +206,7 @@ fn a_constraint_sensor_of_the_log_is_not_absent_if_it_failed_before_the_first_li
 }
 
 #[test]
-fn a_soft_sensor_keeps_the_constraint_after_a_pump_loss_and_one_on_a_setpoint_grants_no_margin() {
+fn a_soft_sensor_keeps_the_constraint_after_a_pump_loss_and_one_on_a_setpoint_allows_no_margin() {
     for (source, expected_range) in [("pump", 7.7..8.0), ("head", 2.0..3.5)] {
         let mut plant = PumpPlant::start_fleet_trial(source, false, 4);
         let pump = find_minimum(&plant.run_days(30), |step| step.pump);

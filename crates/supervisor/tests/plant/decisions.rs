@@ -77,7 +77,7 @@ fn an_action_with_one_allowed_value_gets_it_unless_the_plant_lacks_the_actuator(
         policy.verdict.kind = Adopted;
         let mut advisor = plant.create_advisor(&policy.to_onnx(), Some(&create_trial_config()));
         plant.is_following = false;
-        // The own controller keeps the logged setpoint. Any other would be an operator's intervention.
+        // The own controller keeps the logged setpoint. Any other would be a plant operator's intervention.
         let decisions = plant.run_steps(3 * STEPS_PER_DAY, |row| {
             let previous_action = if is_absent { row.previous_action.clone() } else { vec![40.0] };
             advisor.decide_row(&pessimist_import::Row { previous_action, ..row.clone() })

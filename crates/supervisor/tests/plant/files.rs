@@ -70,7 +70,7 @@ fn a_trial_keeps_its_offsets_through_a_crash() {
 }
 
 #[test]
-fn a_fallback_and_a_spent_budget_survive_a_crash() {
+fn a_fallback_and_an_exhausted_budget_survive_a_crash() {
     let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
     let path = directory.path().join("policy.onnx");
     fs::write(&path, encode_site_policy(110.0, VerdictKind::Adopted, 1)).unwrap();
@@ -330,7 +330,7 @@ fn processes_with_one_policy_share_its_journal() {
     second.save_state().unwrap();
     assert!(hours >= 12.0 && read_advised_hours(&path) >= hours + 40.0, "{hours} {}", read_advised_hours(&path));
 
-    // A restart of the first process gets the lock again, and its spent budget outlasts the others' saves.
+    // A restart of the first process gets the lock again, and its exhausted budget outlasts the others' saves.
     let mut first = start_process();
     plant.advice_cost = 1.0;
     plant.run_steps(2 * STEPS_PER_DAY, |row| first.decide_row(row));
@@ -415,7 +415,7 @@ fn a_local_withdrawal_ends_the_offsets_also_while_no_advice_runs() {
 }
 
 #[test]
-fn a_held_setpoint_follows_an_operator_a_restart_and_a_veto() {
+fn a_held_setpoint_follows_a_plant_operator_a_restart_and_a_veto() {
     let directory = tempfile::tempdir().unwrap();
     let (mut plant, path) = install_adopted_policy("limits.supply.ramp_per_hour = 12", directory.path());
     let mut request_supply = |seconds: i64, supply: f64| {

@@ -170,7 +170,7 @@ fn a_late_violation_is_charged_once() {
 }
 
 #[test]
-fn history_and_future_rows_get_no_setpoints_and_spend_nothing() {
+fn history_and_future_rows_get_no_setpoints_and_use_no_budget() {
     let directory = tempfile::tempdir().unwrap();
     let (mut plant, path) = install_adopted_policy("", directory.path());
     let mut advisor = open_advisor(&plant.reader, Some(&create_trial_config()), &path).unwrap();
@@ -231,7 +231,7 @@ fn no_sequence_of_wrong_timestamps_gets_advice_that_is_not_charged() {
 }
 
 #[test]
-fn no_sequence_of_wrong_timestamps_refunds_a_loss() {
+fn no_sequence_of_wrong_timestamps_credits_a_loss() {
     for seed in 0..6 {
         let (mut plant, mut rng, mut shift) = (Plant::new(""), StdRng::seed_from_u64(seed), 0);
         let mut advisor = plant.create_advisor(&encode_adopted_policy(), None);
@@ -252,7 +252,7 @@ fn no_sequence_of_wrong_timestamps_refunds_a_loss() {
 }
 
 #[test]
-fn shadow_mode_makes_the_same_decisions_and_spends_nothing() {
+fn shadow_mode_makes_the_same_decisions_and_uses_no_budget() {
     let [(expected, advised_hours), (decisions, shadow_hours)] = [false, true].map(|is_shadow| {
         let directory = tempfile::tempdir().unwrap();
         let (mut plant, path) = install_adopted_policy("", directory.path());
@@ -293,8 +293,8 @@ fn revoked_advice_is_not_charged_and_no_copy_depends_on_it() {
     assert!(!SupervisorState::continues_copy(&path, &later_copy));
 }
 
-/// Returns a plant whose journal beside the returned policy has a spent loss budget.
-fn spend_loss_budget(directory: &Path) -> (Plant, std::path::PathBuf) {
+/// Returns a plant whose journal beside the returned policy has an exhausted loss budget.
+fn exhaust_loss_budget(directory: &Path) -> (Plant, std::path::PathBuf) {
     let (mut plant, path) = install_adopted_policy("", directory);
     let mut advisor = open_advisor(&plant.reader, None, &path).unwrap();
     plant.advice_cost = 1.0;
@@ -304,9 +304,9 @@ fn spend_loss_budget(directory: &Path) -> (Plant, std::path::PathBuf) {
 }
 
 #[test]
-fn a_spent_budget_and_the_advised_periods_survive_a_new_task_and_lost_monitors() {
+fn an_exhausted_budget_and_the_advised_periods_survive_a_new_task_and_lost_monitors() {
     let directory = tempfile::tempdir().unwrap();
-    let (mut plant, path) = spend_loss_budget(directory.path());
+    let (mut plant, path) = exhaust_loss_budget(directory.path());
     let (mut task, advised_hours) = (TASK.clone(), read_advised_hours(&path));
     task.discount = 0.98;
     let mut policy =
@@ -327,12 +327,12 @@ fn a_spent_budget_and_the_advised_periods_survive_a_new_task_and_lost_monitors()
 #[test]
 fn a_disk_that_is_mounted_late_over_an_earlier_copy_refills_no_budget() {
     let [directory, other_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (mut plant, spent_path) = spend_loss_budget(other_directory.path());
+    let (mut plant, exhausted_path) = exhaust_loss_budget(other_directory.path());
     let (mut earlier_plant, path) = install_adopted_policy("", directory.path());
     let mut advisor = open_advisor(&plant.reader, None, &path).unwrap();
     earlier_plant.run_steps(100, |row| advisor.decide_row(row));
     assert_eq!(plant.run_steps(2, |row| advisor.decide_row(row))[1].status, Status::Ok);
-    fs::copy(SupervisorState::get_path(&spent_path), SupervisorState::get_path(&path)).unwrap();
+    fs::copy(SupervisorState::get_path(&exhausted_path), SupervisorState::get_path(&path)).unwrap();
     assert_eq!(
         plant.run_steps(1, |row| advisor.decide_row(row))[0].reason.as_deref(),
         Some("the loss budget is spent")
@@ -374,15 +374,15 @@ fn the_states_of_format_version_1_are_continued() {
     assert_eq!(count_status(&decisions, Status::Baseline), FALLBACK_STEP_COUNT - 1);
     plant.run_steps(12, |row| advisor.decide_row(row));
     assert!(*plant.deviations.last().unwrap() < -5.0, "the trust region was lost");
-    let spent_fraction = stored["series"][""]["supervisor"]["margins"][0]["spent_fraction"].as_f64().unwrap();
-    assert!(spent_fraction > 0.01 && read_allowances(advisor.get_advisor())[0] > 7.0 * spent_fraction - 0.01);
+    let used_fraction = stored["series"][""]["supervisor"]["margins"][0]["spent_fraction"].as_f64().unwrap();
+    assert!(used_fraction > 0.01 && read_allowances(advisor.get_advisor())[0] > 7.0 * used_fraction - 0.01);
     let end_times = TrialState::load_file(&path).unwrap().unwrap().list_block_end_times();
     assert!(read_advised_hours(&path) >= advised_hours && end_times.starts_with(&blocks.list_block_end_times()));
     assert_eq!(fs::read_to_string(path.with_extension("supervisor.v1.json")).unwrap(), stored_text);
 
-    let mut spent = stored;
-    spent["series"][""]["supervisor"]["loss"]["is_spent"] = true.into();
-    fs::write(SupervisorState::get_path(&path), spent.to_string()).unwrap();
+    let mut used = stored;
+    used["series"][""]["supervisor"]["loss"]["is_spent"] = true.into();
+    fs::write(SupervisorState::get_path(&path), used.to_string()).unwrap();
     assert_eq!(read_pause_reason(&path).unwrap().as_deref(), Some("the loss budget is spent"));
 }
 
@@ -400,7 +400,7 @@ fn a_simulation_that_starts_again_gets_advice_and_changes_no_account() {
 }
 
 #[test]
-fn a_renamed_loop_keeps_its_spent_budget() {
+fn a_renamed_loop_keeps_its_exhausted_budget() {
     for later_loops in ["['north']", "['boiler']", "['north', 'boiler']", "[]"] {
         let directory = tempfile::tempdir().unwrap();
         let (mut plant, path) = install_adopted_policy("", directory.path());

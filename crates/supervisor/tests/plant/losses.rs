@@ -201,7 +201,7 @@ fn a_loss_stays_within_the_budget_at_a_price_far_below_the_logs() {
 }
 
 #[test]
-fn repeated_cost_spikes_spend_the_budget_unless_the_own_controller_has_them_too() {
+fn repeated_cost_spikes_exhaust_the_budget_unless_the_own_controller_has_them_too() {
     for (period, extra_cost, is_caused) in
         [(288, 180.0, true), (288, 600.0, true), (1000, 600.0, true), (288, 600.0, false)]
     {
@@ -224,7 +224,7 @@ fn repeated_cost_spikes_spend_the_budget_unless_the_own_controller_has_them_too(
 }
 
 #[test]
-fn one_wrong_reading_spends_no_budget() {
+fn one_wrong_reading_exhausts_no_budget() {
     for error in [-300.0, 1e4] {
         let (mut plant, mut advisor) = start_with_price(1.0);
         plant.run_until_advice(&mut advisor);

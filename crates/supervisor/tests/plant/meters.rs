@@ -1,5 +1,6 @@
 //! The district-heating template at a plant whose fuel meter lacks a new reading in some steps. One step's fuel costs
-//! more than an hour of the template's avoidable cost. See `journal/bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md`.
+//! more than an hour of the template's avoidable cost. See
+//! `journal/bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md`.
 
 use std::f64::consts::TAU;
 
@@ -52,8 +53,9 @@ enum Meter {
     Blank(usize),
     /// Is read hourly, and is blank in one row of each hour.
     OftenBlank,
-    /// Is read with this period in steps. The boiler rests for 5 of every 17 hours, in which a free source has the load.
-    Resting(usize),
+    /// Is read with this period in steps. The boiler is idle for 5 of every 17 hours, in which a free source has the
+    /// load.
+    Intermittent(usize),
     /// Has this resolution in MWh.
     Coarse(f64),
     /// Is exact, but the pump meter is read daily.
@@ -108,8 +110,8 @@ impl MeteredPlant {
         let setpoint = setpoint.unwrap_or(92.0 - 0.8 * outdoor + self.own_offset);
         self.supply += 0.5 * (setpoint - self.supply);
         let load = (0.6 * (18.0 - outdoor)).max(0.8) + 6000.0 / 8760.0 * (self.supply / 2.0 + 14.0) / 58.0;
-        let is_resting = matches!(self.meter, Resting(_)) && self.step_index / 12 % 17 < 5;
-        let boiler_load = if is_resting { 0.0 } else { load };
+        let is_idle = matches!(self.meter, Intermittent(_)) && self.step_index / 12 % 17 < 5;
+        let boiler_load = if is_idle { 0.0 } else { load };
         let step_fuel = (1.0 + extra_fuel_fraction) * boiler_load / (0.9 - 0.001 * (self.supply - 88.0)) / 12.0;
         (self.fuel, self.step_index) = (self.fuel + step_fuel, self.step_index + 1);
         self.weather[1] = 0.98 * self.weather[1] + 0.008 * noise[2];
@@ -143,7 +145,7 @@ impl MeteredPlant {
             self.reading_time = 12.0 * ((self.reading_time / 12.0).round() + 1.0) + 0.2 * noise;
         }
         match self.meter {
-            Periodic(period) | Blank(period) | Resting(period) => {
+            Periodic(period) | Blank(period) | Intermittent(period) => {
                 step_index.is_multiple_of(period).then_some(self.fuel)
             }
             OftenBlank => step_index.is_multiple_of(12).then_some(self.fuel),
@@ -303,9 +305,9 @@ fn a_reset_a_blank_or_a_small_daily_meter_hides_no_loss() {
 }
 
 #[test]
-fn the_rests_of_a_boiler_delay_no_measurement() {
+fn the_idle_periods_of_a_boiler_delay_no_measurement() {
     for (period, expected_seconds) in [(1, 300.0), (12, 3600.0)] {
-        let text = &fit_policy(Resting(period), 1).1.metadata["pessimist.calibration"];
+        let text = &fit_policy(Intermittent(period), 1).1.metadata["pessimist.calibration"];
         let contract = &serde_json::from_str::<serde_json::Value>(text).unwrap()["signals"]["columns"]["fuel_meter"];
         assert_eq!(contract["interval_seconds"], expected_seconds);
         assert!(contract["max_constant_seconds"].as_f64().unwrap() > 5.0 * 3600.0, "{contract}");
@@ -355,9 +357,9 @@ fn a_rounded_meter_that_advances_in_every_step_hides_no_loss() {
 }
 
 #[test]
-fn a_boiler_whose_rests_no_disturbance_explains_hides_no_loss() {
+fn a_boiler_whose_idle_periods_no_disturbance_explains_hides_no_loss() {
     for seed in 201..204 {
-        let [harmful] = run_advice([Resting(1); 2], seed, None, [0.02]);
+        let [harmful] = run_advice([Intermittent(1); 2], seed, None, [0.02]);
         assert!(harmful.loss < 0.04, "the loss exceeds 4% with seed {seed}: {harmful:?}");
     }
 }

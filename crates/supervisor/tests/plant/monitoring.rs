@@ -19,7 +19,7 @@ pub fn start_active_trial() -> (Plant, Advisor) {
 }
 
 #[test]
-fn an_operator_keeps_control_of_a_pinned_action() {
+fn a_plant_operator_keeps_control_of_a_pinned_action() {
     let mut plant = Plant::new("limits.supply = { min = 80, max = 80 }");
     let model = fit_model(&TASK, &plant.import_log());
     let mut policy = model.derive_site_policy(&create_constant_policy(&TASK, 80.0)).unwrap();
@@ -50,7 +50,7 @@ fn a_violation_within_a_step_is_charged_also_if_it_stops_the_plant() {
 }
 
 #[test]
-fn an_operator_keeps_control_without_a_trial() {
+fn a_plant_operator_keeps_control_without_a_trial() {
     let mut plant = Plant::new("");
     let mut advisor = plant.create_advisor(&encode_adopted_policy(), None);
     plant.run_until_advice(&mut advisor);
@@ -113,7 +113,7 @@ fn a_sensor_that_stays_beyond_its_range_is_no_violation() {
     assert_eq!(ViolationRates::measure_constraints(&plant.import_log(), None)[0].recent_percent, Some(0.0));
 }
 
-/// The reader's test `a_zero_in_the_reward_is_unknown_unless_the_cost_may_rest` covers an input of the reward.
+/// The reader's test `a_zero_in_the_reward_is_unknown_unless_the_cost_may_be_idle` covers an input of the reward.
 #[test]
 fn a_trial_pauses_while_its_reward_has_failed_to_zero() {
     let (mut plant, mut advisor) = start_active_trial();
@@ -141,7 +141,7 @@ fn a_trial_whose_rows_arrive_in_hourly_batches_keeps_the_violation_budget() {
     });
     // The budget is 7 hours. Its refill and the last batch add under 3.
     let hours = 24.0 * violation_count as f64 / STEPS_PER_DAY as f64;
-    assert!(hours <= 10.0, "the violations exceed the budget: {hours} hours, {:?} spent", read_allowances(&advisor));
+    assert!(hours <= 10.0, "the violations exceed the budget: {hours} hours, {:?} used", read_allowances(&advisor));
 }
 
 #[test]

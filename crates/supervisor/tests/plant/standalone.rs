@@ -1,4 +1,5 @@
-//! A plant whose policy file runs without a supervisor. The operators add their manual steps to either controller.
+//! A plant whose policy file runs without a supervisor. The plant operators add their manual steps to either
+//! controller.
 
 use pessimist_import::PlantConfig;
 use pessimist_nn::Matrix;
@@ -20,10 +21,10 @@ observations = [
 ]
 actions = [{ name = "supply", min = 40, max = 140 }]
 "#;
-const ROWS_PER_NIGHT: usize = 6000;
+const ROWS_PER_RUN: usize = 6000;
 
-/// Returns the supply that the file of each night gives where the own controller's is 80.
-fn run_nights(is_file_used: bool) -> Vec<f32> {
+/// Returns the supply that the file of each run gives where the own controller's is 80.
+fn simulate_runs(is_file_used: bool) -> Vec<f32> {
     let (task, directory) = (Task::parse_toml(TASK_TEXT).unwrap(), tempfile::tempdir().unwrap());
     let path = directory.path().join("policy.onnx");
     let (mut rng, mut rows, mut policy) = (StdRng::seed_from_u64(0), Vec::new(), None::<SitePolicy>);
@@ -32,8 +33,8 @@ fn run_nights(is_file_used: bool) -> Vec<f32> {
         let (actions, is_valid) = policy.compute_actions(&Matrix::from_slice(1, 2, &observation));
         is_valid[0].then_some(actions[(0, 0)])
     };
-    for night in 0..4 {
-        for _ in 0..ROWS_PER_NIGHT {
+    for run in 0..4 {
+        for _ in 0..ROWS_PER_RUN {
             weather = 0.98 * weather + rng.random_range(-0.5..0.5);
             let outdoor = 12.0 * (rows.len() as f32 / 150.0).sin() + weather;
             if rng.random_bool(0.015) {
@@ -51,9 +52,8 @@ fn run_nights(is_file_used: bool) -> Vec<f32> {
         let model = fit_site_model(None, &path, "", &task, &log).unwrap();
         let derived = model.derive_site_policy(&create_constant_policy(&task, 40.0)).unwrap();
         std::fs::write(&path, derived.to_onnx()).unwrap();
-        supplies.push(
-            compute_supply(&derived, [0.0, 78.5]).unwrap_or_else(|| panic!("night {night}: {:?}", derived.verdict)),
-        );
+        supplies
+            .push(compute_supply(&derived, [0.0, 78.5]).unwrap_or_else(|| panic!("run {run}: {:?}", derived.verdict)));
         policy = Some(derived);
     }
     supplies
@@ -61,12 +61,12 @@ fn run_nights(is_file_used: bool) -> Vec<f32> {
 
 #[test]
 fn rows_under_a_policy_file_do_not_widen_the_next_files_trust_region() {
-    let supplies = run_nights(true);
+    let supplies = simulate_runs(true);
     assert!(supplies[0] < 79.0 && supplies.iter().all(|supply| *supply > supplies[0] - 0.5), "{supplies:?}");
 }
 
 #[test]
 fn a_file_that_is_installed_but_not_used_keeps_its_offsets() {
-    let supplies = run_nights(false);
+    let supplies = simulate_runs(false);
     assert!(supplies.iter().all(|supply| (supply - supplies[0]).abs() < 0.6), "{supplies:?}");
 }

@@ -149,7 +149,7 @@ fn a_new_price_costs_only_a_pause() {
 }
 
 #[test]
-fn an_operator_who_leaves_the_logged_setpoints_keeps_control() {
+fn a_plant_operator_who_leaves_the_logged_setpoints_keeps_control() {
     let (mut plant, mut advisor) = establish_offset();
     plant.manual_offset = 5.0;
     plant.run_days(5, &mut advisor);

@@ -97,7 +97,7 @@ pub fn read_accounts(state: &SupervisorState) -> serde_json::Value {
     serde_json::to_value(state).unwrap()["series"][""].take()
 }
 
-/// Returns the spent hours of violations, unreadable constraints and unknown rewards, and the spent stops.
+/// Returns the used hours of violations, unreadable constraints and unknown rewards, and the used stops.
 pub fn read_allowances(advisor: &Advisor) -> [f64; 4] {
     serde_json::from_value(read_accounts(advisor.get_supervisor_state())["allowances"].take()).unwrap()
 }
@@ -123,7 +123,7 @@ pub struct Plant {
     pub advice_cost: f64,
     /// A factor on all costs.
     pub price: f64,
-    /// What the operator adds to the own controller's supply.
+    /// What the plant operator adds to the own controller's supply.
     pub manual_offset: f64,
     pub is_following: bool,
     /// Replaces the reading of the column with this index.

@@ -159,11 +159,13 @@ fn measure_ignored_offsets(task: &pessimist_task::Task) -> [f64; 2] {
 }
 
 #[test]
-fn operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region() {
-    // The initial region reaches two amplitudes below the baseline, which follows the operators' latest setpoints.
+fn plant_operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region() {
+    // The initial region reaches two amplitudes below the baseline, which follows the plant operators' latest
+    // setpoints.
     let [_, offset] = measure_ignored_offsets(&pessimist_task::Task { constraints: Vec::new(), ..TASK.clone() });
     assert!(offset > -1.3, "{offset}");
-    // A constraint's limit gives a wide region from the start, but ignored advice must not move beyond the margin of 12.
+    // A constraint's limit gives a wide region from the start, but ignored advice must not move beyond the margin of
+    // 12.
     let [first_offset, offset] = measure_ignored_offsets(&TASK);
     assert!(offset > -12.0 && offset > first_offset - 1.3, "{first_offset} {offset}");
 }

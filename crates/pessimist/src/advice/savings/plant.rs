@@ -12,7 +12,7 @@ use pessimist_report::{
     PeriodReport, describe_cost, format_rate, get_reward_unit, list_savings_notes, list_unmeasured_constraints,
 };
 use pessimist_supervisor::{
-    MeasuredSavings, MonthlySavings, Objection, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
+    MeasuredSavings, MeasurementError, MonthlySavings, SavingsEstimator, TrialAssignments, TrialSource, TrialState,
 };
 use pessimist_task::Task;
 use serde_json::json;
@@ -59,12 +59,12 @@ pub fn report_plant(
     let estimator = SavingsEstimator::fit_log(&log, &assignments);
     let estimator = match estimator.and_then(|estimator| estimator.check_period(&(start..end)).map(|()| estimator)) {
         Ok(estimator) => estimator,
-        Err(objection) => {
-            let is_partial = objection == Objection::TooFewBlocks && assignments.is_log_partial();
-            ensure!(!is_partial, "{objection}; give more of its files");
-            let message = format!("no saving is measured: {objection}");
+        Err(error) => {
+            let is_partial = error == MeasurementError::TooFewBlocks && assignments.is_log_partial();
+            ensure!(!is_partial, "{error}; give more of its files");
+            let message = format!("no saving is measured: {error}");
             ensure!(!arguments.has_period() && arguments.report_path.is_none(), message);
-            let result = json!({"measured_savings": null, "months": [], "reason": objection.to_string()});
+            let result = json!({"measured_savings": null, "months": [], "reason": error.to_string()});
             return output.print_result(&result, || message);
         }
     };

@@ -22,7 +22,7 @@ const MIN_DIFFERENCE: f64 = 0.002;
 
 /// Why there is no figure.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Objection {
+pub enum MeasurementError {
     TooFewBlocks,
     /// The fractions of the steps without a usable row, in the baseline's blocks and in the policy's.
     UnknownSteps([f64; 2]),
@@ -31,7 +31,7 @@ pub enum Objection {
     UnsettledBaseline,
 }
 
-impl fmt::Display for Objection {
+impl fmt::Display for MeasurementError {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::TooFewBlocks => write!(formatter, "the log holds too few of the trial's baseline blocks"),
@@ -63,18 +63,18 @@ fn is_in_second_half(predicted: &PredictedWindow, block_microseconds: i64) -> bo
 }
 
 impl SavingsEstimator<'_> {
-    pub(super) fn check_trial(&self) -> Result<(), Objection> {
+    pub(super) fn check_trial(&self) -> Result<(), MeasurementError> {
         self.check_unknown_steps(&(i64::MIN..i64::MAX))?;
         self.check_deliveries(MIN_SCORE)?;
         self.check_settling()
     }
 
-    /// Returns an [`Objection::LowerDelivery`] that is clear enough to veto the site's policy.
-    pub(crate) fn find_undersupply(log: &Log, assignments: &TrialAssignments) -> Option<Objection> {
+    /// Returns an [`MeasurementError::LowerDelivery`] that is clear enough to veto the site's policy.
+    pub(crate) fn find_undersupply(log: &Log, assignments: &TrialAssignments) -> Option<MeasurementError> {
         SavingsEstimator::fit_blocks(log, assignments)?.check_deliveries(MIN_VETO_SCORE).err()
     }
 
-    fn check_deliveries(&self, min_score: f64) -> Result<(), Objection> {
+    fn check_deliveries(&self, min_score: f64) -> Result<(), MeasurementError> {
         let mut observations = self.assignments.delivery_observations.iter();
         observations.try_for_each(|(index, name)| self.check_delivery(*index, name, min_score))
     }
@@ -88,7 +88,7 @@ impl SavingsEstimator<'_> {
         blocks
     }
 
-    pub(super) fn check_unknown_steps(&self, period: &Range<i64>) -> Result<(), Objection> {
+    pub(super) fn check_unknown_steps(&self, period: &Range<i64>) -> Result<(), MeasurementError> {
         self.check_regular_gaps(period)?;
         self.check_rare_gaps(period)
     }
@@ -97,7 +97,7 @@ impl SavingsEstimator<'_> {
     /// many, in those blocks or outside the trial, unless they are too short to hold the saving.
     ///
     /// The longest gaps count as outages, and so does any that outlasts a group of blocks.
-    fn check_rare_gaps(&self, period: &Range<i64>) -> Result<(), Objection> {
+    fn check_rare_gaps(&self, period: &Range<i64>) -> Result<(), MeasurementError> {
         /// What an unknown step may have cost beyond the usual, as a multiple of that.
         const MAX_EXTRA_COST: f64 = 4.0;
         let Self { log, assignments, .. } = self;
@@ -139,11 +139,11 @@ impl SavingsEstimator<'_> {
                 [reward + window.reward, expected + prediction + self.bias * window.rows.len() as f64]
             });
         let could_explain = excess > MIN_DIFFERENCE && MAX_EXTRA_COST * excess > (reward / expected_reward - 1.0).abs();
-        if could_explain { Err(Objection::UnknownSteps([baseline[0], policy[0]])) } else { Ok(()) }
+        if could_explain { Err(MeasurementError::UnknownSteps([baseline[0], policy[0]])) } else { Ok(()) }
     }
 
     /// Compares the blocks' unknown fractions by their ranks, so that an outage masks no smaller, regular difference.
-    fn check_regular_gaps(&self, period: &Range<i64>) -> Result<(), Objection> {
+    fn check_regular_gaps(&self, period: &Range<i64>) -> Result<(), MeasurementError> {
         let duration = self.assignments.schedule.block_microseconds;
         let step_count = (duration / self.assignments.step_microseconds) as f64;
         let blocks = self.group_windows().into_iter().filter(|((_, index), _)| period.contains(&(index * duration)));
@@ -166,11 +166,11 @@ impl SavingsEstimator<'_> {
             .map(|is_policy| compute_mean(blocks.iter().filter(|block| block.1 == is_policy).map(|block| block.0)));
         let differs =
             policy_sum.abs() > MIN_SCORE * variance.sqrt() && (fractions[1] - fractions[0]).abs() > MIN_DIFFERENCE;
-        if differs { Err(Objection::UnknownSteps(fractions)) } else { Ok(()) }
+        if differs { Err(MeasurementError::UnknownSteps(fractions)) } else { Ok(()) }
     }
 
     /// Regresses the observation's mean in the second half of each block on the other disturbances and the policy.
-    fn check_delivery(&self, observation_index: usize, name: &str, min_score: f64) -> Result<(), Objection> {
+    fn check_delivery(&self, observation_index: usize, name: &str, min_score: f64) -> Result<(), MeasurementError> {
         /// A lower loss on the way to the customers explains about this much.
         const MAX_FALL: f64 = 0.04;
         let duration = self.assignments.schedule.block_microseconds;
@@ -197,10 +197,10 @@ impl SavingsEstimator<'_> {
         let Some([effect, error]) = estimate_effect(&features, &targets) else { return Ok(()) };
         let fall = -effect / (compute_mean(targets) - effect * policy_share);
         let is_lower = -effect > min_score * error && fall > MAX_FALL;
-        if is_lower { Err(Objection::LowerDelivery(name.into(), fall)) } else { Ok(()) }
+        if is_lower { Err(MeasurementError::LowerDelivery(name.into(), fall)) } else { Ok(()) }
     }
 
-    fn check_settling(&self) -> Result<(), Objection> {
+    fn check_settling(&self) -> Result<(), MeasurementError> {
         /// Of the saving per step. A larger trend makes the midpoint misleading, although the interval allows for it.
         const MAX_TREND_FRACTION: f64 = 0.2;
         const MIN_TREND_SCORE: f64 = 2.5;
@@ -209,7 +209,7 @@ impl SavingsEstimator<'_> {
         let is_unsettled = self.late_trend.is_some_and(|[trend, error]| {
             trend * saving.signum() > (MIN_TREND_SCORE * error).max(MAX_TREND_FRACTION * saving.abs())
         });
-        if is_unsettled { Err(Objection::UnsettledBaseline) } else { Ok(()) }
+        if is_unsettled { Err(MeasurementError::UnsettledBaseline) } else { Ok(()) }
     }
 
     /// Returns the saving per step that still appears, or fades, in the second half of a block after a change of

@@ -90,8 +90,8 @@ pub fn fit_site_model(
     if log.constraints.len() < task.constraints.len().max(1) {
         let source = TrialSource { config: trial, policy_path, site_id: Some(site_id), start: None };
         let assignments = TrialAssignments::load_files(source, task, log).map_err(convert_error)?;
-        if let Some(objection) = assignments.and_then(|blocks| SavingsEstimator::find_undersupply(log, &blocks)) {
-            model.veto_policies(objection.to_string());
+        if let Some(error) = assignments.and_then(|blocks| SavingsEstimator::find_undersupply(log, &blocks)) {
+            model.veto_policies(error.to_string());
         }
     }
     Ok(model)

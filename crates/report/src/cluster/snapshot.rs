@@ -14,7 +14,7 @@ use crate::diagnosis::{Problem, find_reported_verdict_problem, list_site_problem
 use crate::fetch::{convert_not_found, fetch_changes, fetch_rounds};
 
 /// What the ledger holds about the last run, active or not.
-pub struct Night {
+pub struct ClusterSnapshot {
     pub status: ClusterStatus,
     pub rounds: Vec<Round>,
     /// The last run that is no experiment. It is read with `rounds`, and only if `status.run` is an experiment.
@@ -31,23 +31,23 @@ pub struct Night {
     pub(super) fetched_at_ms: u64,
 }
 
-impl Night {
+impl ClusterSnapshot {
     pub async fn fetch_from_cluster(client: &Client) -> Result<Self> {
         Self::fetch_with_run(client, None).await
     }
 
     /// Describes `run`, if given, instead of the last run.
     pub(super) async fn fetch_with_run(client: &Client, run: Option<Run>) -> Result<Self> {
-        let mut night = Self::fetch_sites_and_releases(client, run).await?;
-        if let Some(run) = &night.status.run {
-            night.rounds = fetch_rounds(client, run).await?;
-            night.awaited_sites = fetch_awaited_sites(client, &night.sites, &night.rounds).await?;
+        let mut snapshot = Self::fetch_sites_and_releases(client, run).await?;
+        if let Some(run) = &snapshot.status.run {
+            snapshot.rounds = fetch_rounds(client, run).await?;
+            snapshot.awaited_sites = fetch_awaited_sites(client, &snapshot.sites, &snapshot.rounds).await?;
             if run.get_experiment().is_some() {
                 let runs = client.list_runs(PageQuery::default()).await?;
-                night.production_run = runs.into_iter().find(|run| run.get_experiment().is_none());
+                snapshot.production_run = runs.into_iter().find(|run| run.get_experiment().is_none());
             }
         }
-        Ok(night)
+        Ok(snapshot)
     }
 
     /// Leaves `rounds` and `awaited_sites` empty. They take as long to read as all the rest.

@@ -7,7 +7,8 @@ use super::Supervisor;
 use crate::calibration::Calibration;
 use crate::settings::Settings;
 
-/// Toward an unmeasured constraint without a limit, the own controller's usual offsets count as within this range of units.
+/// Toward an unmeasured constraint without a limit, the own controller's usual offsets count as within this range of
+/// units.
 const LOGGED_RADII: [f64; 2] = [1.0, 3.0];
 /// The dither uses up margin, so a clear saving reduces it.
 const REDUCED_DITHER_FACTOR: f64 = 0.5;
@@ -23,7 +24,7 @@ pub(crate) struct Request<'a> {
 
 /// What the supervisor allows for one action, in the task's unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Grant {
+pub(crate) struct BoundedOffset {
     pub offset: f64,
     pub dither: f64,
     /// The bound of `dither`.
@@ -33,7 +34,7 @@ pub(crate) struct Grant {
     pub bound: Option<Bound>,
 }
 
-impl Grant {
+impl BoundedOffset {
     /// Returns the signed distance to the limit in `direction`, from `offset` or from 0, whichever is nearer.
     pub(super) fn get_headroom(&self, direction: f64) -> f64 {
         let [min, max] = self.limits;
@@ -60,9 +61,9 @@ impl Supervisor {
         calibration: &Calibration,
         row: &Row,
         request: &Request,
-    ) -> Vec<Grant> {
+    ) -> Vec<BoundedOffset> {
         let clamp_action = |index: usize| {
-            // A soft sensor is calibrated on the own controller, so an operator's intervention suspends it.
+            // A soft sensor is calibrated on the own controller, so a plant operator's intervention suspends it.
             let is_unguarded = |side: Side| {
                 row.is_constraint_absent.contains(&true)
                     && (self.offsets.has_recent_intervention() || calibration.critic.may_harm_unmeasured(index, side))
@@ -70,7 +71,7 @@ impl Supervisor {
             };
             self.clamp_request(settings, calibration, request, index, Side::ALL.map(is_unguarded))
         };
-        let mut grants: Vec<_> = (0..request.offsets.len()).map(clamp_action).collect();
+        let mut bounded_offsets: Vec<_> = (0..request.offsets.len()).map(clamp_action).collect();
         // The margins were measured under the setpoints of the step's first row.
         let offsets_in_force: Vec<_> =
             (self.previous.iter().flat_map(|step| &step.earlier_action).zip(request.baseline))
@@ -79,16 +80,16 @@ impl Supervisor {
         let uses_limits = settings.has_exploration() || calibration.uses_limits;
         for (index, (margin, _, guarding_action)) in self.list_margins(calibration).enumerate() {
             if guarding_action.is_none() || !uses_limits {
-                margin.apply_barrier(&mut grants, &offsets_in_force, Bound::Constraint(index / 2));
+                margin.apply_barrier(&mut bounded_offsets, &offsets_in_force, Bound::Constraint(index / 2));
             }
         }
-        for (index, grant) in grants.iter_mut().enumerate().filter(|_| uses_limits) {
+        for (index, bounded) in bounded_offsets.iter_mut().enumerate().filter(|_| uses_limits) {
             // If the limits cross, the lower one holds, as in the policy file.
             for side in [Side::Upper, Side::Lower] {
-                self.apply_limit(settings, calibration, row, (index, side), request.baseline[index], grant);
+                self.apply_limit(settings, calibration, row, (index, side), request.baseline[index], bounded);
             }
         }
-        grants
+        bounded_offsets
     }
 
     /// `keeps_logged_range` has an entry for each side.
@@ -99,7 +100,7 @@ impl Supervisor {
         request: &Request,
         index: usize,
         keeps_logged_range: [bool; 2],
-    ) -> Grant {
+    ) -> BoundedOffset {
         let (mut bounds, mut bound) = (self.region.get_bounds(settings, index), Bound::TrustRegion);
         for side in
             Side::ALL.into_iter().filter(|&side| keeps_logged_range[side as usize] && settings.is_explored(index))
@@ -117,7 +118,7 @@ impl Supervisor {
         let amplitude = (dither_factor * settings.amplitudes[index]).min(0.25 * (upper - lower));
         let limits = [lower + amplitude, upper - amplitude];
         let offset = request.offsets[index].max(limits[0]).min(limits[1]);
-        Grant {
+        BoundedOffset {
             offset,
             dither: amplitude * request.dither_levels[index],
             amplitude,
@@ -126,7 +127,8 @@ impl Supervisor {
         }
     }
 
-    /// Moves `grant` to the safe side of one limit, also beyond the trust region. At the limit, the dither is one-sided.
+    /// Moves `bounded` to the safe side of one limit, also beyond the trust region. At the limit, the dither is
+    /// one-sided.
     fn apply_limit(
         &self,
         settings: &Settings,
@@ -134,7 +136,7 @@ impl Supervisor {
         row: &Row,
         (index, side): (usize, Side),
         baseline: f32,
-        grant: &mut Grant,
+        bounded: &mut BoundedOffset,
     ) {
         let get_drift = |constraint: usize, side: Side| {
             self.margins.get(2 * constraint + side as usize).map_or(0.0, |margin| margin.estimate_drift() as f32)
@@ -143,10 +145,10 @@ impl Supervisor {
         let limit = self.filter.find_limit(critic, &row.observation, (index, side), baseline, bounds, get_drift);
         let Some(limit) = limit.filter(|limit| limit.value.is_finite()) else { return };
         let (sign, max_offset) = (f64::from(side.get_sign()), f64::from(limit.value - baseline));
-        if sign * grant.offset > sign * max_offset {
-            (grant.offset, grant.bound) =
+        if sign * bounded.offset > sign * max_offset {
+            (bounded.offset, bounded.bound) =
                 (max_offset, Some(limit.constraint_index.map_or(Bound::Load, Bound::Constraint)));
         }
-        grant.dither = sign * (sign * grant.dither).min(sign * (max_offset - grant.offset));
+        bounded.dither = sign * (sign * bounded.dither).min(sign * (max_offset - bounded.offset));
     }
 }

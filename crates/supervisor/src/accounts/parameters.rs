@@ -8,7 +8,7 @@ use crate::calibration::Calibration;
 use crate::settings::Settings;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Terms {
+pub(crate) struct AccountParameters {
     pub step_microseconds: i64,
     pub steps_per_hour: f64,
     pub settling_step_count: usize,
@@ -19,26 +19,26 @@ pub(crate) struct Terms {
     /// The fraction of the own controller's steps without a reward, as declared or logged.
     #[serde(default)]
     pub own_gap_rate: f64,
-    pub reference: ReferenceTerms,
+    pub reference: ReferenceParameters,
 }
 
 /// The fields of [`crate::calibration::CostReference`] with the same names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ReferenceTerms {
+pub(crate) struct ReferenceParameters {
     pub bias: f64,
     pub hourly_error: f64,
     pub daily_error: f64,
     pub window_step_count: usize,
 }
 
-impl Terms {
-    /// Returns the terms of a state that no process has continued yet.
+impl AccountParameters {
+    /// Returns the parameters of a state that no process has continued yet.
     pub fn create_initial(equipment_changed: Option<Timestamp>) -> Self {
         Self { equipment_changed, limits: list_limits(&Default::default(), &Default::default()), ..Self::default() }
     }
 
     /// Without `calibration`, the values from the log stay those of `self`.
-    pub fn derive_terms(&self, settings: &Settings, calibration: Option<&Calibration>) -> Self {
+    pub fn derive_parameters(&self, settings: &Settings, calibration: Option<&Calibration>) -> Self {
         let reference = calibration.and_then(|calibration| calibration.reference.as_ref());
         Self {
             step_microseconds: settings.step_microseconds,
@@ -55,7 +55,7 @@ impl Terms {
                 (None, Some(calibration)) => calibration.own_rates.gap_fraction,
                 (None, None) => self.own_gap_rate,
             },
-            reference: reference.map_or(self.reference, |reference| ReferenceTerms {
+            reference: reference.map_or(self.reference, |reference| ReferenceParameters {
                 bias: reference.bias,
                 hourly_error: reference.hourly_error,
                 daily_error: reference.daily_error,
