@@ -15,6 +15,7 @@ use serde::Serialize;
 use crate::agent::create_history_header;
 use crate::decisions::show_last_decision;
 
+/// The most requests of an audit in flight.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 /// Bounds the entries of the upload lists in flight, so that each site of a large fleet audits over one connection.
 const CONCURRENT_ENTRY_COUNT: usize = 2048;

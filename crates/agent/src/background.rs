@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::allocator::release_freed_memory;
 
+/// Lowers the scheduling priority of the threads that work on the log.
 const NICE_INCREMENT: i32 = 10;
 const THREAD_NAME: &str = "trainer";
 /// The unit of the CPU times in /proc.

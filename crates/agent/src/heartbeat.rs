@@ -22,10 +22,13 @@ use crate::report::Report;
 
 /// One heartbeat reports all changes of the health within this time.
 const HEALTH_CHANGE_DELAY: Duration = Duration::from_millis(100);
+/// The delay after a failed poll. For a misconfigured client, it doubles up to `MAX_RETRY_DELAY`.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// The check is local. It also notices a rotation of the authority.
+/// The longest time between two checks of the certificate. The check is local, and also notices a rotation of the
+/// authority.
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The first backoff if a renewed certificate is due for renewal again.
 const MIN_RENEWAL_BACKOFF: Duration = Duration::from_secs(60);
 
 /// The site is revoked, or was enrolled again with another key. A restart cannot help.

@@ -16,11 +16,13 @@ use tokio::sync::Semaphore;
 use crate::background::{Hosting, SiteContext};
 use crate::{RestartRequired, SiteRevoked, run_agent_from_file};
 
+/// The delay before a site's failed agent starts again.
 const RESTART_DELAY: Duration = Duration::from_secs(5);
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The agent runs a few short file operations at a time. A host would otherwise keep several idle threads for each site.
+/// The time after which an idle blocking thread exits. A host would otherwise keep several for each site.
 const BLOCKING_THREAD_TIMEOUT: Duration = Duration::from_secs(2);
-/// That of a main thread, on which a single agent runs. An agent uses 820 kB in a dev build, and an overflow ends all sites.
+/// The stack size of an agent's thread, equal to a main thread's. An agent uses 820 kB in a dev build, and an overflow
+/// ends all sites.
 const STACK_BYTES: usize = 8 << 20;
 
 /// A site's index, with the error that ended its agent, or `None` when its agent starts again.

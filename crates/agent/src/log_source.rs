@@ -30,11 +30,12 @@ pub(crate) struct ImportedLog<'a> {
     cache: Option<AnalysisCache<'a>>,
 }
 
-/// Its methods block, unless they say otherwise.
+/// The site's log. Its methods block, unless they say otherwise.
 pub(crate) struct LogSource {
     pub(crate) site: SiteId,
     pub(crate) config: SiteConfig,
-    /// It is locked during an import, so that a caller waits for the result instead of repeating the work.
+    /// The cached analysis. It is locked during an import, so that a caller waits for the result instead of repeating
+    /// the work.
     last_analysis: Mutex<Option<Arc<LogAnalysis>>>,
     /// The task's names of the sensors that were frozen in the newest rows of the last import.
     frozen_columns: Mutex<Vec<String>>,
@@ -48,13 +49,13 @@ impl LogSource {
         Self { site, config, last_analysis, frozen_columns, newest_row_ms }
     }
 
-    /// It returns at once.
+    /// Returns the age of the last import's newest row. It does not block.
     pub(crate) fn compute_age_days(&self) -> Option<u32> {
         let newest_row_ms = (*self.newest_row_ms.lock().unwrap_or_else(PoisonError::into_inner))?;
         Some(((get_now_ms() as i64 - newest_row_ms).max(0) / DAY_MS) as u32)
     }
 
-    /// It returns at once.
+    /// Names the sensors that were frozen at the end of the last import. It does not block.
     pub(crate) fn describe_frozen_sensors(&self) -> Option<String> {
         let names = self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner).join(", ");
         (!names.is_empty()).then(|| format!("a sensor is frozen in the log's newest rows ({names})"))

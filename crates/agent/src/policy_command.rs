@@ -9,7 +9,8 @@ use pessimist_types::SiteHold;
 
 use crate::create_client;
 
-/// The command has taken effect at the plant by then, and the agent repeats the request.
+/// The wait for the cluster's confirmation. The command has already taken effect at the plant, and the agent repeats
+/// the request.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Succeeds if the data directory or the cluster has stored the command. Returns the failure of the other one.

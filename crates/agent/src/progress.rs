@@ -9,7 +9,8 @@ use pessimist_protocol::wire::SiteView;
 
 use crate::state::is_work_obsolete;
 
-/// The first cycle of a run also imports the log and prepares the learner, which takes about three more cycles.
+/// The duration of a run's first cycle as a multiple of a later one, since it also imports the log and prepares the
+/// learner.
 const FIRST_CYCLE_FACTOR: u32 = 4;
 /// Training that lasts this many times as long as the longest cycle of the run counts as hung, and is not reported.
 const HANG_FACTOR: u32 = 3;
@@ -17,10 +18,13 @@ const HANG_FACTOR: u32 = 3;
 /// `MIN_CPU_TIME` in this time, as when the log's network share does not respond.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_CPU_TIME: Duration = Duration::from_millis(10);
-/// Below this, the connection's setup would dominate an extrapolated upload time.
+/// The fraction of an upload that must be sent before its time is extrapolated. Earlier, the connection's setup would
+/// dominate.
 const MIN_SENT_FRACTION: f64 = 0.02;
+/// The shortest wait of a long poll, unless the liveness timeout needs a shorter one.
 const MIN_POLL_WAIT: Duration = Duration::from_millis(400);
-/// Limits a whole fleet to 5,000 repeated polls a second, as far as the liveness timeout allows.
+/// The wait that each active site adds to a long poll. It limits a fleet to 5,000 repeated polls a second, as far as
+/// the liveness timeout allows.
 const POLL_WAIT_PER_SITE: Duration = Duration::from_micros(200);
 
 /// Returns how long a site may train for `round`. There is no limit until the site is late for it.

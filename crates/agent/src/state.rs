@@ -43,7 +43,7 @@ pub fn is_work_obsolete(view: Option<&SiteView>, round: &Round) -> bool {
 pub struct AgentState {
     /// The highest verified version.
     head: Option<Version>,
-    /// With the epoch in which it was installed.
+    /// The installed release, with the epoch in which it was installed.
     release: Option<(Release, u64)>,
     last_receipt: Option<Receipt>,
     /// The rounds of the acknowledged uploads whose outcome is unknown.

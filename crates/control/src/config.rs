@@ -11,6 +11,7 @@ use serde::Deserialize;
 use crate::ControlInputs;
 use crate::connection::Connection;
 
+/// By default, a reading is stale after this many steps.
 const DEFAULT_MAX_AGE_STEP_COUNT: f64 = 2.0;
 
 /// The points that one mode writes.

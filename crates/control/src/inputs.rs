@@ -9,12 +9,13 @@ use jiff::{SignedDuration, Timestamp};
 use crate::config::ControlConfig;
 use crate::connection::{Connection, Reading};
 
-/// Below the smallest offset of a time zone from UTC, and above a controller's usual drift.
+/// The largest difference between the plant's clock and this machine's. It is below the smallest offset of a time zone
+/// from UTC, and above a controller's usual drift.
 const MAX_CLOCK_DIFFERENCE_SECONDS: f64 = 600.0;
 
 pub struct Poll<'a> {
     pub now: Result<Timestamp, String>,
-    /// From the request for `now` until the last sensor was read.
+    /// The time from the request for `now` until the last sensor was read.
     pub read_duration: SignedDuration,
     /// Why `control.enable` forbids the policy's setpoints.
     pub disable_cause: Option<String>,

@@ -33,6 +33,7 @@ use pessimist_site_store::{PolicyStore, SiteConfig};
 use service_lock::{DirectoryReplaced, ServiceLock};
 use tokio_util::sync::CancellationToken;
 
+/// The time between two checks for the state file of an unmounted disk.
 const STATE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs until `shutdown` is cancelled, or a step cannot be recorded. A lost connection is retried indefinitely.

@@ -13,10 +13,11 @@ use crate::config::{ControlConfig, Outputs};
 use crate::connection::{Connection, Reading, WriteResponse};
 use crate::number::{BoundedValue, are_equal_as_f32};
 
-/// The heartbeat fits a signed 16-bit register.
+/// The heartbeat wraps at this value, so that it fits a signed 16-bit register.
 const HEARTBEAT_MODULUS: f64 = 32768.0;
 /// A gateway may show a write only after its next scan, so a read-back is repeated for a share of the timeout.
 const READ_BACK_TIMEOUT_SHARE: f64 = 0.25;
+/// The rate at which a read-back is repeated.
 const READ_BACKS_PER_POLL_INTERVAL: u32 = 10;
 
 pub struct OutputWriter<'a, C: Connection> {

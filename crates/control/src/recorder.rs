@@ -34,7 +34,7 @@ pub struct PendingRow {
     pub timestamp: Timestamp,
     pub cells: Cells,
     pub violation: Option<Violation>,
-    /// As it was before this row.
+    /// The reader's sensor history before this row.
     #[serde(default)]
     pub sensor_history: SensorHistory,
 }

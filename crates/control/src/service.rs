@@ -19,7 +19,8 @@ use crate::limits_watcher::LimitsWatcher;
 use crate::outputs::OutputWriter;
 use crate::service_lock::ServiceLock;
 
-/// Includes the generation of a key and a controller's slow asymmetric cryptography.
+/// The timeout for opening a connection, which includes the generation of a key and a controller's slow asymmetric
+/// cryptography.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A copy of this service changes the heartbeat within this many poll intervals. The polls detect a slower client.
 const OBSERVATION_POLL_COUNT: u32 = 2;

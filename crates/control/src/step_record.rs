@@ -25,10 +25,10 @@ const FALLBACK_PREFIX: &str = "fallback: ";
 const RESTART_CAUSE: &str = "the service restarted";
 /// A poll describes the start of a step if it follows within this share of the step, as a log's row must.
 const POLL_TOLERANCE_SHARE: f64 = 0.01;
-/// A plant's clock may count whole seconds.
+/// The floor of a poll's tolerance, since a plant's clock may count whole seconds.
 const MIN_POLL_TOLERANCE: SignedDuration = SignedDuration::from_secs(2);
-/// A slow connection delays every poll alike, which leaves a meter's differences intact. This bounds the delay
-/// of such a poll's start, and `timeout_seconds` that of its reads.
+/// The share of a step by which a steadily delayed poll may start late. A slow connection delays every poll alike,
+/// which leaves a meter's differences intact. `timeout_seconds` bounds the delay of its reads.
 const MAX_STEADY_DELAY_SHARE: f64 = 0.1;
 
 /// How far the pending row's advice has reached the plant.
@@ -44,7 +44,7 @@ pub struct PollTime {
     pub step_start: Timestamp,
     /// When the poll began.
     pub now: Timestamp,
-    /// From `now` until the last sensor was read.
+    /// The time from `now` until the last sensor was read.
     pub read_duration: SignedDuration,
 }
 
@@ -59,12 +59,12 @@ pub struct StepRecord {
     mode: PlantMode,
     step: SignedDuration,
     phase: Phase,
-    /// For the pending row, by tag.
+    /// The mean of each setpoint over the pending row's step, by tag.
     setpoint_means: BTreeMap<String, SetpointMean>,
     /// The setpoints' tags that the task also reads as sensors.
     shared_tags: Vec<String>,
     reward_tag: Option<String>,
-    /// From the start of the pending row's step until its first poll had read the sensors.
+    /// The time from the start of the pending row's step until its first poll had read the sensors.
     poll_delay: SignedDuration,
     is_late: bool,
     /// A violation before the first step, when no row is pending.

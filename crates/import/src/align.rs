@@ -18,7 +18,7 @@ use crate::{ImportError, ImportErrorKind, ImportReport, Signals, WarningKind};
 
 pub(crate) struct AlignedRows {
     pub table: Table,
-    /// They cover the table, in order. A terminal row is the last of its chain.
+    /// The ranges of consecutive steps, which cover the table in order. A terminal row is the last of its chain.
     pub chains: Vec<SeriesRows>,
     pub series_names: Vec<String>,
     /// The stored contracts, and those that this log proposes beside them.
@@ -27,7 +27,8 @@ pub(crate) struct AlignedRows {
     pub policy_times: Vec<(usize, i64)>,
     /// The median distance between a series' rows in the files, for messages.
     pub row_interval_seconds: Option<f64>,
-    /// The same for the rows that have a reward, or their interval in a period with several in each step.
+    /// The median distance between the rows that have a reward, or their interval in a period with several in each
+    /// step.
     pub reward_interval_seconds: Option<f64>,
     /// For each field, whether it is optional and the site lacks it.
     pub is_absent: Vec<bool>,
@@ -286,6 +287,7 @@ fn find_interval_seconds(
     min_microseconds: i64,
     is_selected: impl Fn(usize) -> bool,
 ) -> Option<f64> {
+    /// The approximate number of intervals from which their median is estimated.
     const SAMPLE_COUNT: usize = 1000;
     let (mut intervals, mut next_sample_row) = (Vec::new(), 0);
     for series in all_series {

@@ -6,6 +6,7 @@ use crate::schema::{Estimator, Slot};
 use crate::settings::Settings;
 use crate::{ImportErrorKind, WarningKind};
 
+/// The fewest rows that a check samples from a long log.
 const MIN_SAMPLE_COUNT: usize = 30_000;
 /// A constant that is wrong by this many tolerances is an error, not a warning. A log of one season must stay below it.
 const ERROR_TOLERANCE_FACTOR: f64 = 12.0;

@@ -69,6 +69,7 @@ impl ImportError {
 
     /// Returns the first of `errors`, which must not be empty, with the messages of all.
     pub(crate) fn combine_errors(mut errors: Vec<Self>) -> Self {
+        /// The most errors that one message lists.
         const MAX_MESSAGE_COUNT: usize = 20;
         if errors.len() > 1 {
             let messages = errors.iter().take(MAX_MESSAGE_COUNT).map(|error| format!("\n- {error}"));
@@ -108,6 +109,7 @@ impl ImportError {
 
 /// Quotes text from a log for a message: escaped, so that it cannot control the terminal, and of bounded length.
 pub(crate) fn quote_cell(text: &str) -> String {
+    /// The length at which a quoted cell is truncated.
     const MAX_CHARACTER_COUNT: usize = 60;
     match text.char_indices().nth(MAX_CHARACTER_COUNT) {
         Some((end, _)) => format!("{:?}...", &text[..end]),

@@ -38,7 +38,7 @@ pub struct PlantAction {
     pub limits: ActionLimits,
     index: usize,
     is_absolute: bool,
-    /// From the plant's unit to the task's.
+    /// The conversion from the plant's unit to the task's.
     conversion: Conversion,
     /// The limits on `name` as the plant wrote them.
     entry: LimitEntry,

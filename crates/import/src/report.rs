@@ -142,6 +142,7 @@ impl ImportReport {
 
 /// Lists the first few of `messages` on indented lines.
 pub(crate) fn join_messages(messages: &[String]) -> String {
+    /// The most messages that one error lists.
     const MAX_MESSAGE_COUNT: usize = 20;
     let ellipsis = if messages.len() > MAX_MESSAGE_COUNT { "\n  ..." } else { "" };
     messages[..messages.len().min(MAX_MESSAGE_COUNT)].join("\n  ") + ellipsis

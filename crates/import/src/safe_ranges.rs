@@ -8,7 +8,7 @@ use crate::schema::Field;
 use crate::settings::Settings;
 use crate::table::Table;
 
-/// The values of a column at which a constraint is evaluated. They span three times the logged range.
+/// The number of a column's values at which a constraint is evaluated. They span three times the logged range.
 const GRID_POINT_COUNT: usize = 4096;
 
 /// `table` holds the log's rows, with all expressions evaluated.

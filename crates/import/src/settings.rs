@@ -11,7 +11,8 @@ use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE, Schema, Slot};
 use crate::units::{Conversion, find_conversion, find_difference_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, PlantAction, PlantConfig, Signals, Task};
 
-/// Absorbs a historian's clock jitter and a spreadsheet's rounding: 3 s at five-minute steps.
+/// The default of `timestamp_tolerance_seconds`, as a fraction of the step. It absorbs a historian's clock jitter and a
+/// spreadsheet's rounding: 3 s at five-minute steps.
 pub(crate) const DEFAULT_TOLERANCE_FRACTION: f64 = 0.01;
 /// Bounds the rows that one stored value can expand to.
 pub(crate) const MAX_HOLD_STEP_COUNT: f64 = 100_000.0;

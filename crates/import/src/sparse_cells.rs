@@ -5,7 +5,7 @@ use std::collections::TryReserveError;
 use crate::schema::{MISSING, Slot};
 
 const NO_CELL: u32 = u32::MAX;
-/// Leaves indexes for the copies that merging rows makes.
+/// The most sparse cells. It leaves indexes for the copies that merging rows makes.
 const MAX_CELL_COUNT: usize = 1 << 30;
 /// The start of a log says little about its density, and this many cells take little memory.
 const MIN_SAMPLE_CELL_COUNT: usize = 1 << 20;

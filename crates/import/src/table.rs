@@ -36,7 +36,7 @@ pub(crate) struct Table {
     pub actions: Vec<f32>,
     pub rewards: Vec<f32>,
     terminals: Vec<u8>,
-    /// If present, it replaces `inputs`, `observations` and `actions`.
+    /// The sparse form of the values. If present, it replaces `inputs`, `observations` and `actions`.
     sparse_cells: Option<SparseCells>,
 }
 

@@ -13,7 +13,8 @@ use crate::settings::Settings;
 use crate::table::{Table, copy_block_row};
 use crate::{ActionLimits, Bounds, ImportReport, Log, LoggedConstraint, OmittedStep, Segment};
 
-/// A constraint that is beyond the task's range for longer has a broken sensor or a wrong unit, not a violation.
+/// The longest time beyond the task's range that counts as a violation. A longer one shows a broken sensor or a wrong
+/// unit.
 const MAX_OUT_OF_RANGE_MICROSECONDS: i64 = 86_400_000_000;
 
 pub(crate) fn build_log(rows: AlignedRows, settings: &Settings) -> (Log, ImportReport) {

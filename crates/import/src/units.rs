@@ -29,7 +29,7 @@ impl Conversion {
 type Unit = (&'static [&'static str], &'static str, f64, f64);
 
 const BTU_WATT_HOURS: f64 = 1_055.055_852_62 / 3600.0;
-/// Longer text is no unit, which bounds the work on a long name.
+/// The longest text that can be a unit, which bounds the work on a long name.
 const MAX_SYMBOL_BYTES: usize = 24;
 /// Text in brackets or in a row of units that states no unit.
 const REMARKS: [&str; 13] =

@@ -10,7 +10,7 @@ use pessimist_types::{Adoption, ViolationRise};
 use crate::cluster::PolicyState;
 use crate::format::{format_interval, format_rate, format_variant_words};
 
-/// Applies between runs. During a run, its `liveness_timeout_ms` does.
+/// The time without a heartbeat after which a site is unreachable. During a run, its `liveness_timeout_ms` applies too.
 const IDLE_HEARTBEAT_TIMEOUT_MS: u64 = 120_000;
 const CONNECTION_REMEDY: &str = "Ask the plant whether its agent runs and can reach the replicas.";
 pub(crate) const VIOLATION_REMEDY: &str = "The plant should check that sensor and its equipment. If the policy is the \

@@ -11,9 +11,11 @@ use serde::Serialize;
 
 use crate::format::ABSENT;
 
-/// Longer than an election takes.
+/// The delay before an apparent outage is checked again. It is longer than an election.
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The timeout for one node's health.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(7);
+/// The timeout for the request that tells a refused client from an outage.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize)]

@@ -123,6 +123,7 @@ pub fn render_optional(value: Option<impl Render>) -> Markup {
 
 /// Separates `items` by commas, and collapses all but the first few.
 pub fn render_list(items: impl IntoIterator<Item = impl Render>) -> Markup {
+    /// The items of a list that are shown. The others are collapsed.
     const VISIBLE_COUNT: usize = 12;
     let items: Vec<_> = items.into_iter().collect();
     let (visible, collapsed) = items.split_at(items.len().min(VISIBLE_COUNT));

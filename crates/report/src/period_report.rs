@@ -43,7 +43,7 @@ pub struct ReportRow {
     pub site_count: usize,
     #[serde(flatten)]
     pub sum: SavingsSum,
-    /// Of the baseline.
+    /// The saving in percent of the baseline.
     pub percent: Option<Interval>,
 }
 

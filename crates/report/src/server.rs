@@ -18,7 +18,7 @@ use crate::cluster::{Listing, TaskDashboards};
 use crate::page::{render_page, render_sentence};
 use crate::plant::render_plant_document;
 
-/// Each refresh imports the plant's log.
+/// The time after which a plant's page reloads. It is long, since each request imports the plant's log.
 const PLANT_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 
 type Response = (StatusCode, Html<String>);

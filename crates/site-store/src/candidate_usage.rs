@@ -13,7 +13,7 @@ use crate::policy_directory::PolicyDirectory;
 use crate::records::{PolicyRecord, read_record, write_record};
 use crate::warning_limiter::WarningLimiter;
 
-/// In shadow mode no setpoint reaches the plant.
+/// The modes in which a setpoint can reach the plant.
 const ACTING_MODES: [PlantMode; 2] = [PlantMode::Control, PlantMode::Advice];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub struct UsageRecorder {
     mode: PlantMode,
     /// The candidate that gave the current step its setpoints.
     acting_release: Option<Release>,
-    /// It is ahead of the file after a failed write.
+    /// The current record, which is ahead of its file after a failed write.
     record: Option<UsageRecord>,
     warnings: WarningLimiter,
 }

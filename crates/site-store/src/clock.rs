@@ -15,7 +15,7 @@ pub(crate) fn read_unix_time_ms() -> u64 {
 /// A time on `CLOCK_BOOTTIME`, which nobody can set, and which also advances during a suspension.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BootTime {
-    /// Without it, a `/dev/shm` that is on a disk would keep a lease.
+    /// Identifies the boot, so that even a `/dev/shm` on a disk cannot keep a lease across a reboot.
     boot_id: String,
     uptime_ms: i64,
 }

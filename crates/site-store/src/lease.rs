@@ -21,7 +21,8 @@ use crate::clock::BootTime;
 use crate::records::{read_record, write_record};
 use crate::site_state::{LocalHold, SiteState, StateStore};
 
-/// Covers an outage over a weekend. It also bounds the time for which an offline site misses a withdrawal.
+/// The lifetime of a lease. It covers an outage over a weekend, and bounds the time for which an offline site misses a
+/// withdrawal.
 const LEASE_DURATION: Duration = Duration::from_hours(72);
 /// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
 /// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
@@ -100,7 +101,7 @@ impl LeaseDirectory {
         result.inspect_err(|_| self.remove_lease())
     }
 
-    /// It fails only without a lease, or for a user who is not the site's.
+    /// Ignores errors. The removal fails only without a lease, or for a user who is not the site's.
     pub(crate) fn remove_lease(&self) {
         fs::remove_file(self.path.join(LEASE_FILE)).ok();
     }
@@ -182,7 +183,7 @@ pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigi
 pub struct LeaseCheck {
     config: SiteConfig,
     policy_path: PathBuf,
-    /// With the inode, size and change time at which it was read.
+    /// The policy file's origin, with the inode, size and change time at which it was read.
     origin: RefCell<Option<([i64; 4], Option<PolicyOrigin>)>>,
 }
 

@@ -37,7 +37,7 @@ impl ModeLock {
     }
 }
 
-/// It acquires no lock, so a paused agent blocks no live process.
+/// Returns the mode of the running live process. It acquires no lock, so a paused agent blocks no live process.
 pub fn find_plant_mode(policy_path: &Path) -> Option<PlantMode> {
     let is_locked = |file: File| fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).is_ok_and(|lock| lock.is_some());
     MODES.into_iter().find(|&mode| File::open(get_lock_path(policy_path, mode)).is_ok_and(is_locked))

@@ -33,7 +33,7 @@ pub struct PolicyRecord {
     pub verdict: Option<VerdictKind>,
     /// Why the policy was adopted or vetoed, or why there is none.
     pub reason: String,
-    /// In reward units per step.
+    /// The gain that the site's model expects, in reward units per step.
     pub estimated_gain: Option<GainInterval>,
     pub estimated_gain_percent: Option<GainInterval>,
     pub measured_savings: Option<SavingsReport>,

@@ -90,8 +90,8 @@ pub(crate) fn import_earlier_state(config: &SiteConfig) -> SiteState {
     }
 }
 
-/// They have round 0, so the next merge replaces them. Until then a policy that could act keeps a clearance, for
-/// effects with the signs of the last upload.
+/// Returns judgements of round 0, which the next merge replaces. Until then a policy that could act keeps a clearance,
+/// for effects with the signs of the last upload.
 fn import_judgements(config: &SiteConfig, [latest, released]: &[PolicyDirectory; 2]) -> Vec<Judgement> {
     let read_entries = |name| read_files(config, name).flat_map(|file: EarlierFile| file.entries);
     let create_judgement =

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+/// The shortest time between two warnings of one limiter.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Logs a recurring failure once a minute.

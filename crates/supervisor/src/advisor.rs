@@ -21,7 +21,7 @@ use crate::trial::OPENING_BLOCK_COUNT;
 use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorConfig, SupervisorState, TrialConfig, TrialState};
 
 pub(crate) const NO_POLICY_REASON: &str = "no policy is released";
-/// A row may be this far ahead of the clock. It is below the smallest offset of a time zone.
+/// How far a row's timestamp may be ahead of the clock. It is below the smallest offset of a time zone.
 const MAX_LEAD_MICROSECONDS: i64 = 600_000_000;
 
 #[derive(Clone)]
@@ -30,7 +30,7 @@ pub struct Advisor {
     /// Shares its state with the reader of the rows, which must read them as the policy's log was read.
     reader: RowReader,
     step_seconds: f64,
-    /// It has no amplitudes unless `has_trial`.
+    /// The trial's config, or the default without amplitudes unless `has_trial`.
     trial: TrialConfig,
     has_trial: bool,
     /// The amplitudes of `trial`. Those in `settings` are 0 where the policy allows no exploration.
@@ -101,7 +101,7 @@ impl Advisor {
         (self.state, self.are_parameters_current) = (state, false);
     }
 
-    /// After an error, all rows are declined with its message.
+    /// If `policy` is an error, all rows are declined with its message.
     pub fn set_policy(&mut self, policy: anyhow::Result<AdvicePolicy>) {
         self.set_shared_policy(policy.map(Arc::new).map_err(|error| Fallback::Declined(format!("{error:#}"))));
     }

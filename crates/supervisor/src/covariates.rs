@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::regression::add_scaled;
 use crate::trial::{ObservationScale, partition_observations};
 
-/// Costs have kinks in the dominant disturbance, such as the load at which a peak boiler starts.
-/// These are the numbers of knots for it, for interactions with it, and for the other disturbances.
+/// The numbers of knots for the dominant disturbance, for interactions with it, and for each other disturbance. Costs
+/// have kinks in the dominant one, such as the load at which a peak boiler starts.
 const KNOT_COUNTS: [usize; 3] = [16, 4, 5];
+/// The number of random projections of the disturbances.
 const PROJECTION_COUNT: usize = 96;
 /// Pseudorandom weights, mostly small, for a constant and the first disturbances. Stored coefficients depend on them.
 static PROJECTIONS: LazyLock<[[f64; PROJECTION_COUNT]; 16]> = LazyLock::new(|| {

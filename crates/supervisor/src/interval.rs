@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 const ERROR_PROBABILITY: f64 = 0.1;
 /// The precision of the mixture over standardised effects. This value gives narrow intervals for 6 to 100 blocks.
 const MIXTURE_PRECISION: f64 = 1.0;
-/// Above the largest mean understatement in `journal/decisions/supervisor/measured-savings.md`.
+/// The fraction of a measured effect that its carry-over into the baseline blocks may hide. It exceeds the largest mean
+/// understatement in `journal/decisions/supervisor/measured-savings.md`.
 const CARRY_OVER_FRACTION: f64 = 0.15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,9 +22,10 @@ use crate::{AdvicePolicy, Advisor, Decision, SupervisorConfig, TrialConfig, Tria
 
 /// The monitors are stored this often while rows arrive faster than in real time.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
-/// The monitors of all series are one file, so a current row pays for storing those of at most this many.
+/// The monitors of all series are one file, which is stored after `series count / MAX_SERIES_PER_ROW` current rows.
 const MAX_SERIES_PER_ROW: usize = 4;
-/// A lease can end while the policy file stays. Its check reads several files, which is too slow for each row.
+/// The time between two checks of the lease, which can end while the policy file stays. A check reads several files,
+/// which is too slow for each row.
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Default)]
@@ -39,13 +40,14 @@ pub struct JournaledAdvisor {
     advisor: Advisor,
     /// In shadow mode, the copy of `advisor` that decides as if its advice were in force. It is never stored.
     shadow: Option<Advisor>,
-    /// The same for a simulation that starts again at recorded steps. It ends with the first new step.
+    /// The copy of `advisor` that decides while a simulation repeats recorded steps. It ends with the first new step.
     replay: Option<Advisor>,
     has_new_step: bool,
     task: Task,
     reader: RowReader,
     policy_path: PathBuf,
-    /// Of the policy and of the calibration beside it, or why no policy may act. `None` before the first load.
+    /// The versions of the policy file and of the calibration beside it, or why no policy may act. `None` before the
+    /// first load.
     policy_version: Option<Result<[FileVersion; 2], String>>,
     check_lease: Box<dyn Fn() -> Option<String> + Send>,
     lease_checked_at: Instant,
@@ -53,11 +55,11 @@ pub struct JournaledAdvisor {
     /// The trial's file as this process last read or wrote it.
     trial_version: FileVersion,
     stored_trial: Option<TrialState>,
-    /// It is `None` while the monitors must be stored at once.
+    /// When the monitors were last stored, or `None` while they must be stored at once.
     monitors_saved_at: Option<Instant>,
-    /// The current rows since then.
+    /// The current rows since `monitors_saved_at`.
     unsaved_row_count: usize,
-    /// Admits one trial.
+    /// The lock that admits only one process to the trial.
     trial_lock: Option<File>,
 }
 

@@ -46,7 +46,7 @@ impl PolicyOrigin {
 
 enum PolicyKind {
     Site(Box<SitePolicy>, Box<Calibration>),
-    /// It has no baseline and no veto, and knows only the ranges that the fleet has seen.
+    /// The fleet's policy, which has no baseline and no veto, and knows only the ranges that the fleet has seen.
     Shared(Box<Policy>, Coverage),
 }
 
@@ -56,12 +56,14 @@ pub(crate) struct Proposal {
     /// What the policy file gives by itself.
     pub action: Vec<f32>,
     pub is_absent: Vec<bool>,
-    /// These four are empty for a shared policy. `learned` is the action before the site policy's cautious bounds.
+    /// The own controller's predicted action. A shared policy has no `baseline`, `learned`, `unit_gains` or
+    /// `gradients`.
     pub baseline: Vec<f32>,
+    /// The action before the site policy's cautious bounds.
     learned: Vec<f32>,
     /// The expected gain per unit of offset.
     pub unit_gains: Vec<f32>,
-    /// The same before the reduction that makes a gain unbiased, which would hide a loss.
+    /// `unit_gains` before the reduction that makes a gain unbiased, which would hide a loss.
     gradients: Vec<f32>,
     /// Why the plant's log does not support acting in this state.
     unsupported_reason: Option<String>,

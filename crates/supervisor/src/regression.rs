@@ -5,7 +5,8 @@ use pessimist_stats::{LeastSquares, compute_quantile};
 
 /// The ridge penalty as a fraction of each feature's sum of squares, so that no feature needs scaling.
 const RELATIVE_PENALTY: f64 = 1e-4;
-/// The same for a detail. Consecutive rows are alike, so a few hours in a new season could otherwise determine it.
+/// The relative ridge penalty of the features from `detail_index` on. Consecutive rows are alike, so a few hours in a
+/// new season could otherwise determine them.
 const DETAIL_PENALTY: f64 = 0.1;
 
 /// Returns the coefficients for `examples` of features and a target. Outliers are clipped, so faults hardly move them.

@@ -12,23 +12,27 @@ use serde::{Deserialize, Serialize};
 
 /// A working sensor's hourly mean leaves a band of this many standard errors from time to time.
 const BAND_STANDARD_ERRORS: f64 = 6.0;
+/// The shortest time within that band after which a sensor can count as stuck.
 const MIN_STEADY_HOURS: f64 = 6.0;
 /// A value that is steady for more than this fraction of the log is regulated, and may stay so.
 const MAX_STEADY_FRACTION: f64 = 0.4;
-/// Updates that are far apart overstate the noise, so a calm week stays within it for longer.
+/// Multiplies a slowly updated sensor's `max_steady_hours`. Its updates overstate the noise, so a week of low variance
+/// stays within the band for longer.
 const SLOW_STEADY_FACTOR: f64 = 3.0;
 /// A sensor is also stuck after this many changes of the dither that should have moved it out of the band.
 const MAX_MISSED_RESPONSE_COUNT: usize = 4;
-/// A noisy sensor is frozen once its repeated readings would be this improbable.
+/// A noisy sensor is frozen once the probability of its run of equal readings falls below this value.
 const FROZEN_PROBABILITY: f64 = 1e-9;
+/// The fewest repeats of a reading after which a sensor can count as frozen.
 const MIN_REPEAT_COUNT: usize = 3;
-/// A sensor that repeats more of its readings than this is too coarse for its noise to be known.
+/// A sensor that repeats more than this fraction of its readings is too coarse for its noise to be known.
 const MAX_REPEAT_RATE: f64 = 0.5;
 /// The live rate of repeats covers about this many readings.
 const RATE_READING_COUNT: f64 = 1000.0;
-/// Each run of equal readings adds at most this many, so that a fault hardly raises the rate.
+/// A run of equal readings adds at most this many readings to the rate of repeats, so that a fault hardly raises it.
 const MAX_RUN_READING_COUNT: usize = 12;
-/// Calm weather keeps a coarse reading constant for longer than its rate of repeats predicts.
+/// Multiplies the repeats that a coarse disturbance may have. Weather of low variance keeps it constant for longer than
+/// its rate of repeats predicts.
 const COARSE_DISTURBANCE_FACTOR: usize = 2;
 /// The median change of a fine sensor is more than this many times its resolution.
 const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
@@ -36,7 +40,7 @@ const MIN_FINE_CHANGE_RATIO: f64 = 4.0;
 const MIN_CHANGE_RATE: f64 = 0.1;
 /// A logged run of equal readings is a past fault if it is this many times longer than almost all others.
 const PAST_FAULT_FACTOR: f64 = 8.0;
-/// This many such runs at one value are normal operation, as in import.
+/// This many long runs at one value make it an idle value, as in import.
 const MIN_REGULAR_RUN_COUNT: usize = 10;
 
 /// How a working sensor behaves in the plant's log.

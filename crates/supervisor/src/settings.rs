@@ -8,8 +8,8 @@ use crate::{SupervisorConfig, TrialConfig};
 pub(crate) const HOURS_PER_DAY: f64 = 24.0;
 /// The unit of an action without an amplitude, as a fraction of its range in the task.
 const DEFAULT_UNIT_FRACTION: f64 = 0.02;
-/// The default admits a feed that sends hourly batches.
-const MAX_DELAY_SECONDS: f64 = 7200.0;
+/// The default of `supervisor.max_delay_seconds`, which admits a feed that sends hourly batches.
+const DEFAULT_MAX_DELAY_SECONDS: f64 = 7200.0;
 
 #[derive(Clone)]
 pub(crate) struct Settings {
@@ -57,7 +57,7 @@ impl Settings {
         let sensor_names = observation_names.chain(task.constraints.iter().map(|constraint| constraint.name.clone()));
         let is_in_constraint =
             |name: &str| task.constraints.iter().any(|constraint| constraint.expression.contains(name));
-        let default_delay_seconds = MAX_DELAY_SECONDS.max(2.0 * task.step_seconds);
+        let default_delay_seconds = DEFAULT_MAX_DELAY_SECONDS.max(2.0 * task.step_seconds);
         Ok(Self {
             step_microseconds: (1e6 * task.step_seconds).round() as i64,
             max_delay_microseconds: (1e6 * config.max_delay_seconds.unwrap_or(default_delay_seconds)) as i64,

@@ -16,7 +16,7 @@ use crate::ranges::RangeSet;
 /// The metadata key of the Unix time, in microseconds, of the last row that a policy was fitted to.
 pub(crate) const LOG_END_KEY: &str = "pessimist.log_end_microseconds";
 const FORMAT_VERSION: u32 = 1;
-/// Rows are judged together, since a ramp or a rounding can move a single one.
+/// The number of consecutive rows that are classified together, since a ramp or a rounding can move a single one.
 const WINDOW_ROW_COUNT: usize = 24;
 /// An offset below this fraction of the action's range cannot be told from the baseline's error.
 const MIN_OFFSET_FRACTION: f32 = 0.002;

@@ -10,7 +10,7 @@ use crate::accounts::{AccountParameters, Accounts, Event};
 use crate::ranges::RangeSet;
 use crate::{TrialState, journal};
 
-/// Beyond this, the series that has been idle longest is forgotten, so that episodes do not accumulate.
+/// The most series with accounts. A further one replaces the longest idle one, so that episodes do not accumulate.
 const MAX_SERIES_COUNT: usize = 1024;
 
 /// What one row changed. A step has one record, and a further one for each later row that adds something.

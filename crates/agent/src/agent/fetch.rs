@@ -11,9 +11,10 @@ use crate::background::{Problem, run_in_background};
 use crate::log_source::LogSource;
 use crate::report::Report;
 
-/// Shows a broken source before the run, and bounds the rows that a run lacks if its own fetch fails.
+/// The time between two fetches. It shows a broken source before a run, and bounds the rows that a run lacks if its own
+/// fetch fails.
 const FETCH_INTERVAL: Duration = Duration::from_hours(6);
-/// Frequent attempts with a wrong password can lock the account.
+/// The delay after a failed fetch. It is long, since frequent attempts with a wrong password can lock the account.
 const RETRY_INTERVAL: Duration = Duration::from_mins(15);
 const FAILURE_SUMMARY: &str = "cannot fetch new rows from its source, so it trains on the stored ones";
 const DELAY_SUMMARY: &str = "did not get new rows from its source in time, so it trains on the stored ones";

@@ -17,10 +17,13 @@ use crate::background::{Problem, run_log_job};
 use crate::log_source::LogSource;
 use crate::report::Report;
 
+/// The shortest time between two checks of the log.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A failure can end without a change of the log's files, as after an I/O error or an edit of the recorded consent.
+/// The delay before a failed check is repeated on unchanged files. An I/O error can end, and the recorded consent can
+/// be edited.
 pub(super) const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// A log that grows all the time is imported with at most 1% of a core.
+/// The pause after an import, as a multiple of its CPU time. A log that grows all the time then takes at most 1% of a
+/// core.
 const IDLE_TIME_FACTOR: u32 = 100;
 
 /// Returns the earliest time for the next import, after one that has just ended and used `cpu_time`. Its wall time

@@ -191,7 +191,7 @@ struct Agent<'a> {
     preparation: Option<Preparation>,
     /// The first cycle of some run took far longer than the fleet's.
     is_slow: bool,
-    /// With the hash of its manifest.
+    /// The latest downloaded model, with the hash of its manifest.
     latest_model: Option<(Hash, Bytes)>,
     prefetch: Option<Prefetch>,
     /// The round of the last upload that this process trained.

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Agent;
 
-/// In a round that takes longer, the saved round trip does not matter.
+/// The longest wait for the next version's model. In a round that takes longer, the saved round trip does not matter.
 const PREFETCH_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// A request for the next version's model, whose reply arrives together with the announcement of that version.

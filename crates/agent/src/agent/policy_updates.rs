@@ -20,9 +20,12 @@ use crate::report::Report;
 use crate::site_policy::{Derivation, ReleaseContents};
 use crate::state::get_current_release;
 
+/// The time between two checks of whether the site's policy must be derived.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two reads of the live process's problems and mode.
 const LIVE_PROBLEM_INTERVAL: Duration = Duration::from_secs(5);
-/// Applies between runs. Each derivation is another chance for noise to pass the veto, so they are rare.
+/// The time between two derivations from one release. Each is another chance for noise to pass the veto, so they are
+/// rare.
 const REFRESH_INTERVAL: Duration = Duration::from_hours(24);
 /// A site that loses the cluster never hears that a run or a download has ended, so they delay a daily refresh only this long.
 const MAX_POSTPONEMENT: Duration = Duration::from_hours(2);

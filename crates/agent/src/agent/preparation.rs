@@ -13,7 +13,7 @@ use crate::background::{Problem, run_log_job};
 use crate::trainer::Trainer;
 
 pub(super) struct Preparation {
-    /// Of the last run.
+    /// The spec of the last run.
     spec: RunSpec,
     /// The log's fingerprint at the last import, and at the last check.
     imported_fingerprint: u64,

@@ -6,6 +6,7 @@ use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::wire::{MAX_WAIT_MS, SiteView};
 use tokio::sync::watch;
 
+/// The time without an answered poll after which the agent's probe reports `no_contact`.
 const CONTACT_TIMEOUT: Duration = Duration::from_millis(2 * MAX_WAIT_MS);
 
 /// The agent is ready while the cluster answers its polls.

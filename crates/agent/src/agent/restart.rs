@@ -14,8 +14,8 @@ use pessimist_protocol::runtime::run_blocking;
 use pessimist_site_store::HISTORY_FILE;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A restart begins a new history, so it waits for a disk to return or a removal to end. Meanwhile the agent
-/// runs no step and installs nothing.
+/// The wait for a disk to return or a removal to end, before a restart begins a new history. Meanwhile the agent runs
+/// no step and installs nothing.
 const INCOMPLETE_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The caller must start the agent again, but only after its training threads have ended, because they may still write.

@@ -14,6 +14,7 @@ use crate::progress::{TrainingTimer, compute_training_budget};
 use crate::state::is_work_obsolete;
 use crate::trainer::Trainer;
 
+/// The bounds of the exponential backoff before a failed round is tried again.
 const MIN_ROUND_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_ROUND_RETRY_DELAY: Duration = Duration::from_secs(60);
 

@@ -13,6 +13,7 @@ use pessimist_types::{Hash, Receipt};
 use super::Agent;
 use crate::state::{get_current_release, is_work_obsolete};
 
+/// The time between two updates of an upload's progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Agent<'_> {

@@ -21,18 +21,18 @@ const FILE_NAME: &str = "decisions.bin";
 #[derive(Default)]
 pub struct StoredChain {
     record_hashes: Vec<Hash>,
-    /// That of the last record.
+    /// The generation of the last record.
     pub generation: Generation,
-    /// It covers exactly the stored records.
+    /// The statement that covers exactly the stored records.
     pub latest: Option<(SignedStatement, Statement)>,
     /// The last statement with roster entries.
     pub roster: Option<(SignedStatement, Statement)>,
-    /// Of each recovery whose end the site has not seen.
+    /// The statement of each recovery whose end the site has not seen.
     pub restrictions: BTreeMap<Generation, SignedStatement>,
 }
 
 impl StoredChain {
-    /// It can be read while the agent runs. A missing file gives an empty chain.
+    /// The agent may be running. A missing file gives an empty chain.
     pub fn read_directory(data_directory: &Path) -> anyhow::Result<Self> {
         Ok(replay_file(&data_directory.join(FILE_NAME), |_, _| {})?.0)
     }

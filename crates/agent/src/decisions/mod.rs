@@ -21,7 +21,7 @@ use crate::agent::create_history_header;
 
 /// Each search for the last record that the cluster shares goes back this many times as far as the one before.
 const SEARCH_FACTOR: u64 = 8;
-/// Keeps a request within the size of a log entry.
+/// The number of manifests in one request, which must fit a log entry.
 const MANIFEST_PAGE_SIZE: usize = 100;
 
 fn create_request(chain: &StoredChain, records: Vec<OpaqueBytes>) -> ReturnedDecisions {

@@ -71,8 +71,8 @@ fn describe_faults(cause: Option<String>, readings: &[(&str, Reading)]) -> Optio
     cause.into_iter().chain(failures).reduce(|first, second| format!("{first}; {second}"))
 }
 
-/// Without this, the first row after a restart would lack the previous step's reward, and a stuck sensor would pass for
-/// a constant. `tags` are those that the service now reads.
+/// Gives `reader` the pending row and its sensor history. Otherwise the first row after a restart would lack the
+/// previous step's reward, and a stuck sensor would pass for a constant. `tags` are those that the service now reads.
 fn restore_history(reader: &mut RowReader, row: &PendingRow, series: &str, tags: &[&str]) {
     // In the history, an optional sensor that was removed from the config would stay missing instead of absent.
     let is_removed = |tag: &String| row.cells.contains_key(tag) && !tags.contains(&tag.as_str());

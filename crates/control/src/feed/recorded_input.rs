@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, BufRead, Read};
 
-/// More than the lines that may precede a header.
+/// The number of first lines that are always kept. It exceeds the lines that may precede a header.
 const PREFIX_LINE_COUNT: usize = 128;
-/// About a month of five-minute rows, which covers a task's lags.
+/// The size of the latest lines that are kept: about a month of five-minute rows, which covers a task's lags.
 const MAX_RECENT_BYTES: usize = 4 << 20;
-/// Bounds the memory for a feed with free text.
+/// The cap on [`FeedHistory::old_lines`], which bounds the memory for a feed with free text.
 const MAX_OLD_BYTES: usize = 4 << 20;
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+/// The longest delay that the config may set.
 const MAX_CONFIGURED_SECONDS: f64 = 10.0;
 /// An automatic delay grows to at most this multiple of its first value.
 const MAX_GROWTH_FACTOR: u32 = 8;

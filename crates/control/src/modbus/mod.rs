@@ -17,8 +17,10 @@ use tokio_modbus::prelude::{Client, Request, Response, Slave, SlaveContext, tcp}
 use crate::connection::{Connection, ConnectionContext, Reading, WriteResponse, require_finite};
 use crate::number::BoundedValue;
 
+/// The first value of an automatic `connect_delay_seconds`.
 const FIRST_CONNECT_DELAY: Duration = Duration::from_millis(250);
-/// The silence of 3.5 characters that separates serial frames at 1200 baud, the slowest common rate.
+/// The first value of an automatic `request_delay_seconds`: the 3.5 characters between serial frames at 1200 baud, the
+/// slowest common rate.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(32);
 /// A gateway that has answered this many requests on a connection needs no longer delay.
 const SUFFICIENT_RESPONSE_COUNT: usize = 5;
@@ -29,7 +31,7 @@ const SUFFICIENT_RESPONSE_COUNT: usize = 5;
 pub struct Settings {
     /// `host:port`.
     address: String,
-    /// For the points without their own.
+    /// The unit ID of the points that give none.
     unit_id: u8,
     #[serde(default, rename = "connect_delay_seconds")]
     connect_delay: Delay,

@@ -6,7 +6,8 @@ use pessimist_opc_ua::TICKS_PER_SECOND;
 use crate::connection::{Reading, require_finite};
 use crate::number::BoundedValue;
 
-/// A null timestamp is 0. The margin allows for a new estimate of the clock offset since the timestamp was decoded.
+/// A timestamp up to this value is null. A null one is 0, but the estimate of the clock offset may have changed since
+/// it was decoded.
 const NULL_TICKS: i64 = 86_400 * TICKS_PER_SECOND;
 
 /// The server's clock, on which ages are measured.

@@ -15,10 +15,11 @@ use crate::table::Table;
 use crate::{ImportReport, SignalContract, Signals, WarningKind};
 
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
-/// Without `max_gap_seconds`, this is the longest gap that ends no hold, such as a logger's restart.
+/// The longest gap that ends no hold without `max_gap_seconds`, such as a logger's restart.
 const MAX_GAP_STEP_COUNT: i64 = 4;
-/// A logger that pauses this often within its files has lost no export. Its pauses may last up to an hour.
+/// A logger that pauses this many times within its files has lost no export.
 const MIN_PAUSE_COUNT: usize = 3;
+/// The longest gap that counts as a logger's pause.
 const MAX_PAUSE_MICROSECONDS: i64 = 3_600_000_000;
 /// An export that starts each file with the current values may stamp them this late.
 const MAX_START_DELAY_MICROSECONDS: i64 = 60_000_000;

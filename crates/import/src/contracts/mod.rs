@@ -20,7 +20,7 @@ use crate::settings::Settings;
 use crate::table::Table;
 use crate::{SignalKind, Signals, Task};
 
-/// Six hours of five-minute steps.
+/// The base limit on the steps for which a sensor may stay constant: six hours of five-minute steps.
 pub(crate) const FROZEN_STEP_COUNT: usize = 72;
 /// A constraint's sensor that is coarse, or rarely changes, may exceed its longest logged run by this many steps.
 const COARSE_CONSTRAINT_STEP_COUNT: usize = 4 * FROZEN_STEP_COUNT;
@@ -41,7 +41,7 @@ pub(crate) struct Contract {
     pub is_known: bool,
     /// `i64::MAX` if there is no limit.
     pub max_constant_microseconds: i64,
-    /// If that limit is only proposed: the resolution from which a feed is too coarse for it.
+    /// The resolution from which a feed is too coarse for `max_constant_microseconds`, if that limit is only proposed.
     min_coarse_change: Option<f64>,
     pub rests_at: Vec<f32>,
     rests_when: Option<Field>,

@@ -13,7 +13,7 @@ use crate::table::Table;
 const NOISE_DECREASE_COUNT: usize = 8;
 /// A feed is coarser than its log after this many runs that end in a large change, unless a fine change lies between.
 const MIN_COARSE_CHANGE_COUNT: usize = 6;
-/// The limit for a feed whose sensors may each be constant for any time.
+/// The steps for which a whole feed may stay constant, if each of its sensors may be constant for any time.
 const COARSE_FEED_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
 
 #[derive(Clone, Copy)]

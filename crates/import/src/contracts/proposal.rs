@@ -31,11 +31,11 @@ use crate::{Role, SignalContract, SignalKind, Signals};
 const COARSE_WEATHER_STEP_COUNT: usize = 8 * FROZEN_STEP_COUNT;
 /// A counter's `max_increase` is this many of its largest sustained increases, which covers another season.
 pub(super) const MAX_INCREASE_FACTOR: f64 = 20.0;
-/// Fewer constant periods than this may be repeated failures.
+/// The fewest constant periods that count as idle ones. Fewer may be repeated failures.
 const MIN_IDLE_PERIOD_COUNT: usize = 10;
-/// A counter with less of the cost must not delay the measurement of the other costs until its next update.
+/// The fraction of the cost from which a counter may delay the measurement of the other costs until its next update.
 const MIN_MAJOR_COST_FRACTION: f64 = 0.1;
-/// The rows from which the grid's offset and a counter's share of the cost are measured.
+/// The number of rows from which the grid's offset and a counter's share of the cost are measured.
 const SAMPLE_ROW_COUNT: usize = 10_000;
 
 /// Returns the phase at which the setpoints change in `rows`, if the steps would otherwise start at another. Each step

@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::{ImportReport, PlantConfig, Signals, Task};
 
 const FORMAT_VERSION: u32 = 1;
-/// A shorter log does not show how the plant rests at weekends.
+/// The shortest log whose proposals are stored. A shorter one does not show the idle periods at weekends.
 const MIN_LOG_SECONDS: f64 = 7.0 * 86_400.0;
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredProposals {
     /// The site's settings from which all proposals were made. Others give other readings.
     settings: serde_json::Value,
-    /// By the task's hash.
+    /// The proposed contracts, by the task's hash.
     tasks: BTreeMap<String, Signals>,
 }
 

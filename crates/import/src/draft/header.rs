@@ -53,7 +53,7 @@ pub(super) struct ExportHeader {
     pub unit: Option<usize>,
     /// A wide layout's column that may say which source a row is from.
     pub identity: Option<usize>,
-    /// By the tag that a legend gives a column, that column's name.
+    /// Each tag that a legend gives a column, with that column's name.
     pub legend_names: Vec<(String, String)>,
     /// The value for `format.quality_column`.
     pub quality_name: Option<String>,

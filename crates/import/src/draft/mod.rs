@@ -91,6 +91,7 @@ impl DraftFile {
 
     /// Splits `comment` at every space and control character, so that text from an export cannot leave the comment.
     fn push_comment(&mut self, comment: &str) {
+        /// The length at which a draft's lines are wrapped.
         const MAX_LINE_LENGTH: usize = 118;
         let mut line = String::from("#");
         for word in comment.split(|character: char| character == ' ' || character.is_control()) {

@@ -19,7 +19,8 @@ use crate::{ImportError, ImportErrorKind};
 /// The steps that are proposed for values that are stored on change.
 const USUAL_STEP_SECONDS: [f64; 8] = [1.0, 10.0, 60.0, 300.0, 600.0, 900.0, 1800.0, 3600.0];
 
-/// Twice this stays below half of the interval between two rows, so no row can be taken for its neighbor.
+/// The largest jitter of regular timestamps, as a fraction of their period. Twice that stays below half a period, so no
+/// row can be taken for its neighbor.
 const MAX_JITTER_FRACTION: f64 = 0.2;
 
 pub(super) struct TagProfile {

@@ -10,8 +10,9 @@ use crate::settings::{DEFAULT_TOLERANCE_FRACTION, MAX_HOLD_STEP_COUNT, UNANSWERE
 use crate::units::{Conversion, find_conversion, find_quantity, list_conversions};
 use crate::{Columns, Constraint, Task, Variable};
 
-/// A setpoint that is stored on change can stay constant for a season.
+/// The proposed hold of a setpoint that is stored on change, which can stay constant for a season.
 const SETPOINT_HOLD_SECONDS: f64 = 180.0 * 86_400.0;
+/// The most tags or sources that a question lists.
 const MAX_CANDIDATE_COUNT: usize = 12;
 
 pub(super) fn draft_site(

@@ -15,11 +15,13 @@ use crate::read::time_spelling::DateJoiner;
 use crate::read::timestamp::has_clock_time;
 use crate::{ImportError, ImportErrorKind};
 
+/// The most samples that are kept of one tag.
 const MAX_SAMPLE_COUNT: usize = 1024;
-/// With the above, this bounds the memory at about 400 MB.
+/// The most tags in an export. With `MAX_SAMPLE_COUNT`, it bounds the memory at about 400 MB.
 const MAX_TAG_COUNT: usize = 2000;
+/// The most distinct quality cells or sources that are counted.
 const MAX_QUALITY_COUNT: usize = 100;
-/// No timestamp or number is longer.
+/// The longest cell that can be a timestamp or a number.
 const MAX_CELL_BYTES: usize = 100;
 
 pub(super) struct Reading {
@@ -38,7 +40,7 @@ pub(super) struct Sample {
 #[derive(Default)]
 pub(super) struct TagSample {
     pub name: String,
-    /// Its cell in a row or column of units.
+    /// The tag's cell in a row or column of units.
     pub unit: String,
     pub samples: Vec<Sample>,
     reading_count: usize,
@@ -57,7 +59,7 @@ pub(super) struct Survey {
     pub qualities: Vec<String>,
     /// The name of a column that may say which source a row is from, and the row count of each source.
     pub sources: Option<(String, BTreeMap<String, usize>)>,
-    /// By the tag that a legend gives a column, that column's name.
+    /// A column's name, by the tag that a legend gives it.
     pub legend_names: HashMap<String, String>,
     pub tags: Vec<TagSample>,
     /// The names of the wide layouts' value columns, empty ones included.

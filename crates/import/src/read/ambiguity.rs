@@ -20,11 +20,13 @@ use crate::units::Conversion;
 use crate::{ImportErrorKind, ImportReport};
 
 const HOUR_MICROSECONDS: i64 = 3_600_000_000;
+/// The largest offset of any time zone from UTC.
 const MAX_UTC_OFFSET_MICROSECONDS: i64 = 14 * HOUR_MICROSECONDS;
 /// One zone for each common daylight saving rule.
 const DAYLIGHT_SAVING_ZONES: [&str; 6] =
     ["Europe/London", "Europe/Berlin", "Europe/Helsinki", "America/New_York", "Australia/Sydney", "Pacific/Auckland"];
-/// The seasons can change a value by a smaller factor, so its size does not tell such units apart.
+/// The smallest ratio between two units that a value's size can tell apart. The seasons can change a value by a smaller
+/// factor.
 const MIN_DISTINCT_UNIT_FACTOR: f64 = 10.0;
 
 #[derive(Clone, Copy, Default)]
@@ -50,7 +52,7 @@ pub(crate) struct UnitUsage {
     pub first_symbol: Option<String>,
     /// The first statement of another unit than the task's, if the site declares none, and its conversion.
     pub undeclared_unit: Option<(String, Conversion)>,
-    /// Of the values with a stated unit, after conversion.
+    /// The mean of the values with a stated unit, after conversion.
     pub stated_mean: RunningMean,
     pub unitless_mean: RunningMean,
     /// Whether a usable reading was neither 0 nor 1. Text such as `Off` is then a status, and not a boolean.

@@ -40,7 +40,7 @@ pub(crate) struct CellDecoder<'a> {
     pub field: &'a Field,
     tag_index: usize,
     tag: &'a FieldSettings,
-    /// From the unit that the file states, or else the tag's.
+    /// The conversion from the unit that the file states, or else from the tag's.
     conversion: Conversion,
     /// Whether neither the site nor the header gives a unit, although the task does.
     lacks_unit: bool,

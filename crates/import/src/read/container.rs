@@ -9,15 +9,16 @@ use super::gzip::GzipFiles;
 use super::workbook::visit_sheets;
 use crate::files::{check_file_name, strip_log_extensions};
 
-/// Historians' text compresses 5 to 50 times. Deflate reaches 1,032, and nested archives multiply that.
+/// The most that a file may expand. Historians' text compresses 5 to 50 times. Deflate reaches 1,032, and nested
+/// archives multiply that.
 const MAX_EXPANSION_FACTOR: u64 = 200;
 /// A small file may expand to this size whatever the factor.
 const MIN_EXPANSION_BYTES: u64 = 16 << 20;
-/// Allows a workbook in a day's zip archive, in a month's, in a .tar.gz backup.
+/// The deepest nesting of archives. It allows a workbook in a day's zip archive, in a month's, in a .tar.gz backup.
 const MAX_NESTING_DEPTH: usize = 5;
-/// Covers the signature of a tar archive, which has the largest offset.
+/// The bytes that are read to detect a format. They cover the signature of a tar archive, which has the largest offset.
 const MAGIC_BYTES: u64 = 263;
-/// A workbook's sheets are streamed, but its other parts, such as the shared strings, are held in memory.
+/// The cap on a workbook's parts other than its sheets, such as the shared strings, since they are held in memory.
 const MAX_WORKBOOK_METADATA_BYTES: u64 = 128 << 20;
 
 pub(crate) enum Content<'a> {

@@ -5,7 +5,8 @@ use super::source::{Batch, FileLabel, get_cell};
 use crate::ImportError;
 use crate::settings::Settings;
 
-/// A setpoint that was read back may be rounded, for example to 0.1 K.
+/// The relative difference up to which a setpoint that was read back equals the advice. It may be rounded, for example
+/// to 0.1 K.
 const READBACK_TOLERANCE: f64 = 0.002;
 
 #[derive(Clone)]

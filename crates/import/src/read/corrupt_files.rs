@@ -15,7 +15,7 @@ use crate::table::Table;
 pub(super) struct CorruptFiles<'a> {
     /// The files that hold an unreadable document.
     pub paths: BTreeSet<&'a PathBuf>,
-    /// Those of them that are damaged, and not merely empty, hidden or unrelated.
+    /// The `paths` that are damaged, and not merely empty, hidden or unrelated.
     pub corrupt_paths: BTreeSet<&'a PathBuf>,
     /// The paths of the documents that were read, which may share an archive with an unreadable one.
     pub intact_documents: HashSet<String>,

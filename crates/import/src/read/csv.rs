@@ -22,7 +22,7 @@ use crate::settings::Settings;
 use crate::units::{is_unit_cell, resembles_unit};
 use crate::{ImportError, ImportErrorKind, LogFormat, RECORDED_LOG_PREAMBLE};
 
-/// A legend may have a line for each of thousands of tags.
+/// The last line that can be the header. A legend before it may have a line for each of thousands of tags.
 pub(crate) const MAX_HEADER_LINE: u64 = 10_000;
 /// The header must precede this many lines with a time, which are rows of another table.
 pub(crate) const MAX_DATED_LINE_COUNT: usize = 100;

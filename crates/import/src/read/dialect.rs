@@ -153,6 +153,7 @@ fn list_text_cells(batch: &Batch, column: usize) -> impl Iterator<Item = &str> {
 
 /// Takes the majority, so that an error names the odd cell and not all the others.
 fn find_decimal_mark(batch: &Batch, value_columns: &[usize]) -> Option<DecimalMark> {
+    /// The most cells of one column that count toward the decimal mark.
     const MAX_CELL_COUNT_PER_COLUMN: usize = 50;
     let (mut point_count, mut comma_count) = (0, 0);
     for &column in value_columns {

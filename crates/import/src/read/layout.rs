@@ -468,6 +468,7 @@ pub fn normalize_name(name: &str) -> String {
 
 /// Lists a file's column names for an error message.
 pub(crate) fn describe_names(names: &[String]) -> String {
+    /// The most column names that a message lists.
     const MAX_NAME_COUNT: usize = 40;
     let quoted: Vec<_> = names.iter().take(MAX_NAME_COUNT).map(|name| quote_cell(name)).collect();
     let ellipsis = if names.len() > MAX_NAME_COUNT { ", ..." } else { "" };

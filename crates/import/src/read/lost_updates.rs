@@ -19,7 +19,7 @@ pub(crate) struct LostUpdate<Series = usize> {
 pub(crate) struct DamagedRow {
     pub line: u64,
     pub cells: Vec<String>,
-    /// This many leading cells are complete and in their columns.
+    /// The number of leading cells that are complete and in their columns.
     pub intact_count: usize,
 }
 
@@ -99,14 +99,14 @@ impl DamagedRow {
 #[derive(Default)]
 pub(super) struct LostUpdateTracker {
     updates: Vec<LostUpdate<String>>,
-    /// By a group's time and quality column.
+    /// The cursor of each group, by its time and quality columns.
     cursors: HashMap<(usize, Option<usize>), GroupCursor>,
 }
 
 #[derive(Default)]
 struct GroupCursor {
     previous_time: Option<i64>,
-    /// Those since the line with `previous_time`.
+    /// The lost updates since the line with `previous_time`.
     undated_updates: Vec<LostUpdate<String>>,
     /// The text of `previous_time`.
     previous_text: String,

@@ -70,6 +70,7 @@ fn may_be_days(number: f64, step_seconds: f64) -> bool {
 pub(crate) struct StreamSample(Vec<f64>);
 
 impl StreamSample {
+    /// The number of timestamps that complete the sample.
     const MAX_LENGTH: usize = 64;
 
     pub fn is_complete(&self) -> bool {

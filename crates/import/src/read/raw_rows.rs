@@ -21,9 +21,11 @@ use crate::{ImportErrorKind, ImportReport, WarningKind};
 
 /// The series index of a row that sorting removes.
 pub(crate) const SKIPPED_SERIES: u32 = u32::MAX;
+/// The most damaged rows that the report lists.
 const MAX_LISTED_ROW_COUNT: usize = 100;
-/// More unreadable rows than both of these come from a wrong setting, not from interrupted writes.
+/// Any log may have this many unreadable rows, as from interrupted writes.
 const MAX_DAMAGED_ROW_COUNT: usize = 100;
+/// A long log may have this fraction of unreadable rows. More come from a wrong setting.
 const MAX_DAMAGED_FRACTION: f64 = 0.05;
 
 /// Table rows that come from consecutive lines of one file.
@@ -117,13 +119,13 @@ pub(crate) struct RawRows {
     pub has_empty_file: bool,
     /// The corrupt files of which no row can be decoded.
     pub undecodable_files: Vec<String>,
-    /// By their names.
+    /// The columns that may name a row's source, by their names.
     pub label_columns: BTreeMap<String, LabelColumn>,
     /// For each of [`Settings::tags`] that has its own column in a long layout, the tags of the rows that fill it.
     pub(super) attribute_tags: Vec<TagSpellings>,
     /// For each of [`Settings::tags`], the tag that a legend gives its column, and where.
     pub(super) legend_tags: Vec<Option<(String, String)>>,
-    /// That of the sheets which show no swap by themselves.
+    /// The merged evidence of the sheets that show no swap by themselves.
     pub(super) swap_evidence: SwapEvidence,
     pub(super) year_evidence: YearEvidence,
     /// For each field, whether any file has its column or tag.

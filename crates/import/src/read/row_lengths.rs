@@ -21,9 +21,9 @@ pub(super) struct RowLengths {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum RowLength {
-    /// It ends before the last named column.
+    /// The row ends before the last named column.
     Short,
-    /// It has that column, but no value in it.
+    /// The row has the last named column, but no value in it.
     Padded,
     Filled,
 }
@@ -46,11 +46,13 @@ impl RowLengths {
     /// After this many filled rows, short rows no longer count as evidence that the column is often empty.
     const MAX_FILLED_COUNT: usize = 10;
 
-    /// Excel pads only those blocks of 16 rows in which the column has a value, so at most 30 padded rows in a run.
+    /// The longest run of padded rows from Excel, which pads only those blocks of 16 rows in which the column has a
+    /// value.
     const MAX_BLOCK_PADDED_COUNT: usize = 30;
 
-    /// Rarer short rows than this are damage, and too few to refuse the file.
+    /// With this many padded rows for each short one, the short rows are damage, and too few to refuse the file.
     const MIN_PADDED_PER_SHORT_COUNT: usize = 20;
+    /// The number of later lines that help to classify a short row.
     pub const LOOKAHEAD_LINE_COUNT: usize = 64;
 
     /// Returns true if the next short row could be an exception among padded ones, depending on the rows after it.

@@ -17,10 +17,10 @@ use crate::error::quote_cell;
 use crate::settings::Settings;
 use crate::{ImportError, ImportErrorKind, ImportReport, LogFormat};
 
-/// A batch of 20 columns then fits in a core's L2 cache together with the table rows that it fills.
+/// The rows of one batch. With 20 columns, it fits in a core's L2 cache together with the table rows that it fills.
 pub(crate) const BATCH_ROW_COUNT: usize = 2048;
 
-/// Row indexes are `u32`, which halves the memory that sorting needs.
+/// The most rows of a log. Row indexes are `u32`, which halves the memory that sorting needs.
 pub(crate) const MAX_ROW_COUNT: u64 = 2_000_000_000;
 
 /// A file's name, and what its errors count.

@@ -19,11 +19,12 @@ use crate::settings::Settings;
 use crate::table::{SeriesRows, Table};
 use crate::{ImportErrorKind, ImportReport};
 
-/// A column with more distinct cells is a measurement or a row number.
+/// The most distinct cells in a column of labels. A column with more is a measurement or a row number.
 const MAX_LABEL_COUNT: usize = 128;
 /// Up to `MAX_WINDOW_COUNT` evenly spaced windows of at least `WINDOW_ROW_COUNT` rows are checked.
 const WINDOW_ROW_COUNT: usize = 2048;
 const MAX_WINDOW_COUNT: usize = 16;
+/// The fewest changes between labels in a window that can show interleaved sources.
 const MIN_ALTERNATION_COUNT: usize = 12;
 const HOUR_MICROSECONDS: i64 = 3_600_000_000;
 pub(super) const SOURCE_REMEDY: &str = "Keep one with format.select, such as { name = \"east\" }, or give the task a \

@@ -7,7 +7,7 @@ use jiff::civil::Date;
 
 use crate::{ImportErrorKind, ImportReport};
 
-/// The day on which daylight saving starts.
+/// The length of the shortest day, on which daylight saving starts.
 pub(super) const MIN_DAY_MICROSECONDS: i64 = 23 * 3_600_000_000;
 
 #[derive(Clone, Default)]

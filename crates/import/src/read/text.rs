@@ -15,7 +15,8 @@ use super::source::trim_cell;
 pub(crate) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Bounds the memory that a file without line ends can take.
 pub(crate) const MAX_LINE_BYTES: usize = 1 << 20;
-/// A power loss can leave a block of zeros in a line. A longer one ends the file, so that it is refused quickly.
+/// The longest damaged line that is skipped, as a power loss can leave a block of zeros. A longer one ends the file, so
+/// that it is refused quickly.
 const MAX_DAMAGE_BYTES: usize = 16 << 20;
 /// A quoted cell may span this many lines. It bounds the work that each stray quote causes.
 const MAX_RECORD_LINE_COUNT: usize = 100;

@@ -37,7 +37,7 @@ const REPLACEMENTS: [(&str, &str); 9] = [
 /// Joins the cells of a date column and a time column.
 #[derive(Clone, Default)]
 pub(crate) struct DateJoiner {
-    /// By column. A report may state the date only on each day's first row.
+    /// The latest date of each column. A report may state the date only on each day's first row.
     previous_dates: HashMap<usize, String>,
 }
 
@@ -65,7 +65,7 @@ impl DateJoiner {
 pub(super) struct Spelling {
     /// The date and time, without a weekday or a zone.
     pub text: String,
-    /// In lower case.
+    /// The time zone's abbreviation, in lower case.
     pub zone: Option<String>,
     /// The time was 24:00, and `text` has 00:00 instead.
     pub is_end_of_day: bool,

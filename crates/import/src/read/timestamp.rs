@@ -24,7 +24,8 @@ use crate::ImportError;
 use crate::format::{DateOrder, TimestampUnit};
 use crate::report::convert_timestamp;
 
-/// The years -4000 to 8000, which leaves room for arithmetic with steps and offsets.
+/// The largest magnitude of a Unix time. It covers the years -4000 to 8000, and leaves room for arithmetic with steps
+/// and offsets.
 const MAX_MICROSECONDS: f64 = 1.9e17;
 /// After this many searches in a row found no pattern, only cells of another length are searched for.
 const MAX_FAILED_SEARCH_COUNT: usize = 1000;
@@ -79,7 +80,7 @@ pub(crate) struct TimestampParser {
     /// The strptime pattern that read the previous cell, and whether it did so without [`Spelling`].
     pattern: String,
     is_pattern_exact: bool,
-    /// By the length of the cell.
+    /// The consecutive searches that found no pattern, by the length of the cell.
     failed_search_counts: HashMap<usize, usize>,
     date_joiner: DateJoiner,
     pub(super) swap_evidence: SwapEvidence,

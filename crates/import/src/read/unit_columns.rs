@@ -8,7 +8,7 @@ use super::layout::{Layout, MAX_EXTRA_COLUMN_COUNT, UNIT_COLUMN_NAMES, normalize
 use super::source::{Batch, get_cell};
 use crate::units::{StatedUnit, find_conversion, is_known_unit};
 
-/// A column with more distinct cells in a batch holds no units.
+/// The most distinct cells that a column of units has in one batch.
 const MAX_DISTINCT_COUNT: usize = 256;
 
 #[derive(Clone, Copy, PartialEq)]

@@ -8,7 +8,7 @@ use jiff::tz::Offset;
 use crate::report::convert_timestamp;
 use crate::{ImportErrorKind, ImportReport};
 
-/// A wrong year moves a date by at least this much.
+/// The fewest days by which a wrong year moves a date.
 const MIN_SHIFT_DAYS: i32 = 364;
 
 #[derive(Default)]

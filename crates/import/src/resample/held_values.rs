@@ -10,7 +10,7 @@ use crate::table::Table;
 
 #[derive(Clone)]
 pub(crate) struct HeldValues {
-    /// By field index.
+    /// The latest reading of each field.
     readings: Vec<Reading>,
     /// The first row of the samples that is not recorded yet.
     pub next_row: usize,

@@ -16,7 +16,7 @@ use crate::table::Table;
 #[serde(default)]
 pub struct SensorHistory {
     reported_columns: BTreeSet<String>,
-    /// By series, and then by column.
+    /// The state of each sensor, by series and then by column.
     sensors: BTreeMap<String, BTreeMap<String, SignalState>>,
 }
 
@@ -31,7 +31,7 @@ pub(super) struct History {
     /// For each field, whether it was absent from the log that the policy was derived from.
     pub is_untrained: Vec<bool>,
     is_absent_for_policy: Vec<bool>,
-    /// From before the restart. A series takes its states from it with its first row.
+    /// The states from before the restart. A series takes its own with its first row.
     restored: SensorHistory,
 }
 

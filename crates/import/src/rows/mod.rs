@@ -102,7 +102,7 @@ pub struct RowReader {
     is_needed: Vec<bool>,
     /// The shortest hold of the required fields among those.
     needed_hold_microseconds: i64,
-    /// Of the pushed values, or of the newest stream.
+    /// The history of the pushed values, or of the newest stream.
     history: Arc<Mutex<History>>,
 }
 

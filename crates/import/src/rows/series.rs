@@ -45,7 +45,7 @@ pub(super) struct Steps {
 pub(super) struct LiveSeries {
     /// Sorted by time.
     samples: Table,
-    /// As they were before `samples`.
+    /// The held values before the first of `samples`.
     held_values: HeldValues,
     /// The steps before the cell `open_index`, and the monitor after them.
     final_steps: Table,

@@ -14,7 +14,7 @@ use crate::settings::Settings;
 
 /// A change is abrupt when it is this many times the column's mean change per step.
 const JUMP_FACTOR: f64 = 10.0;
-/// A column that jumps to 0 for more of its rows belongs to equipment that is switched off.
+/// The largest fraction of a column's rows in which a jump to 0 is an outage. With more, its equipment is switched off.
 const MAX_OUTAGE_FRACTION: f64 = 0.2;
 /// A reading before a gap of at most this many steps still shows that a 0 after it is abrupt.
 const MAX_RESTART_STEP_COUNT: i64 = 12;
@@ -24,8 +24,10 @@ const REWARD_SPIKE_FACTOR: f64 = 20.0;
 const LOSS_SPIKE_FACTOR: f64 = 500.0;
 /// A spike must also be this many times the reward's usual change per step.
 const REWARD_JUMP_FACTOR: f64 = 200.0;
-/// One wrong reading of a meter makes two of its differences wrong. A longer excursion is a real event.
+/// The longest spike of the reward. One wrong reading of a meter makes two of its differences wrong, and a longer
+/// excursion is a real event.
 const MAX_SPIKE_ROW_COUNT: usize = 2;
+/// The approximate number of rows, evenly spaced, that a column's statistics sample.
 const SAMPLE_COUNT: usize = 4096;
 
 /// The rows on which one column has one kind of fault.

@@ -16,7 +16,7 @@ use crate::schema::{Field, INVALID, Slot};
 use crate::settings::Settings;
 use crate::{ColumnReport, SignalKind, Signals, WarningKind};
 
-/// A setpoint that changes on fewer of the steps says little about other settings.
+/// A setpoint that changes in less than this fraction of the steps says little about other settings.
 const RARE_CHANGE_FRACTION: f64 = 0.001;
 
 /// The index and the report of each field.
@@ -142,6 +142,7 @@ fn apply_fault(rows: &mut AlignedRows, field: &Field, fault: &Fault) {
 
 /// Returns true if a series that reaches the end of the log has no usable value of `field` after `fault`.
 fn is_current(rows: &AlignedRows, field: &Field, fault: &Fault) -> bool {
+    /// A series that ends within this time of the log's end counts as current.
     const MAX_SERIES_DELAY_MICROSECONDS: i64 = 86_400_000_000;
     let timestamps = &rows.table.timestamps;
     // A fast clock may have dated earlier rows in the future, so the log may also end at the system time.

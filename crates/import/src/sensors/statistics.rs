@@ -108,6 +108,7 @@ impl Statistics {
     /// Adds all but the first of `values`, which is the current run's value.
     fn add_ordinary_values(&mut self, values: &[f64]) {
         // Independent accumulators let the compiler use vector instructions.
+        /// The number of independent accumulators, which lets the compiler vectorize the sums.
         const LANE_COUNT: usize = 4;
         let [mut sums, mut change_sums, mut change_counts, mut mins, mut maxes] =
             [0.0, 0.0, 0.0, self.min, self.max].map(|start| [start; LANE_COUNT]);

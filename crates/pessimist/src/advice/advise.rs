@@ -15,9 +15,10 @@ use super::encoding::{AdviceWriter, EncodedBatch, Encoder};
 use super::live::follow_input;
 use crate::output::ignore_broken_pipe;
 
-/// A network's kernels cost as much for one row as for a full panel of rows.
+/// The rows that one call of the policy evaluates. A network's kernels cost as much for one row as for a full panel of
+/// rows.
 const BATCH_ROW_COUNT: usize = 1024;
-/// Bounds the advice that a replay holds in memory.
+/// The batches that are computed before any is written, which bounds a replay's memory.
 const PARALLEL_BATCH_COUNT: usize = 128;
 
 #[derive(clap::Args)]

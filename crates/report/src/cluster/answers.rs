@@ -100,6 +100,7 @@ pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Marku
 }
 
 fn render_attention_answer(snapshot: &ClusterSnapshot, nodes: &[NodeReport], links: &Links) -> Markup {
+    /// The most sites whose problems the summary describes.
     const MAX_DESCRIBED_COUNT: usize = 3;
     let sites = snapshot.sites.iter().map(|report| (&report.site.id, snapshot.list_problems(report)));
     let sites: Vec<_> = sites.filter(|(_, problems)| !problems.is_empty()).collect();

@@ -37,7 +37,7 @@ struct Outage {
 
 #[derive(Clone, Default)]
 struct CacheEntry {
-    /// With the time at which it was read.
+    /// The page's last contents, with the time at which they were read.
     content: Option<(u64, Markup)>,
     /// The failure of the last attempt, if it failed.
     outage: Option<Arc<Outage>>,

@@ -10,7 +10,7 @@ use crate::format::format_count;
 use crate::page::render_list;
 use crate::plant::PLANT_PAGE_FILE;
 
-/// A run's page has a list for each refused round.
+/// The most sites that one list links. A run's page has such a list for each refused round.
 const MAX_LINKED_COUNT: usize = 50;
 
 pub enum Links {

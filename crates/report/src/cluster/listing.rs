@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use crate::format::format_count;
 
-/// A page with two such tables stays below 500 kB.
+/// The rows on one page of a table. A page with two such tables stays below 500 kB.
 const ROW_COUNT: usize = 150;
 
 /// The query of a dashboard's URL that selects the rows of a table of sites.

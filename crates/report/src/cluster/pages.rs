@@ -26,7 +26,8 @@ use crate::nodes::{NodeReport, inspect_cluster};
 use crate::page::{render_section, render_table};
 
 const PAGE_SIZE: usize = 50;
-/// Each upload of a site that was ever flagged takes a whole upload list to read, so a large fleet's page has fewer.
+/// The most entries of upload lists that a flagged site's page reads. Each of its uploads takes a whole list, so the
+/// page shows fewer uploads in a large fleet.
 const MAX_EVIDENCE_ENTRY_COUNT: usize = 75_000;
 const OVERVIEW_ROUND_COUNT: usize = 10;
 
@@ -89,7 +90,7 @@ pub struct PageRenderer {
     links: Links,
     /// The last membership that was read, which names the nodes in an outage.
     known_members: Mutex<Vec<Node>>,
-    /// By the upload's hash. Each takes a version's whole upload list to read, and never changes.
+    /// The evidence by the upload's hash. Each entry takes a version's whole upload list to read, and never changes.
     known_evidence: tokio::sync::Mutex<BTreeMap<Hash, Evidence>>,
 }
 

@@ -24,7 +24,7 @@ enum Operation {
     Unknown,
 }
 
-/// As of the plant's last heartbeat.
+/// What a plant runs, as of its last heartbeat.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PolicyState {
     operation: Operation,

@@ -18,6 +18,7 @@ use crate::format::{
 use crate::page::{Severity, render_answer, render_cells, render_optional, render_sentence, render_table};
 use crate::savings_notes::{describe_cost, list_savings_notes};
 
+/// The number of times at which the chart shows the measured saving.
 const MAX_POINT_COUNT: i32 = 12;
 
 /// What `pessimist savings` reports.

@@ -47,7 +47,8 @@ pub struct PolicyStatus {
     pub lease_problem: Option<String>,
     /// Whether `released/policy.onnx` exists.
     pub has_policy: bool,
-    /// That file was withdrawn or rolled back, but is not removed yet. `advise` and `control` ignore it.
+    /// The installed policy was withdrawn or rolled back, but its file is not removed yet. `advise` and `control`
+    /// ignore it.
     pub is_removal_pending: bool,
     pub installed: Option<PolicyRecord>,
     /// The alliance's newest release that has reached the site.

@@ -25,7 +25,7 @@ const PAUSE_REASONS: [&str; 4] = [
     "the allowance for stops is spent; if they are normal, set supervisor.stops_per_day",
 ];
 
-/// The refill is per hour.
+/// The parameters of one token bucket. `refill_rate` is per hour.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Limit {
     capacity: f64,
@@ -33,12 +33,15 @@ pub(crate) struct Limit {
 }
 
 pub(super) fn list_limits(config: &SupervisorConfig, calibration: &Calibration) -> [Limit; 4] {
-    /// Frequent events in one season of the log must not excuse new ones in another.
+    /// The largest logged rate of violations that enlarges their allowance. Frequent events in one season of the log
+    /// must not excuse new ones in another.
     const MAX_LOGGED_VIOLATION_RATE: f64 = 0.005;
+    /// The largest logged rate of unreadable constraints that enlarges their allowance.
     const MAX_LOGGED_UNREADABLE_RATE: f64 = 0.05;
-    /// The own controller's violations cluster in one season, so the bucket also holds those of this many hours.
+    /// The violations' capacity includes those of the own controller in this many hours, since they cluster in one
+    /// season.
     const SEASON_HOURS: f64 = 2000.0;
-    /// The other events are expected to come in clusters of this many hours' worth.
+    /// Each other capacity includes the events that the own controller has in this many hours.
     const CLUSTER_HOURS: f64 = 7.0 * HOURS_PER_DAY;
     let select_rate = |percent: Option<f64>, logged_rate: f64| percent.map_or(logged_rate, |percent| percent / 100.0);
     let logged_rate: f64 = calibration.constraints.iter().map(|constraint| constraint.violation_rate).sum();

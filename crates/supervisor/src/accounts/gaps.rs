@@ -7,16 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use super::AccountParameters;
 
-/// In hours without a reward, and the fraction of the measured time that refills it at any plant.
-const CAPACITY: f64 = 2.0;
+/// The advised hours without a reward that pause the policy at a plant whose own controller has no gaps.
+const CAPACITY_HOURS: f64 = 2.0;
+/// The fraction of each hour with a reward that refills the bucket at any plant.
 const REFILL_RATE: f64 = 0.002;
-/// The own controller's few hours give only a rough rate.
+/// The multiple of the own controller's rate of gaps that counts as explained, since its few hours give only a rough
+/// rate.
 const RATE_FACTOR: f64 = 2.0;
-/// Gaps come in clusters of this many hours' worth.
+/// The capacity includes the explained gaps of this many hours, since gaps cluster.
 const CLUSTER_HOURS: f64 = 168.0;
-/// The time constant of the own rate, over the own controller's settled steps.
+/// The time constant of the own controller's rate of gaps, counted over its settled steps.
 const MEMORY_HOURS: f64 = 48.0;
-/// A slow meter loses many steps at once. [`super::Allowance::UnknownReward`] bounds their total.
+/// The hours with rewards after which any pause ends. A slow meter loses many steps at once, and
+/// [`super::Allowance::UnknownReward`] bounds their total.
 const MAX_PAUSE_HOURS: f64 = 48.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,7 +41,7 @@ impl GapAccount {
         }
         let rate = self.get_explained_rate(parameters);
         let change = if is_known { -(REFILL_RATE + rate) * hours } else { f64::from(was_advised) * hours };
-        let max_hours = CAPACITY + CLUSTER_HOURS * rate + REFILL_RATE * MAX_PAUSE_HOURS;
+        let max_hours = CAPACITY_HOURS + CLUSTER_HOURS * rate + REFILL_RATE * MAX_PAUSE_HOURS;
         self.used_hours = (self.used_hours + change).clamp(0.0, max_hours);
     }
 
@@ -50,7 +53,7 @@ impl GapAccount {
     }
 
     pub fn get_pause_reason(&self, parameters: &AccountParameters) -> Option<&'static str> {
-        (self.used_hours > CAPACITY + CLUSTER_HOURS * self.get_explained_rate(parameters)).then_some(
+        (self.used_hours > CAPACITY_HOURS + CLUSTER_HOURS * self.get_explained_rate(parameters)).then_some(
             "the reward is unknown more often under advice than under the plant's own controller; check the meters, \
              or set supervisor.unknown_reward_percent",
         )

@@ -16,32 +16,38 @@ use crate::regression::add_scaled;
 use crate::settings::HOURS_PER_DAY;
 use crate::trial::{GROUP_BLOCK_COUNT, OPENING_BLOCK_COUNT};
 
-/// 1.5% of 14 days, and the fraction of the cost by which it refills.
-const CAPACITY: f64 = 5.0;
-const REFILL_RATE: f64 = 0.01;
-/// The longest pause for the fortnight's budget is 15 days.
-const MAX_DEBT: f64 = 1.5 * CAPACITY;
-/// 0.3% of a year.
+/// The fortnight's debt that pauses the policy: 1.5% of the cost of 14 days.
+const FORTNIGHT_CAPACITY: f64 = 5.0;
+/// The fraction of the mean cost by which the fortnight's debt falls.
+const FORTNIGHT_REFILL_RATE: f64 = 0.01;
+/// The cap on the fortnight's debt, which limits its pause to 15 days.
+const MAX_FORTNIGHT_DEBT: f64 = 1.5 * FORTNIGHT_CAPACITY;
+/// The year's debt that pauses the policy: 0.3% of a year's cost.
 const YEARLY_CAPACITY: f64 = 26.0;
+/// The fraction of the mean cost by which the year's debt falls.
 const YEARLY_REFILL_RATE: f64 = 0.002;
-/// The longest pause for the year's budget is a year.
+/// The cap on the year's debt, which limits its pause to a year.
 const MAX_YEARLY_DEBT: f64 = YEARLY_CAPACITY + YEARLY_REFILL_RATE * 365.0 * HOURS_PER_DAY;
-/// One reading may be wrong, so its spike cannot spend the year's budget by itself.
+/// The largest spike that one meter reading is charged. The reading may be wrong, so it must not exhaust the year's
+/// budget by itself.
 const MAX_READING_SPIKE: f64 = 0.75 * YEARLY_CAPACITY;
-/// Above this fraction of the capacity nothing grows, and an exhausted budget stays spent.
+/// While the fortnight's debt exceeds `RESUME_FRACTION * FORTNIGHT_CAPACITY`, the trust region does not grow, and
+/// paused advice does not resume.
 const RESUME_FRACTION: f64 = 0.8;
 /// A trial pauses for this long after the own controller's cost was far from its level.
 const UNRELIABLE_HOURS: f64 = 6.0;
-/// The smallest losses of an hour that shrink the trust region, and that return control.
+/// The smallest relative loss over an hour that shrinks the trust region.
 const MIN_WARNING_LOSS: f64 = 0.05;
+/// The smallest relative loss over an hour that returns control to the own controller.
 const MIN_ALARM_LOSS: f64 = 0.3;
 /// The time constant of [`Debts::recent_loss`].
 const RECENT_HOURS: f64 = 72.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Debts {
+    /// The loss beyond the allowance for noise, less the refills.
     fortnight: f64,
-    /// The same without the allowance for noise, against a larger capacity.
+    /// The whole loss, less the refills. A negative value is a credit.
     year: f64,
     /// A moving average of the relative loss under advice.
     recent_loss: f64,
@@ -51,10 +57,10 @@ struct Debts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Charge {
     hours: f64,
-    /// In which advice may have affected the plant.
+    /// The hours in which advice may have affected the plant.
     advised_hours: f64,
     cost: f64,
-    /// Including a spike, unlike the sample's.
+    /// The cost beyond the reference's prediction. It includes the spike that [`Sample::residual`] omits.
     residual: f64,
     /// The largest loss in one reading of the meter.
     #[serde(default)]
@@ -82,15 +88,16 @@ impl Debts {
         }
         let loss = f64::from(charge.advised_hours > 0.0) * loss;
         let amount = loss + charge.price_factor * charge.expected_loss;
-        self.fortnight += amount / charge.price_factor - charge.noise_allowance - REFILL_RATE * charge.hours;
-        self.fortnight = self.fortnight.clamp(0.0, MAX_DEBT);
+        self.fortnight += amount / charge.price_factor - charge.noise_allowance - FORTNIGHT_REFILL_RATE * charge.hours;
+        self.fortnight = self.fortnight.clamp(0.0, MAX_FORTNIGHT_DEBT);
         self.year = (self.year + amount - YEARLY_REFILL_RATE * charge.hours).clamp(-YEARLY_CAPACITY, MAX_YEARLY_DEBT);
         let weight = (charge.hours / RECENT_HOURS).min(1.0);
         self.recent_loss += weight * (loss / charge.cost - charge.advised_hours / charge.hours * self.recent_loss);
     }
 
     fn exceeds_capacity(&self, fraction: f64) -> bool {
-        self.year > YEARLY_CAPACITY - (1.0 - fraction) * CAPACITY || self.fortnight > fraction * CAPACITY
+        self.year > YEARLY_CAPACITY - (1.0 - fraction) * FORTNIGHT_CAPACITY
+            || self.fortnight > fraction * FORTNIGHT_CAPACITY
     }
 }
 
@@ -99,29 +106,35 @@ pub(crate) struct LossAccount {
     smoother: Smoother,
     /// One for each of the smoother's samples.
     charges: VecDeque<Charge>,
-    /// The steps since the latest of them, which ended with the step `sampled_step_index`.
+    /// The sums over the steps since the smoother's latest sample, which ended with the step `sampled_step_index`.
     next_sample: Sample,
     next_charge: Charge,
     sampled_step_index: Option<i64>,
-    /// Before the first of `charges`, as of the latest baseline block, and now.
+    /// The debts before the first of `charges`.
     expired: Debts,
+    /// The debts as of the latest baseline block.
     measured: Debts,
+    /// The current debts, which include the provisional losses since that block.
     debts: Debts,
-    /// Whether `measured` exceeds a budget, and whether `debts` has done so since that block.
+    /// Whether `measured` exceeds a budget.
     #[serde(rename = "is_spent")]
     is_exhausted: bool,
+    /// Whether `debts` has exceeded a budget since the latest baseline block.
     is_loss_suspected: bool,
-    /// Until a baseline block has measured the level under the current reference, the log's newest rows stand in.
+    /// Whether a baseline block has measured the level under the current reference. Until then, the level is that of
+    /// the log's newest rows.
     has_measured_level: bool,
-    /// The own controller's steps since the plant settled, and the advised hours since they were last enough.
+    /// The own controller's consecutive steps since the plant settled.
     own_step_count: usize,
+    /// The advised hours since the level was last measured.
     unmeasured_hours: f64,
     /// How often a baseline block has confirmed that the budget is exhausted.
     pub confirmed_loss_count: usize,
-    /// How often a baseline block has followed advice, and whether the latest showed a higher price instead of a loss.
+    /// How often a baseline block has followed advice.
     pub settlement_count: usize,
+    /// Whether the latest of those blocks showed a higher price instead of a loss.
     pub has_price_risen: bool,
-    /// A moving average of the relative gain that the nights expected.
+    /// A moving average of the relative gain that the site policies expected.
     expected_gain: f64,
     /// Moving averages of the relative loss.
     hourly_loss: f64,
@@ -137,12 +150,12 @@ pub(crate) struct LossAccount {
 
 /// What the loss means for the trust region.
 pub(crate) struct LossTrend {
-    /// Above 0, the region shrinks.
+    /// A positive severity shrinks the trust region.
     pub severity: f64,
     /// Whether a gain is expected or measured, and no loss is. Growth needs it.
     pub has_gain: bool,
     pub growth_factor: f64,
-    /// The relative loss that the nights expect, as far as the measurement's errors could hide it.
+    /// The expected relative loss, as far as the measurement's errors could hide it.
     expected_loss: f64,
 }
 
@@ -172,6 +185,7 @@ impl LossAccount {
     }
 
     fn get_price_factor(&self) -> f64 {
+        /// The floor of [`Charge::price_factor`], by which losses are divided.
         const MIN_PRICE_FACTOR: f64 = 0.05;
         let [actual, predicted, limit] = self.daily_costs;
         if actual < predicted.min(limit) { (actual / predicted.min(limit)).max(MIN_PRICE_FACTOR) } else { 1.0 }
@@ -180,8 +194,9 @@ impl LossAccount {
     /// Accounts for the step `step_index`, whose residual must be finite. Returns whether it is a sudden loss under
     /// advice.
     pub fn add_step(&mut self, parameters: &AccountParameters, step_index: i64, reward: &Reward) -> bool {
-        /// A baseline block has half a block of settled steps, of which a few may lack a reward.
+        /// The fraction of a baseline block's settled steps that must have a reward to measure the level.
         const MIN_BASELINE_FRACTION: f64 = 0.8;
+        /// The smoother gets this many samples for each block, but at most one for each hour.
         const SAMPLES_PER_BLOCK: f64 = 5.0;
         let &Reward { residual, interval_step_count, is_charged, .. } = reward;
         let (hours, [_, alarm_loss]) =
@@ -234,7 +249,7 @@ impl LossAccount {
     }
 
     fn describe_step(&mut self, parameters: &AccountParameters, step_index: i64, reward: &Reward) -> Sample {
-        /// The time constants within which a plant has settled.
+        /// The settling time as a multiple of the plant's time constant.
         const SETTLING_FACTOR: f64 = 3.0;
         let Residual { relative_loss, relative_cost, relative_prediction } = reward.residual;
         let (cost, share) = (relative_cost * parameters.get_step_hours(), f64::from(reward.was_advised));
@@ -259,7 +274,7 @@ impl LossAccount {
 
     /// An expected loss is charged beside the measured one, which noise may hide.
     fn create_charge(&self, parameters: &AccountParameters, cost: f64, is_charged: bool) -> Charge {
-        /// The relative loss that may be taken for noise while the nights expect a gain.
+        /// The largest relative loss that counts as noise while the site policy expects a gain.
         const MAX_NOISE_ALLOWANCE: f64 = 0.03;
         let (hours, trend) = (parameters.get_step_hours(), self.assess_trend(parameters));
         let allowance =
@@ -335,7 +350,8 @@ impl LossAccount {
 
     /// Returns the fraction of the spikes under advice that those of the own controller do not explain.
     fn compute_spike_share(&self) -> f64 {
-        /// The own controller's few hours give only a rough rate.
+        /// The multiple of the own controller's rate of spikes that counts as explained, since its few hours give only
+        /// a rough rate.
         const RATE_FACTOR: f64 = 2.0;
         let mut sums = [[0.0, f64::MIN_POSITIVE]; 2];
         for (sample, charge) in self.smoother.samples.iter().zip(&self.charges) {
@@ -384,10 +400,12 @@ impl LossAccount {
     }
 
     pub fn assess_trend(&self, parameters: &AccountParameters) -> LossTrend {
-        /// A measured gain overrides an expected loss if it exceeds the reference's errors by this.
+        /// A measured relative gain overrides an expected loss if it exceeds the reference's daily error by this
+        /// amount.
         const MIN_CLEAR_GAIN: f64 = 0.02;
-        /// The severity of each unit of a lasting relative loss, and of any such loss, however small.
+        /// The severity for each unit of a lasting relative loss.
         const LOSS_SEVERITY: f64 = 3.0;
+        /// The severity of any lasting loss, however small.
         const MIN_LOSS_SEVERITY: f64 = 0.03;
         // A change of the price looks like a loss or a gain until the next baseline block, so both must agree.
         let [settled_loss, latest_loss] = [self.measured, self.debts].map(|debts| debts.recent_loss);
@@ -403,7 +421,8 @@ impl LossAccount {
         if has_loss || (measured_loss > 0.0 && !has_gain) {
             severity = severity.max(MIN_LOSS_SEVERITY).max(LOSS_SEVERITY * evident_loss);
         }
-        let growth_factor = (1.0 - self.debts.fortnight / (RESUME_FRACTION * CAPACITY)).min(1.0 - 3.0 * severity);
+        let growth_factor =
+            (1.0 - self.debts.fortnight / (RESUME_FRACTION * FORTNIGHT_CAPACITY)).min(1.0 - 3.0 * severity);
         // The trust region tolerates a loss at the refill rate, so charging that too would exhaust the budget
         // permanently.
         let expected_loss =
@@ -412,7 +431,8 @@ impl LossAccount {
     }
 
     pub fn has_clear_saving(&self) -> bool {
-        self.measured.year < -0.5 * YEARLY_CAPACITY && self.debts.fortnight < (1.0 - RESUME_FRACTION) * CAPACITY
+        self.measured.year < -0.5 * YEARLY_CAPACITY
+            && self.debts.fortnight < (1.0 - RESUME_FRACTION) * FORTNIGHT_CAPACITY
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -421,7 +441,8 @@ impl LossAccount {
 
     /// Exploration also needs the own controller's recent cost to be near its level.
     pub fn is_reference_unreliable(&self, has_exploration: bool) -> bool {
-        /// Under errors as large as the cost, a loss of a quarter takes months to show.
+        /// The largest usable standard deviation of the reference's errors, as a fraction of the cost. Beyond it, a
+        /// loss of 25% takes months to show.
         const MAX_ERROR: f64 = 1.0;
         has_exploration && self.unreliable_hours > 0.0 || self.smoother.get_error_deviation() > MAX_ERROR
     }

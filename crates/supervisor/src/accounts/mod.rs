@@ -25,7 +25,7 @@ pub const FALLBACK_STEP_COUNT: usize = 12;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Event {
-    /// Applies to all series.
+    /// The parameters of all series' accounts change.
     #[serde(rename = "terms")]
     Parameters(Box<AccountParameters>),
     /// Blocks that have begun. The journal keeps a copy of the trial's record, from which a lost one is completed.
@@ -76,12 +76,12 @@ pub(crate) struct Reward {
 pub(crate) struct Advice {
     /// The Unix time of the step's first advised row.
     pub microseconds: i64,
-    /// The latest ones, in the plant's units.
+    /// The step's latest setpoints, in the plant's units.
     pub setpoints: Vec<Option<f64>>,
     /// For each action with an implicit ramp, the origin of that ramp in the step's first advice.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ramp_origins: Vec<Option<[f32; 2]>>,
-    /// The gain that the last night expects, as a fraction of the mean cost.
+    /// The gain that the site policy expects, as a fraction of the mean cost.
     pub expected_gain: f32,
 }
 
@@ -100,11 +100,11 @@ pub(crate) struct Accounts {
     recorded_steps: RangeSet,
     /// The latest steps with an unreadable constraint, and those with a violated one.
     violated_steps: [RangeSet; 2],
-    /// Of the current step.
+    /// The advice of the current step.
     pub advice: Option<Advice>,
     /// 1 if the previous step got advice. It is `None` before the first advice.
     steps_since_advice: Option<usize>,
-    /// The steps since then whose advice was revoked.
+    /// The steps whose advice was revoked since the last advised step.
     #[serde(default)]
     pub revoked_step_count: usize,
     /// Whether a stop has been charged to the latest advised step.
@@ -238,7 +238,7 @@ impl Accounts {
 
     /// Only recorded steps count, so neither a gap nor a step of the clock shortens a fallback or refills anything.
     fn begin_step(&mut self, parameters: &AccountParameters, step_index: i64) {
-        /// Older gaps count as recorded.
+        /// The number of gaps that `recorded_steps` keeps. Older gaps count as recorded.
         const MAX_GAP_COUNT: usize = 256;
         self.step_index = Some(step_index);
         self.recorded_steps.insert_range(step_index..step_index + 1);

@@ -15,41 +15,48 @@ use super::parameters::ReferenceParameters;
 use crate::regression::{add_scaled, compute_dot};
 use crate::settings::HOURS_PER_DAY;
 
-/// The states, as fractions of the cost. Those before [`LEVEL`] are caused by advice: its lasting effect, the transient
-/// after each switch, as from stored heat, that transient's error in one sample, and the rest of a few hours.
+/// The index of the lasting effect of advice. All states are fractions of the cost, and advice causes those before
+/// [`LEVEL`].
 pub(super) const EFFECT: usize = 0;
+/// The index of the transient after each switch of control, as from stored heat.
 pub(super) const SWITCH: usize = 1;
+/// The index of the transient's error in one sample.
 pub(super) const SWITCH_NOISE: usize = 2;
+/// The index of the remaining effect of advice, which lasts a few hours.
 pub(super) const ADVICE_ERROR: usize = 3;
-/// How the effect varies with the cost, and with the cosine and the sine of a day.
+/// The first of three states: how the effect varies with the cost, and with the cosine and the sine of the time of day.
 pub(super) const EFFECT_PATTERN: usize = 4;
-/// The own controller's residual: a level, such as a price; a second one where the predicted cost is near 0, so that
-/// errors are not proportional to it; the reference's error of some hours; and one sample's noise.
+/// The index of the own controller's lasting residual in proportion to the predicted cost, as from a changed price.
 pub(super) const LEVEL: usize = 7;
+/// The index of a second level for predicted costs near 0, to which errors are not proportional.
 pub(super) const OFFSET: usize = 8;
+/// The index of the reference's error that lasts for hours.
 pub(super) const ERROR: usize = 9;
+/// The index of one sample's noise.
 pub(super) const NOISE: usize = 10;
-/// Two states, which in turn hold the error of the meter's latest reading. It cancels in the next sample.
+/// The first of two states, which in turn hold the error of the meter's latest reading. That error cancels in the next
+/// sample.
 pub(super) const READING: usize = 11;
-/// The sine and the cosine of a day's first harmonics, as with a night tariff.
+/// The first of the sines and cosines of a day's first five harmonics, as for a night tariff.
 pub(super) const DAILY: usize = 13;
 const STATE_COUNT: usize = 23;
-/// The states of one kind share a variance.
+/// For each state, the index of the variance that it shares with the states of its kind.
 const KINDS: [usize; STATE_COUNT] = [0, 1, 2, 3, 4, 4, 4, 5, 5, 6, 7, 8, 8, 9, 9, 9, 9, 9, 9, 9, 9, 9, 9];
 const KIND_COUNT: usize = 10;
 
-/// A fortnight with the default block length. An older sample's loss is final.
+/// The smoother's window: a fortnight with the default block length. An older sample's loss is final.
 const MAX_SAMPLE_COUNT: usize = 168;
+/// The time constant of the state [`ERROR`].
 const ERROR_HOURS: f64 = 6.0;
 /// The time constant of the daily pattern and of the transient's size.
 const PATTERN_HOURS: f64 = 60.0 * HOURS_PER_DAY;
-/// A longer gap, or the time before the first sample, adds no further uncertainty.
+/// The cap on the time between two samples. A longer gap adds no further uncertainty.
 pub(super) const MAX_GAP_HOURS: f64 = 25.0 * HOURS_PER_DAY;
 /// The prior of each variance counts as this many observations.
 const PRIOR_COUNT: f64 = 2.0;
 /// The standard score from which a change counts as a jump.
 const MIN_JUMP_SCORE: f64 = 3.5;
-/// More frequent changes are noise or a pattern, whose variances must grow instead.
+/// The most jumps in the window. More frequent changes are noise or a pattern, whose variances must grow instead.
 const MAX_JUMP_COUNT: usize = 6;
 
 pub(super) type Vector = [f64; STATE_COUNT];
@@ -61,28 +68,29 @@ pub(super) struct Sample {
     pub residual: f64,
     /// The residual that a unit of each state causes.
     pub loadings: Vector,
-    /// Since the end of the previous sample.
+    /// The hours since the end of the previous sample.
     pub elapsed_hours: f64,
     /// If the reference has changed before this sample, a level `b` becomes `offset + scale * b`.
     pub conversion: Option<[f64; 2]>,
     /// Whether the own controller has acted for long enough to measure the level.
     pub has_baseline: bool,
-    /// Of a jump of the level and, under advice, of the effect. Only a baseline block tells the two apart.
+    /// The variance of a jump of the level and, under advice, of the effect. Only a baseline block tells the two apart.
     pub jump_variance: f64,
 }
 
 /// One sample's residual, less what the own controller would have had.
 #[derive(Clone, Copy)]
 pub(super) struct LossEstimate {
+    /// The loss under the posterior means of the states.
     pub posterior: f64,
-    /// If everything since the latest baseline block is the advice's doing.
+    /// The loss if advice has caused every change since the latest baseline block.
     pub provisional: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Smoother {
     pub samples: VecDeque<Sample>,
-    /// Of the states before the first of `samples`.
+    /// The mean and the covariance of the states before the first of `samples`.
     mean: Vector,
     covariance: Matrix,
     /// For each kind of state, in the stationary case or per day of a random walk.
@@ -195,7 +203,9 @@ impl Smoother {
 
     /// Returns an estimate for each sample, and moves the variances toward their posterior mode.
     pub fn estimate_losses(&mut self, reference: &ReferenceParameters, price_factor: f64) -> Vec<LossEstimate> {
+        /// The most jumps that one estimate adds. Each costs another pass.
         const MAX_NEW_JUMP_COUNT: usize = 2;
+        /// The prior standard deviation of the state [`EFFECT`].
         const INITIAL_EFFECT_DEVIATION: f64 = 0.2;
         let priors = self.list_prior_variances(reference, price_factor);
         let variances = self.variances.unwrap_or_else(|| {
@@ -226,7 +236,8 @@ impl Smoother {
 
     /// Returns the prior variances at a plant whose costs are `price_factor` times the log's.
     fn list_prior_variances(&self, reference: &ReferenceParameters, price_factor: f64) -> [f64; KIND_COUNT] {
-        /// Jumps would explain new noise for days, but they hardly move the median change between the latest samples.
+        /// The number of latest changes between samples whose median estimates the noise. Jumps would explain new noise
+        /// for days, but they hardly move that median.
         const RECENT_COUNT: usize = 8;
         let values = self.samples.iter().rev().map(|sample| sample.residual / sample.loadings[ERROR]);
         let changes = values.clone().zip(values.skip(1)).map(|(later, earlier)| (later - earlier).abs());

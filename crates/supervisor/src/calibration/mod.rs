@@ -25,16 +25,19 @@ use crate::trial::{ObservationScale, partition_observations};
 
 pub(crate) const METADATA_KEY: &str = "pessimist.calibration";
 const FORMAT_VERSION: u32 = 1;
+/// The most rows, evenly spaced, that a fit uses.
 const SAMPLE_ROW_COUNT: usize = 20_000;
-/// The newest rows, which describe the sensors.
+/// The number of newest rows from which the sensors' profiles are fitted.
 const RECENT_ROW_COUNT: usize = 100_000;
-/// The intervals into which the logged operating conditions are divided.
+/// The number of intervals into which the trust region's knots divide the logged operating conditions.
 const CONDITION_COUNT: f64 = 6.0;
-/// A disturbance that is less correlated than this with every controlled observation does not act on the plant.
+/// A disturbance counts as a price if its correlation with every controlled observation is below this value.
 const MAX_PRICE_CORRELATION: f64 = 0.5;
-/// The fraction of the own controller's offsets on each side that are not usual.
+/// The fraction of the own controller's offsets on each side that lie outside their usual range.
 const USUAL_TAIL: f64 = 0.05;
+/// The fraction of an observation's values on each side that lie outside its central range.
 const CENTRAL_TAIL: f64 = 0.1;
+/// The fraction of the values on each side that are ignored as outliers when their extremes are computed.
 const EXTREME_TAIL: f64 = 0.005;
 /// Offsets that span less than this fraction of the action's range do not show its effects.
 const MIN_VARIATION_FRACTION: f64 = 0.015;
@@ -44,7 +47,7 @@ const MIN_VARIATION_FRACTION: f64 = 0.015;
 pub(crate) struct Calibration {
     pub reference: Option<CostReference>,
     pub axis: Option<ConditionAxis>,
-    /// These two are copied from the policy, since its release brings the fleet's effects.
+    /// A copy of the policy's constraint critic, whose release brings the fleet's effects.
     #[serde(skip)]
     pub critic: ConstraintCritic,
     /// Whether the policy's cautious action relies on the critic's limits.

@@ -10,11 +10,12 @@ use crate::settings::HOURS_PER_DAY;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct OwnRates {
-    /// In the fortnight with the most stops, since they cluster in one season.
+    /// The rate of stops in the fortnight with the most, since they cluster in one season.
     pub stops_per_hour: f64,
-    /// Of the steps in which a constraint has been unreadable for no longer than a fallback, as the allowance counts.
+    /// The fraction of the steps in which a constraint has been unreadable for no longer than a fallback, as the
+    /// allowance counts.
     pub unreadable_fraction: f64,
-    /// Of the steps in which the running plant has lacked a usable row for no longer than a fallback.
+    /// The fraction of the steps in which the running plant has lacked a usable row for no longer than a fallback.
     #[serde(default)]
     pub gap_fraction: f64,
 }

@@ -11,7 +11,7 @@ use super::{Calibration, FORMAT_VERSION, METADATA_KEY};
 #[derive(Serialize, Deserialize)]
 struct Supplement {
     task_hash: String,
-    /// As in a policy's metadata.
+    /// The calibration's JSON text, as in a policy's metadata.
     calibration: String,
 }
 

@@ -17,7 +17,7 @@ use crate::state::Record;
 
 /// Version 1 is a single state, without records.
 const FORMAT_VERSION: u32 = 2;
-/// Two weeks of five-minute steps, and about 1 MB.
+/// The number of records after which the journal is compacted: two weeks of five-minute steps, and about 1 MB.
 const MAX_RECORD_COUNT: usize = 4096;
 
 /// The inode, size and change time of a file, or why they are unknown.
@@ -33,7 +33,7 @@ fn describe_metadata(metadata: std::io::Result<fs::Metadata>) -> FileVersion {
 
 pub(crate) struct Contents {
     pub state: SupervisorState,
-    /// It is `None` if no record may follow: after an incomplete line, or in the previous format.
+    /// The number of records, or `None` if no record may follow: after an incomplete line, or in the previous format.
     record_count: Option<usize>,
     /// The whole file, if it has the previous format.
     previous_format: Option<Vec<u8>>,
@@ -87,7 +87,7 @@ pub(crate) fn write_opening(path: &Path, state: &SupervisorState) -> std::io::Re
 pub(crate) struct Journal {
     path: PathBuf,
     lock_file: File,
-    /// As this process last read or wrote it.
+    /// The file's version when this process last read or wrote it.
     version: FileVersion,
     /// The open file and its number of records. It is `None` if the file lacks something that the process's state has.
     appender: Option<(File, usize)>,

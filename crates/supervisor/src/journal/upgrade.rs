@@ -9,7 +9,7 @@ use serde::Deserialize;
 use crate::SupervisorState;
 use crate::accounts::{AccountParameters, Accounts, LossAccount};
 
-/// The smallest violation budget of that version, of which it stored fractions.
+/// The smallest violation budget of format version 1, which stored fractions of the budget.
 const VIOLATION_BUDGET_HOURS: f64 = 7.0;
 
 #[derive(Deserialize)]

@@ -42,7 +42,7 @@ pub struct TrialAssignments {
     /// The indices of the blocks in the state, whether or not the log has their rows.
     pub(super) recorded_blocks: Vec<i64>,
     pub(super) fallback_count: Option<usize>,
-    /// By the indices of the log's series and of the block.
+    /// The assignment of each block, by the indices of the log's series and of the block.
     pub(super) blocks: BTreeMap<(usize, i64), Assignment>,
 }
 

@@ -29,7 +29,7 @@ pub use violations::{RECENT_DAY_COUNT, RecentPeriod, ViolationRates, is_violatio
 
 use crate::{Interval, TrialState};
 
-/// Any month of a trial has this many.
+/// The fewest baseline blocks from which a saving is measured. Any month of a trial has as many.
 const MIN_BASELINE_BLOCK_COUNT: usize = 5;
 /// The part of the transient in a baseline block's first half that may remain in its second.
 const TRANSIENT_FRACTION: f64 = 0.3;
@@ -54,7 +54,7 @@ pub struct MeasuredSavings {
     pub baseline_block_count: usize,
     /// How often control was returned early in the recorded blocks. It is known only for the whole trial.
     pub fallback_count: Option<usize>,
-    /// In the reward's unit.
+    /// The total saving, in the reward's unit.
     pub total: Interval,
     /// What the policy's blocks would have cost under the plant's own controller, in the reward's unit.
     pub baseline_cost: f64,

@@ -15,20 +15,25 @@ use crate::covariates::Covariates;
 use crate::regression::{add_scaled, compute_dot};
 use crate::trial::ObservationScale;
 
+/// The number of cross-validation folds, to which the blocks are assigned in turn.
 const FOLD_COUNT: usize = 8;
-/// Rows are summed over windows of this fraction of a block, so that sensor noise does not attenuate the fit.
+/// The rows of a block are summed in this many windows, so that sensor noise does not attenuate the fit.
 const WINDOWS_PER_BLOCK: i64 = 6;
+/// The most rows, evenly spaced, from which the knots are chosen.
 const KNOT_ROW_COUNT: usize = 20_000;
-/// The reward's level and the policy's effect drift with prices, equipment and releases.
+/// The blocks between two knots in time. The reward's level and the policy's effect drift with prices, equipment and
+/// releases.
 const BLOCKS_PER_TIME_KNOT: i64 = 36;
+/// The most intervals between knots in time, which bounds the number of features.
 const MAX_TIME_INTERVAL_COUNT: i64 = 48;
-/// As fractions of each feature's sum of squares, so that no feature needs scaling.
+/// The candidate ridge penalties, as fractions of each feature's sum of squares, so that no feature needs scaling.
 const RIDGE_PENALTIES: [f64; 4] = [1e-5, 1e-4, 1e-3, 1e-2];
-/// The same for the policy's effect in each condition.
+/// The relative ridge penalty of the policy's effect in each condition.
 const EFFECT_PENALTY: f64 = 0.1;
-/// For the rows outside the trial, which may be from other seasons or from before a change to the plant.
+/// The candidate weights of the rows outside the trial, which may be from other seasons or from before a change to the
+/// plant.
 const HISTORY_WEIGHTS: [f64; 3] = [0.0, 0.03, 0.3];
-/// For the rows that the policy affects, since the terms for its effect are only an approximation.
+/// The weight of the rows that the policy affects, since the terms for its effect are only an approximation.
 const POLICY_WEIGHT: f64 = 0.1;
 
 /// Consecutive steps of one series within one block.
@@ -224,9 +229,10 @@ impl<'a> FeatureMap<'a> {
     }
 
     fn compute_gram_matrix<'w>(&self, windows: impl Iterator<Item = &'w Window>) -> DMatrix<f64> {
-        const BATCH_SIZE: usize = 1024;
+        /// The number of windows whose features are in memory at a time.
+        const BATCH_WINDOW_COUNT: usize = 1024;
         let mut gram = DMatrix::zeros(self.dimension, self.dimension);
-        for batch in windows.collect::<Vec<_>>().chunks(BATCH_SIZE) {
+        for batch in windows.collect::<Vec<_>>().chunks(BATCH_WINDOW_COUNT) {
             let get_weight = |window: &Window| if window.is_settled { 1.0 } else { POLICY_WEIGHT };
             let columns: Vec<_> =
                 batch.iter().map(|window| get_weight(window).sqrt() * self.compute_column(window)).collect();

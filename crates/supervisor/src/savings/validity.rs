@@ -1,5 +1,5 @@
-//! What else could explain a measured saving. The blocks are randomized, so a difference between the policy's and the
-//! baseline's, other than in the reward, is caused by the policy.
+//! Checks whether anything else could explain a measured saving. The blocks are randomized, so the policy causes any
+//! difference between its blocks and the baseline's.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,14 +13,16 @@ use super::prediction::PredictedWindow;
 use super::{SavingsEstimator, TrialAssignments};
 use crate::trial::GROUP_BLOCK_COUNT;
 
-/// In standard errors. It is high, since each reading of the saving repeats the tests.
+/// The difference, in standard errors, that invalidates a measurement. It is high, since each reading of the saving
+/// repeats the tests.
 const MIN_SCORE: f64 = 3.5;
-/// The same for a veto, which ends the trial, so that no later block could refute a chance finding.
+/// The difference, in standard errors, that vetoes the policy. A veto ends the trial, so no later block could refute a
+/// chance finding.
 const MIN_VETO_SCORE: f64 = 5.0;
-/// A smaller fraction of unknown steps explains no saving, unless they cost many times the usual.
+/// The smallest difference between the fractions of unknown steps that could explain a saving.
 const MIN_DIFFERENCE: f64 = 0.002;
 
-/// Why there is no figure.
+/// Why a trial gives no measured saving.
 #[derive(Clone, Debug, PartialEq)]
 pub enum MeasurementError {
     TooFewBlocks,
@@ -98,7 +100,7 @@ impl SavingsEstimator<'_> {
     ///
     /// The longest gaps count as outages, and so does any that outlasts a group of blocks.
     fn check_rare_gaps(&self, period: &Range<i64>) -> Result<(), MeasurementError> {
-        /// What an unknown step may have cost beyond the usual, as a multiple of that.
+        /// The most that an unknown step may have cost beyond the usual cost, as a multiple of the usual cost.
         const MAX_EXTRA_COST: f64 = 4.0;
         let Self { log, assignments, .. } = self;
         // The steps outside the trial, in the baseline's blocks, and in those of the policy within `period`.
@@ -171,7 +173,7 @@ impl SavingsEstimator<'_> {
 
     /// Regresses the observation's mean in the second half of each block on the other disturbances and the policy.
     fn check_delivery(&self, observation_index: usize, name: &str, min_score: f64) -> Result<(), MeasurementError> {
-        /// A lower loss on the way to the customers explains about this much.
+        /// The relative fall of a delivery that lower losses on the way to the customers can explain.
         const MAX_FALL: f64 = 0.04;
         let duration = self.assignments.schedule.block_microseconds;
         let (mut features, mut targets) = (Vec::new(), Vec::new());
@@ -201,8 +203,10 @@ impl SavingsEstimator<'_> {
     }
 
     fn check_settling(&self) -> Result<(), MeasurementError> {
-        /// Of the saving per step. A larger trend makes the midpoint misleading, although the interval allows for it.
+        /// The largest acceptable trend, as a fraction of the saving per step. A larger one makes the midpoint
+        /// misleading, although the interval allows for it.
         const MAX_TREND_FRACTION: f64 = 0.2;
+        /// The trend, in standard errors, from which it is significant.
         const MIN_TREND_SCORE: f64 = 2.5;
         let policy_windows = self.windows.iter().filter(|(predicted, _)| predicted.assignment.is_policy);
         let saving = compute_mean(policy_windows.map(|(predicted, _)| compute_residual(predicted) - self.bias));
@@ -255,6 +259,7 @@ fn compute_residual(PredictedWindow { window, prediction, .. }: &PredictedWindow
 /// Regresses `targets` on `features`, which has a row for each. Returns the first feature's coefficient and its standard
 /// error, or `None` if there are too few rows.
 fn estimate_effect(features: &[f64], targets: &[f64]) -> Option<[f64; 2]> {
+    /// The fewest residual degrees of freedom with which a regression's standard error is used.
     const MIN_FREEDOM_COUNT: usize = 8;
     let features = DMatrix::from_row_slice(targets.len(), features.len().checked_div(targets.len())?, features);
     let freedom_count = features.nrows().checked_sub(features.ncols()).filter(|&count| count >= MIN_FREEDOM_COUNT)?;

@@ -8,8 +8,9 @@ use pessimist_types::ViolationRise;
 
 use super::{MICROSECONDS_PER_DAY, TrialAssignments, WeightedSum};
 
+/// The length of a [`RecentPeriod`].
 pub const RECENT_DAY_COUNT: u32 = 14;
-/// A rate has risen if it has doubled, but it needs at least the first of these increases and at most the second.
+/// A rate has risen if it exceeds the baseline's by the baseline's own rate, clamped to these percentage points.
 const RISE_POINTS: [f64; 2] = [0.2, 1.0];
 
 /// The last [`RECENT_DAY_COUNT`] days of a log, and of its part before the system time. They differ only if a fast
@@ -38,11 +39,11 @@ pub struct ViolationRates {
     /// Under the plant's own controller: outside the trial, and in its baseline blocks once they have settled. Without
     /// a trial the log does not show who acted, so these are the steps before the recent ones.
     pub baseline_percent: Option<f64>,
-    /// In those baseline blocks alone, which have the seasons of the policy's.
+    /// The rate in the settled baseline blocks alone, which have the same seasons as the policy's blocks.
     pub block_percent: Option<f64>,
-    /// In the policy's blocks.
+    /// The rate in the policy's blocks.
     pub policy_percent: Option<f64>,
-    /// In the log's [`RecentPeriod`].
+    /// The rate in the log's [`RecentPeriod`].
     pub recent_percent: Option<f64>,
 }
 

@@ -1,4 +1,7 @@
-//! Bounds a request by the trust region and the safety filter's limits, or a barrier where there is no limit yet.
+//! Bounds the offsets that the policy requests.
+//!
+//! Each offset is first clamped to the trust region. The safety filter's constraint limits then apply, also beyond that
+//! region. A constraint without a limit uses its margin's barrier instead.
 
 use pessimist_constraint::Side;
 use pessimist_import::Row;
@@ -7,17 +10,17 @@ use super::Supervisor;
 use crate::calibration::Calibration;
 use crate::settings::Settings;
 
-/// Toward an unmeasured constraint without a limit, the own controller's usual offsets count as within this range of
-/// units.
+/// If an offset may harm a constraint that has neither a sensor nor a limit, it stays within the own controller's usual
+/// offset on that side. That radius is clamped to this range, in multiples of [`Settings::units`].
 const LOGGED_RADII: [f64; 2] = [1.0, 3.0];
-/// The dither uses up margin, so a clear saving reduces it.
+/// Multiplies the dither's amplitude once the saving is clear, since the dither uses up margin.
 const REDUCED_DITHER_FACTOR: f64 = 0.5;
 
 /// Vectors have one entry for each action, in the task's units.
 pub(crate) struct Request<'a> {
     pub baseline: &'a [f32],
     pub offsets: Vec<f64>,
-    /// -1, 0 or 1.
+    /// The dither of each action as a multiple of its amplitude: -1, 0 or 1.
     pub dither_levels: Vec<f64>,
     pub has_clear_saving: bool,
 }
@@ -92,7 +95,7 @@ impl Supervisor {
         bounded_offsets
     }
 
-    /// `keeps_logged_range` has an entry for each side.
+    /// Clamps one action's offset. `keeps_logged_range` says for each side whether [`LOGGED_RADII`] applies.
     fn clamp_request(
         &self,
         settings: &Settings,

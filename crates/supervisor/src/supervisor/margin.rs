@@ -14,14 +14,17 @@ use crate::settings::{HOURS_PER_DAY, Settings};
 const BUFFER_FACTOR: f64 = 0.3;
 /// Without a barrier, the buffer is at least this fraction of the own controller's distance.
 const MIN_BUFFER_FRACTION: f64 = 0.1;
-/// With a barrier, it is at least this multiple of the barrier's prediction error.
+/// With a barrier, the buffer is at least this multiple of the barrier's prediction error.
 const STEP_ERROR_FACTOR: f64 = 2.0;
-/// The trust region grows at its full rate from this many buffers and this fraction of the own controller's distance.
-const AMPLE_CLEARANCE: f64 = 4.0;
-const AMPLE_FRACTION: f64 = 0.5;
-/// The barrier keeps this many buffers of distance, so that it acts before the trust region shrinks.
-const BARRIER_CLEARANCE: f64 = 1.6;
-/// One step uses at most this fraction of the distance beyond that, since readings and sensitivities are noisy.
+/// The trust region grows at its full rate only if the distance to the bound is at least this multiple of the buffer.
+const FULL_GROWTH_BUFFER_RATIO: f64 = 4.0;
+/// Full growth also needs this fraction of the own controller's distance to the bound.
+const FULL_GROWTH_DISTANCE_FRACTION: f64 = 0.5;
+/// The barrier's target distance as a multiple of the buffer. It exceeds 1, so that the barrier acts before the trust
+/// region shrinks.
+const BARRIER_BUFFER_RATIO: f64 = 1.6;
+/// One step uses at most this fraction of the distance beyond the barrier's target, since readings and sensitivities
+/// are noisy.
 const APPROACH_FRACTION: f64 = 0.3;
 /// An action with this fraction of the strongest action's effect is fully responsible for the distance.
 const FULL_ATTRIBUTION_SHARE: f64 = 0.3;
@@ -29,7 +32,7 @@ const FULL_ATTRIBUTION_SHARE: f64 = 0.3;
 const MIN_CONTROL_FRACTION: f64 = 0.2;
 /// The time constant, over the own controller's steps, of the distance that the log does not explain.
 const DRIFT_MEMORY_HOURS: f64 = 3.0;
-/// The weight that a response keeps at each change of the dither.
+/// The factor by which the sums of a [`Response`] decay at each change of the dither.
 const RESPONSE_RETENTION: f64 = 0.997;
 /// The self-normalized correlation with the dither from which a response counts.
 const MIN_RESPONSE_SCORE: f64 = 3.7;
@@ -152,8 +155,8 @@ impl Margin {
     }
 
     fn compute_growth_factor(&self, offsets: &[f64]) -> f64 {
-        let full_growth_distance =
-            (AMPLE_CLEARANCE * self.buffer).max(AMPLE_FRACTION * self.own_distance.unwrap_or(0.0));
+        let full_growth_distance = (FULL_GROWTH_BUFFER_RATIO * self.buffer)
+            .max(FULL_GROWTH_DISTANCE_FRACTION * self.own_distance.unwrap_or(0.0));
         let reversible = (-self.predict_change(offsets)).max(0.0);
         self.get_trusted_distance()
             .map_or(1.0, |distance| (distance + reversible - self.buffer) / (full_growth_distance - self.buffer))
@@ -201,7 +204,7 @@ impl Margin {
         let harm = sum_effects(bounded_offsets, |sensitivity, bounded| (-sensitivity * bounded.offset).max(0.0));
         let offset_effect = sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity * bounded.offset);
         let prediction = distance - self.predict_change(offsets_in_force) + offset_effect + dither_effect;
-        let target = BARRIER_CLEARANCE * self.buffer + max_dither_effect + dither_effect;
+        let target = BARRIER_BUFFER_RATIO * self.buffer + max_dither_effect + dither_effect;
         let deficit = target.max(distance - APPROACH_FRACTION * (distance - target)) - prediction;
         let reserve =
             sum_effects(bounded_offsets, |sensitivity, bounded| sensitivity * bounded.get_headroom(sensitivity));

@@ -28,7 +28,8 @@ use crate::decision::Fallback;
 use crate::sensors::SensorMonitor;
 use crate::settings::Settings;
 
-/// A loss is less probably due to an action that a measured outcome controls at once.
+/// Multiplies a loss's severity for an action that a limit or a barrier controls, since such an action is a less
+/// probable cause.
 const GUARDED_LOSS_WEIGHT: f64 = 0.3;
 /// A fallback shrinks the trust region of the actions with at least this severity.
 const MIN_HARM_SEVERITY: f64 = 0.25;

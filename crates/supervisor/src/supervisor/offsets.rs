@@ -12,7 +12,8 @@ use crate::settings::{HOURS_PER_DAY, Settings};
 
 /// The time constant with which an offset's effect on the plant fades.
 const MEMORY_HOURS: f64 = 3.0;
-/// A plant operator's ordinary steps, up to this size, do not move the trust region.
+/// The own controller's offsets up to this size, in multiples of [`Settings::units`], are a plant operator's ordinary
+/// steps, and do not correct the baseline.
 const DEADBAND: f64 = 1.5;
 /// Advice counts as followed while the setpoints in force miss the advised offsets by at most this fraction. Setpoints
 /// that ignore it miss them by their full size or more, however the operators vary them.
@@ -31,14 +32,14 @@ struct Intervention {
 /// Moving averages for each action, in units of [`Settings::units`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OffsetTracker {
-    /// The own controller's steps count as 0.
+    /// The offset under advice. The own controller's steps count as 0.
     pub recent: Vec<f64>,
-    /// Over the own controller's steps.
+    /// The offset in the own controller's steps.
     own: Vec<f64>,
     /// Over a day of advised steps: the distance from the advised offset, less what `MAX_TRACKING_ERROR` allows.
     #[serde(default)]
     excess_errors: Vec<f64>,
-    /// By the action's index.
+    /// The interventions that have not ended, by the action's index.
     #[serde(default)]
     interventions: BTreeMap<usize, Intervention>,
 }

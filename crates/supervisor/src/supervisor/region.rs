@@ -8,26 +8,32 @@ use serde::{Deserialize, Serialize};
 use crate::calibration::{Calibration, ConditionAxis};
 use crate::settings::{HOURS_PER_DAY, Settings};
 
-/// Radii are in units of [`Settings::units`].
+/// The radius at which the trust region starts. All radii are multiples of [`Settings::units`].
 const INITIAL_RADIUS: f64 = 2.0;
-/// Where the policy file may go as far as a limit by itself, the region only has to bound losses.
+/// The initial radius toward a constraint limit. The policy file may go as far as that by itself, so the region only
+/// has to bound losses.
 const GUARDED_RADIUS: f64 = 20.0;
-/// The site policy bounds an action that is not explored, so its radius binds only after it has shrunk.
+/// The initial radius of an action without a dither. The site policy bounds such an action, so the radius binds only
+/// after it has shrunk.
 const UNEXPLORED_RADIUS: f64 = 50.0;
-/// A radius grows only to this far beyond the offsets in force, so modest advice earns no trust.
+/// A radius grows only until it exceeds the offset in force by this amount, so small offsets permit no large ones.
 const MAX_UNUSED_RADIUS: f64 = 2.5;
+/// The full rate at which a radius grows.
 const GROWTH_PER_HOUR: f64 = 0.2;
+/// The longest settling time with which a radius can grow at `GROWTH_PER_HOUR`.
 const DEFAULT_SETTLING_STEP_COUNT: f64 = 60.0;
-/// Harm multiplies a radius by `SHRINK_FACTOR`. From `THRESHOLD_FACTOR` of its earlier size, it grows back more slowly.
+/// Harm multiplies a radius by this factor.
 const SHRINK_FACTOR: f64 = 0.6;
+/// After harm, [`Radius::threshold`] is this fraction of the radius at which the harm occurred.
 const THRESHOLD_FACTOR: f64 = 0.8;
+/// Multiplies the growth of a radius beyond its threshold.
 const SLOW_GROWTH_FACTOR: f64 = 0.3;
 /// At a constraint's bound, the region shrinks by this fraction per hour.
 const SHRINK_RATE_PER_HOUR: f64 = 0.5;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct TrustRegion {
-    /// It stays fixed, because `radii` is indexed by it.
+    /// The observation that defines the operating condition. It stays fixed, because `radii` is indexed by its knots.
     axis: Option<ConditionAxis>,
     amplitudes: Vec<f64>,
     /// For each visited knot of `axis` and each action, the radius below and above the own controller's action.

@@ -17,10 +17,12 @@ use crate::settings::Settings;
 const AVERAGE_HOURS: f64 = 1.0;
 /// A response of at least this fraction of the predicted one is normal.
 const MIN_NORMAL_FRACTION: f64 = 0.5;
-/// The gains need the first number of switches. The second covers about a year.
+/// The fewest switches of control from which the gains are estimated.
 const MIN_SWITCH_COUNT: usize = 3;
+/// The number of latest switches that are kept, which covers about a year.
 const MAX_SWITCH_COUNT: usize = 160;
-/// In squared units of the offsets. It shrinks the gain of an action that has hardly moved to 0.
+/// The gains' ridge penalty, in squared units of the offsets. It shrinks the gain of an action that has hardly moved to
+/// 0.
 const RIDGE_PENALTY: f64 = 2.0;
 
 pub(super) struct ResponseStep<'a> {

@@ -12,10 +12,10 @@ use crate::settings::Settings;
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct RewardTracker {
-    /// By step index.
+    /// The steps that await their reward, by step index.
     unsettled_steps: BTreeMap<i64, UnsettledStep>,
     settled_rewards: BTreeMap<i64, f32>,
-    /// Of the latest consecutive steps, up to the cost reference's window.
+    /// The residuals of the latest consecutive steps, up to the cost reference's window.
     residuals: Vec<Residual>,
     pub baseline: BaselineStates,
 }
@@ -23,7 +23,7 @@ pub(super) struct RewardTracker {
 /// A step whose reward a slow meter has yet to show.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct UnsettledStep {
-    /// As if the reward were 0, and the cost to which it is relative.
+    /// The step's residual if its reward were 0. It is relative to `cost`.
     residual: Residual,
     cost: f64,
     is_charged: bool,
@@ -52,7 +52,7 @@ impl BaselineStates {
     /// Returns the event that keeps the expected cost of the latest baseline block under `reference`, whose prices may
     /// differ from those of `level_id`, the accounts' reference.
     pub fn follow_reference(&mut self, reference: &CostReference, level_id: u64) -> Option<Event> {
-        /// A lower predicted cost says little about the prices.
+        /// The floor of the predicted cost, as a fraction of the mean cost. A lower cost says little about the prices.
         const MIN_COST_FRACTION: f64 = 0.3;
         let id = reference.compute_id();
         let earlier_id = std::mem::replace(&mut self.reference_id, id);
@@ -78,6 +78,7 @@ impl RewardTracker {
     }
 
     pub fn measure_reward(&mut self, settings: &Settings, reference: &CostReference, step: RewardedStep) -> Vec<Event> {
+        /// The most observations that are kept of a baseline block.
         const MAX_STATE_COUNT: usize = 60;
         let RewardedStep { row, states, is_usable, is_charged, was_advised } = step;
         let (residual, index) = (reference.compute_residual(states, 0.0), row.step_index - 1);

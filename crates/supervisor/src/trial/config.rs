@@ -7,9 +7,12 @@ use pessimist_import::PlantAction;
 use pessimist_task::Task;
 use serde::{Deserialize, Serialize};
 
-/// Ten hours of five-minute steps. It does not divide a day, so blocks start at every time of day.
+/// The default length of a block: ten hours of five-minute steps. It does not divide a day, so blocks start at every
+/// time of day.
 const DEFAULT_BLOCK_STEP_COUNT: f64 = 120.0;
+/// By default, the dither is drawn this many times in each block.
 const DEFAULT_HOLDS_PER_BLOCK: f64 = 5.0;
+/// The block lengths that `trial.block_hours` may give.
 const BLOCK_STEP_COUNTS: std::ops::RangeInclusive<f64> = 8.0..=10_000.0;
 
 /// A plant's consent to a trial.

@@ -12,7 +12,8 @@ const MIN_DITHER_SCORE: f64 = 4.0;
 /// The reference value of the CUSUM, as a fraction of the trial's mean product. It is below a half, because the
 /// policy's share, and with it the mean, can be smaller at the start of a trial.
 const CUSUM_REFERENCE_FRACTION: f64 = 0.25;
-/// In mean products. One dithered action gives about five in a block.
+/// The CUSUM, in mean products, from which the optional baseline blocks count as the policy's. One dithered action adds
+/// about five in a block.
 const THINNING_THRESHOLD: f64 = 10.0;
 
 impl TrialConfig {
@@ -43,7 +44,7 @@ impl OwnRows {
 
 /// The bounded product of one change of the dither and the logged action's change.
 struct Product {
-    /// In Unix microseconds.
+    /// The Unix time in microseconds.
     time: i64,
     value: f64,
     /// Whether the block is the baseline's unless those are thinned.

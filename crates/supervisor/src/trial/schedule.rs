@@ -10,6 +10,7 @@ pub(crate) const GROUP_BLOCK_COUNT: i64 = 6;
 /// For this many blocks, the log's newest rows stand for the first baseline block. Without a trial, randomization starts
 /// after them.
 pub(crate) const OPENING_BLOCK_COUNT: i64 = 3;
+/// The probability that a block is reserved for the own controller: one block in every two groups.
 const RESERVED_PROBABILITY: f64 = 0.5 / GROUP_BLOCK_COUNT as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,9 +11,9 @@ use super::{GROUP_BLOCK_COUNT, Schedule};
 
 /// Version 1 has further fields, which are ignored.
 const FORMAT_VERSION: u32 = 2;
-/// Half of a series' first blocks go to the own controller, so that a saving can be measured soon.
+/// The own controller gets half of a series' first this many blocks, so that a saving can be measured soon.
 const BALANCED_BLOCK_COUNT: usize = 12;
-/// From then on, a clear saving leaves it only the reserved blocks.
+/// After this many blocks, a clear saving leaves the own controller only the reserved blocks.
 const ESTABLISHED_BLOCK_COUNT: usize = 72;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub(super) type CellRange = [(u32, u32); 2];
 pub(super) struct SheetStructure {
     pub hidden_rows: HashSet<u32>,
     pub hidden_columns: Vec<bool>,
-    /// In descending order.
+    /// The merged ranges of cells, in descending order.
     pub merged_ranges: Vec<CellRange>,
     formula_columns: HashMap<u32, FormulaColumn>,
 }
@@ -27,7 +27,7 @@ pub(super) struct SheetStructure {
 struct FormulaColumn {
     rows_without_result: Vec<u32>,
     placeholder_rows: Vec<u32>,
-    /// If so, the writer supplied the results, and a 0 is one of them.
+    /// Whether any formula has a result. The writer then supplied the results, and a 0 is one of them.
     has_result: bool,
 }
 
