@@ -40,7 +40,7 @@ impl Setpoints {
         Decision { reason: Some(reason), ..self.describe_row(row, status) }
     }
 
-    /// [`Self::recommend_action`] for the baseline plus what the supervisor granted.
+    /// [`Self::recommend_action`] for the baseline plus the offsets that the supervisor has bounded.
     pub fn recommend_offsets(
         &self,
         row: &Row,

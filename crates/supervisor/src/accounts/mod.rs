@@ -2,6 +2,7 @@
 //! pure function of the journal.
 
 mod allowances;
+mod debts;
 mod gaps;
 mod loss;
 mod parameters;

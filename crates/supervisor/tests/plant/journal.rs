@@ -380,9 +380,9 @@ fn the_states_of_format_version_1_are_continued() {
     assert!(read_advised_hours(&path) >= advised_hours && end_times.starts_with(&blocks.list_block_end_times()));
     assert_eq!(fs::read_to_string(path.with_extension("supervisor.v1.json")).unwrap(), stored_text);
 
-    let mut used = stored;
-    used["series"][""]["supervisor"]["loss"]["is_spent"] = true.into();
-    fs::write(SupervisorState::get_path(&path), used.to_string()).unwrap();
+    let mut exhausted = stored;
+    exhausted["series"][""]["supervisor"]["loss"]["is_spent"] = true.into();
+    fs::write(SupervisorState::get_path(&path), exhausted.to_string()).unwrap();
     assert_eq!(read_pause_reason(&path).unwrap().as_deref(), Some("the loss budget is spent"));
 }
 

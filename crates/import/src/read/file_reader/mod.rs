@@ -1,5 +1,8 @@
 //! Appends the batches of one file to the table.
 
+mod tags;
+mod times;
+
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -7,32 +10,22 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 
-use super::ambiguity::FilePeriod;
-use super::arrays::convert_to_text;
-use super::cells::{CellDecoder, Cells};
-use super::daylight_saving::{RepeatedRow, resolve_repeated_rows};
-use super::dialect::{Dialect, list_numeric_timestamps};
-use super::layout::{
-    ColumnGroup, ColumnName, Layout, ValueColumn, describe_names, have_conflicting_separators, normalize_name,
-};
-use super::legend::is_reworded;
-use super::lost_updates::{DamagedRow, LostUpdateTracker};
-use super::numeric_time::StreamSample;
-use super::source::{Batch, FileLabel, SkipCause, get_cell};
-use super::swapped_dates::{MIN_DAY_MICROSECONDS, report_swapped_date};
-use super::tag_spellings::{is_certain_match, is_setpoint_of_tag};
-use super::text::has_invalid_bytes;
-use super::timestamp::{Instant, TimestampError, TimestampParser};
-use super::unit_columns::{UncertainUnits, UnitColumn};
-use super::year_order::list_outer_dates;
-use super::{RawRows, SKIPPED_SERIES};
-use crate::error::quote_cell;
 use crate::format::Duplicates;
-use crate::schema::{INVALID, MISSING, Slot};
+use crate::read::RawRows;
+use crate::read::ambiguity::FilePeriod;
+use crate::read::cells::{CellDecoder, Cells};
+use crate::read::daylight_saving::RepeatedRow;
+use crate::read::dialect::Dialect;
+use crate::read::layout::{ColumnGroup, Layout};
+use crate::read::lost_updates::{DamagedRow, LostUpdateTracker};
+use crate::read::source::{Batch, FileLabel, SkipCause, get_cell};
+use crate::read::timestamp::{Instant, TimestampError, TimestampParser};
+use crate::read::unit_columns::{UncertainUnits, UnitColumn};
+use crate::schema::INVALID;
 use crate::settings::Settings;
 use crate::table::check_working_memory;
 use crate::units::{Conversion, StatedUnit, find_conversion, is_known_unit};
-use crate::{ImportError, ImportErrorKind, LogFormat, WarningKind};
+use crate::{ImportError, LogFormat};
 
 /// An index into [`Settings::tags`], and the conversion from the unit that this file states for the tag.
 type FileTag = (usize, Option<Conversion>);
@@ -118,145 +111,6 @@ impl<'a> FileReader<'a> {
         }
     }
 
-    /// Detects the unit of a stream's numeric timestamps from `sample`, to which it adds those of `batch`. Returns true
-    /// if the unit has changed, and with it perhaps whether the times are local.
-    pub fn detect_timestamp_unit(&mut self, batch: &Batch, sample: &mut StreamSample) -> Result<bool, ImportError> {
-        if self.dialect.timestamp_unit.is_some() || sample.is_complete() || batch.lines.is_empty() {
-            return Ok(false);
-        }
-        let (numbers, parser) = (list_numeric_timestamps(batch, &self.label)?, &mut self.timestamp_parser);
-        let tolerance_seconds = self.settings.tolerance_microseconds as f64 / 1e6;
-        let unit = sample.detect_unit(numbers, self.settings.task.step_seconds, tolerance_seconds);
-        let has_changed = std::mem::replace(&mut parser.unit, unit) != unit;
-        if has_changed {
-            (parser.has_seen_offset, parser.has_seen_local_time) = (false, false);
-        }
-        Ok(has_changed)
-    }
-
-    pub fn set_layout(&mut self, layout: &Arc<Layout>, rows: &mut RawRows) {
-        if self.layout.as_ref().is_some_and(|current| Arc::ptr_eq(current, layout)) {
-            return;
-        }
-        if self.layout.as_ref().is_some_and(|current| current.names != layout.names) {
-            self.record_lacking_columns(rows);
-        }
-        self.layout = Some(layout.clone());
-        // The new header can state another unit.
-        let earlier_tags: Vec<_> = self.file_tags.extract_if(|_, tag| tag.is_some()).collect();
-        // A footer's unit has no later row.
-        for (name, tag) in earlier_tags.iter().filter(|_| layout.groups[0].tag.is_some()) {
-            let is_in_legend =
-                |tag: &TagMatch| layout.legend_units.get(tag.tag_index).is_some_and(|units| !units.is_empty());
-            if let Some(tag) = tag.filter(|tag| tag.conversion.is_some() && is_in_legend(tag)) {
-                self.register_tag(tag.tag_index, (name, layout.find_value_unit()), layout, layout.line, rows);
-            }
-        }
-        for &ValueColumn { column, tag_index, .. } in layout.groups.iter().flat_map(|group| &group.values) {
-            if let Some(tag_index) = tag_index {
-                let unit = layout.units.get(column).map_or("", String::as_str);
-                self.conversions[tag_index] =
-                    self.register_tag(tag_index, (&layout.names[column], unit), layout, layout.line, rows);
-                if let Some(Some(legend_tag)) = layout.legend_tags.get(column) {
-                    self.check_legend(tag_index, legend_tag, layout, rows);
-                }
-            }
-        }
-        // A tag that is not ASCII cannot match a name that was decoded wrongly.
-        if let Some(name) = layout.names.iter().find(|name| has_invalid_bytes(name))
-            && (self.settings.tags.iter().any(|tag| !tag.tag.is_ascii() && !self.is_present[tag.field_index])
-                || layout.series.is_none() && self.settings.series_tags.iter().any(|tag| !tag.is_ascii()))
-        {
-            self.label.check_encoding(name, layout.line, &mut rows.report);
-        }
-        if let (Some(tag), None, "") = (self.settings.series_tags.last(), layout.series, &*self.default_series) {
-            rows.report.add_warning(WarningKind::AbsentColumn, self.settings.task.columns.series.as_deref(), || {
-                format!("{}: the column {tag:?} is missing, so all rows form one series", self.label.name)
-            });
-        }
-    }
-
-    /// A column's number must stand for the same `legend_tag` in every file.
-    fn check_legend(&self, tag_index: usize, legend_tag: &str, layout: &Layout, rows: &mut RawRows) {
-        let (tag, location) = (&self.settings.tags[tag_index], self.label.describe_line(layout.line));
-        let (first_tag, first_location) =
-            rows.legend_tags[tag_index].get_or_insert_with(|| (legend_tag.into(), location.clone()));
-        let has_moved = || layout.legend_tags.contains(&Some(first_tag.clone()));
-        if normalize_name(first_tag) != normalize_name(legend_tag)
-            && (has_moved() || !is_reworded([first_tag, legend_tag], &layout.names))
-        {
-            let name = &self.settings.schema.fields[tag.field_index].name;
-            let [legend_tag, first_tag] = [legend_tag, first_tag].map(quote_cell);
-            rows.report.add_error(ImportErrorKind::MissingColumn, Some(name), || {
-                format!(
-                    "{location}: the legend says that {:?} is {legend_tag}, but {first_tag} at {first_location}; give \
-                     the legend's tag as format.columns.{name}",
-                    tag.tag
-                )
-            });
-        }
-    }
-
-    /// Notes that the file has a tag under `name`, and returns its conversion. `unit` is its cell in a row of units.
-    fn register_tag(
-        &mut self,
-        tag_index: usize,
-        (name, unit): (&str, &str),
-        layout: &Layout,
-        line: u64,
-        rows: &mut RawRows,
-    ) -> Option<Conversion> {
-        let tag = &self.settings.tags[tag_index];
-        (self.is_present[tag.field_index], rows.is_present[tag.field_index]) = (true, true);
-        let decoder = self.create_decoder((tag_index, None));
-        let legend_units = layout.legend_units.get(tag_index).map_or(&[][..], Vec::as_slice);
-        let legend_unit = legend_units.iter().find(|unit| unit.is_certain).map(|unit| unit.symbol.as_str());
-        let unit = legend_unit.filter(|_| StatedUnit::from_cell(unit).is_none()).unwrap_or(unit);
-        let conversion = decoder.resolve_header_unit(name, unit, line, rows);
-        if conversion.is_none() && layout.groups[0].values[0].unit.is_none() {
-            for unit in legend_units {
-                decoder.resolve_unit(Some(StatedUnit { symbol: &unit.symbol, is_certain: false }), line, rows);
-            }
-        }
-        conversion
-    }
-
-    /// Call it after the last row. Reports each text that would change a value if it were a unit.
-    pub fn report_uncertain_units(&mut self, rows: &mut RawRows) {
-        for ((column, tag_index, symbol), line) in std::mem::take(&mut self.uncertain_units.lines) {
-            let is_flag = symbol.len() == 1 && self.uncertain_units.flag_columns.contains(&column);
-            let unit = (!is_flag).then_some(StatedUnit { symbol: &symbol, is_certain: false });
-            self.create_decoder((tag_index, None)).resolve_unit(unit, line, rows);
-        }
-    }
-
-    /// Notes the fields that the rows under the current header lack, and forgets that header's tags.
-    pub fn record_lacking_columns(&mut self, rows: &mut RawRows) {
-        let location = self.label.describe_line(self.layout.as_ref().map_or(0, |layout| layout.line));
-        for (index, _) in self.settings.schema.get_logged_fields() {
-            if !std::mem::take(&mut self.is_present[index]) && self.has_rows {
-                rows.lacking_locations[index].push(location.clone());
-            }
-        }
-        self.has_rows = false;
-    }
-
-    /// Notes the names that an absent optional column would match, if their brackets did not name a setpoint.
-    pub fn record_setpoint_names(&self, rows: &mut RawRows) {
-        let names = self.layout.iter().flat_map(|layout| &layout.names).chain(self.file_tags.keys());
-        for tag in &self.settings.tags {
-            if rows.is_present[tag.field_index] || !self.settings.schema.fields[tag.field_index].is_optional {
-                continue;
-            }
-            let is_setpoint = |name: &&String| {
-                ColumnName::new(name).rank_match(&tag.tag, &normalize_name(&tag.tag)).is_some()
-                    && is_setpoint_of_tag(name, tag, self.settings)
-            };
-            rows.setpoint_names
-                .extend(names.clone().filter(is_setpoint).min().map(|name| (tag.field_index, name.clone())));
-        }
-    }
-
     /// Returns `None` if the memory is full.
     fn reserve_rows(&mut self, batch: &Batch, row_count: usize, rows: &mut RawRows) -> Option<()> {
         let column_count: usize = batch.layout.groups.iter().map(|group| group.values.len()).sum();
@@ -334,80 +188,6 @@ impl<'a> FileReader<'a> {
             }
         }
         Ok(())
-    }
-
-    /// `start_row` is the table's first row from this file.
-    pub fn check_swapped_dates(&self, is_sheet: bool, start_row: usize, rows: &mut RawRows) {
-        // With steps of over a day, one date in each month is an ordinary log.
-        let is_sheet = is_sheet && self.settings.task.step_seconds <= 86_400.0;
-        let evidence = &self.timestamp_parser.swap_evidence;
-        // With steps of under a day, a sheet with one time per date is no log by itself, and may hold monthly prices.
-        let is_intraday = |times: &[i64]| (1..MIN_DAY_MICROSECONDS).contains(&(times[1] - times[0]).abs());
-        let is_log_sheet = is_sheet
-            && (self.settings.step_microseconds >= MIN_DAY_MICROSECONDS
-                || rows.table.timestamps[start_row..].windows(2).any(is_intraday));
-        if let Some(dates) = evidence.find_swapped_date(is_log_sheet) {
-            report_swapped_date(&self.label.name, dates, &mut rows.report);
-        } else if is_sheet {
-            rows.swap_evidence.merge_evidence(evidence);
-        } else if self.timestamp_parser.has_seen_date() {
-            rows.swap_evidence.other_dates.extend(list_outer_dates(&rows.table.timestamps[start_row..]));
-        }
-    }
-
-    /// `start_row` is the table's first row from this file.
-    pub fn record_year_evidence(&self, start_row: usize, rows: &mut RawRows) {
-        let dates = &self.timestamp_parser.two_digit_year_dates;
-        rows.year_evidence.has_points |= self.timestamp_parser.has_date_with_points();
-        rows.year_evidence.record_file(&self.label.name, dates, &rows.table.timestamps[start_row..]);
-    }
-
-    /// `start_row` is the table's first row from this file.
-    pub fn resolve_daylight_saving(&self, start_row: usize, rows: &mut RawRows) {
-        for (row, timestamp) in resolve_repeated_rows(&self.repeated_rows, &rows.table.timestamps[start_row..]) {
-            match timestamp {
-                Some(timestamp) => rows.table.timestamps[row.row] = timestamp,
-                None => {
-                    self.keep_only_held_values(row, rows);
-                    self.skip_local_time(row.line, "occurs twice, and the order of the rows does not tell which", rows);
-                }
-            }
-        }
-    }
-
-    /// A held value changed at one of the two times of `repeated`, so it is unknown between them and known afterwards.
-    fn keep_only_held_values(&self, repeated: &RepeatedRow, rows: &mut RawRows) {
-        let (row, mut later_table, mut has_held_value) =
-            (repeated.row, rows.table.extract_rows(repeated.row..repeated.row + 1), false);
-        later_table.timestamps[0] = repeated.later;
-        for (index, field) in self.settings.schema.get_logged_fields() {
-            let is_held = self.settings.fields[index].hold_microseconds > 0
-                && !matches!(field.slot, Slot::Reward | Slot::Terminal)
-                && !later_table.get_value(0, field.slot).is_nan();
-            rows.table.set_value(row, field.slot, if is_held { INVALID } else { MISSING });
-            if !is_held {
-                later_table.set_value(0, field.slot, MISSING);
-            }
-            has_held_value |= is_held;
-        }
-        if has_held_value {
-            let later_row = rows.table.append_row(&later_table, 0);
-            rows.series_indexes.push(rows.series_indexes[row]);
-            rows.origins.push_row(later_row as u32, repeated.line);
-        } else {
-            rows.series_indexes[row] = SKIPPED_SERIES;
-        }
-    }
-
-    pub fn describe_columns(&self) -> String {
-        let Some(layout) = &self.layout else { return String::new() };
-        if layout.groups[0].tag.is_none() {
-            return format!("The columns are {}", describe_names(&layout.names));
-        }
-        let other_tags = self.file_tags.iter().filter(|(_, tag)| tag.is_none());
-        let mut tags: Vec<_> = other_tags.map(|(name, _)| name.clone()).collect();
-        tags.sort();
-        format!("Unused tags are {}", describe_names(&tags))
     }
 
     fn create_decoder(&self, (tag_index, conversion): FileTag) -> CellDecoder<'_> {
@@ -528,114 +308,6 @@ impl<'a> FileReader<'a> {
             tracker.record_updates(group, row, (series, field_indexes), time, settings);
         }
         times.for_each(|(_, text, time)| tracker.record_time(group, (&text, time), &mut parse_time, settings));
-    }
-
-    /// Returns the tag of a long layout's line, unless the task does not use it.
-    fn find_file_tag(
-        &mut self,
-        name: &str,
-        layout: &Layout,
-        line: u64,
-        time: Option<i64>,
-        rows: &mut RawRows,
-    ) -> Option<FileTag> {
-        let error_count = rows.report.errors.len();
-        let known_match = self.file_tags.get(name).copied();
-        let mut tag_match = known_match.unwrap_or_else(|| self.match_name(name, line, rows));
-        let mut is_new = known_match.is_none();
-        let tag = tag_match.as_mut().and_then(|TagMatch { tag_index, spelling_index, conversion }| {
-            time.is_none_or(|time| rows.tag_spellings[*tag_index].record_reading(*spelling_index, time)).then(|| {
-                is_new |= conversion.is_none();
-                let register_tag =
-                    || self.register_tag(*tag_index, (name, layout.find_value_unit()), layout, line, rows);
-                (*tag_index, *conversion.get_or_insert_with(register_tag))
-            })
-        });
-        // A stream reports each line's errors by itself, so it must find this tag's error again.
-        if is_new && rows.report.errors.len() == error_count {
-            self.file_tags.insert(name.into(), tag_match);
-        }
-        tag
-    }
-
-    fn match_name(&self, name: &str, line: u64, rows: &mut RawRows) -> Option<TagMatch> {
-        let (column_name, tags) = (ColumnName::new(name), &self.settings.tags);
-        if tags.iter().any(|tag| !tag.tag.is_ascii()) {
-            self.label.check_encoding(name, line, &mut rows.report);
-        }
-        let rank_tag =
-            |index: usize| Some((column_name.rank_match(&tags[index].tag, &normalize_name(&tags[index].tag))?, index));
-        let (rank, tag_index) = (0..tags.len()).filter_map(rank_tag).min()?;
-        if tags[tag_index].shared_name.as_ref().is_some_and(|shared| have_conflicting_separators(name, shared))
-            || is_setpoint_of_tag(name, &tags[tag_index], self.settings)
-        {
-            return None;
-        }
-        let is_certain = is_certain_match(name, &tags[tag_index].tag, rank);
-        Some(TagMatch {
-            tag_index,
-            spelling_index: rows.tag_spellings[tag_index].add_name(name, is_certain),
-            conversion: None,
-        })
-    }
-
-    fn handle_timestamp_error(
-        &self,
-        batch: &Batch,
-        group: &ColumnGroup,
-        index: usize,
-        error: TimestampError,
-        rows: &mut RawRows,
-    ) -> Result<(), ImportError> {
-        let line = batch.lines[index];
-        let mut parts = Vec::new();
-        for column in group.date.into_iter().chain([group.timestamp]) {
-            let cells = convert_to_text(&batch.columns[&column].slice(index, 1));
-            parts.extend(cells.map(|cells| get_cell(&cells, 0).to_string()));
-        }
-        let cell = quote_cell(parts.join(" ").trim());
-        let mut has_number = false;
-        for value in &group.values {
-            has_number = has_number || Cells::new(batch, value.column, &self.label)?.is_number(index);
-        }
-        let remedy = match error {
-            TimestampError::AmbiguousDateOrder => {
-                "is ambiguous; set format.date_order to \"day_first\" or \"month_first\""
-            }
-            TimestampError::AmbiguousZone => "has an ambiguous time zone abbreviation; set format.time_zone",
-            TimestampError::AmbiguousHeaderOffset => {
-                "is in summer time by format.time_zone, but its column's name states the standard offset; give the \
-                 whole name as the timestamp's tag in format.columns if that offset holds all year, or else remove it \
-                 from the name"
-            }
-            TimestampError::UnusableHeaderZone => {
-                "has an offset in its column's name that is unreadable, has an unknown remark, or labels another zone \
-                 than format.time_zone; write a fixed offset as in \"Time (UTC+01:00)\", or remove it from the name"
-            }
-            TimestampError::TimeWithoutDate if group.date.is_none() && !self.timestamp_parser.has_seen_date() => {
-                "has no date; give the column that holds it as format.date_column"
-            }
-            _ => {
-                let is_data = has_number && parts.concat().contains(|character: char| character.is_numeric());
-                let cause = format!("{cell} is not a timestamp");
-                rows.skip_row(
-                    &self.label,
-                    line,
-                    &if is_data { SkipCause::Damaged(cause) } else { SkipCause::NotData(cause) },
-                );
-                return Ok(());
-            }
-        };
-        let format_message = || format!("{}: the timestamp {cell} {remedy}", self.label.describe_line(line));
-        rows.report.add_error(ImportErrorKind::AmbiguousTime, None, format_message);
-        Ok(())
-    }
-
-    fn skip_local_time(&self, line: u64, cause: &str, rows: &mut RawRows) {
-        rows.report.skipped_rows.daylight_saving += 1;
-        rows.report.add_warning(WarningKind::DaylightSaving, None, || {
-            format!("{}: the row is skipped, because its local time {cause}", self.label.describe_line(line))
-        });
     }
 
     /// Makes the table row `row`, which exists but is still empty, the row of `record`.
