@@ -50,6 +50,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Decisions: site
 
 - [clearance](decisions/site/clearance.md): An offset needs a clearance
+- [crate-borders](decisions/site/crate-borders.md): The borders of the site's crates
 - [history-sources](decisions/site/history-sources.md): Fetching history from the plant's systems
 - [hosted-sites](decisions/site/hosted-sites.md): Many sites in one process
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant

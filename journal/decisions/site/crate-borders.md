@@ -35,3 +35,8 @@ No stored format changed, and no old path is re-exported.
   end states which case applies with `PreviousStep`. Treating polls like a feed would have given a reward to steps that they did not observe.
 - `SiteConfig::is_enrolled` parsed the certificate's subject with `protocol`. It now accepts any X.509 certificate in `certificate.pem`. A foreign
   one makes the site count as enrolled, so that its policy needs a lease.
+
+## Check
+
+The binaries from before and after ran `advise --live` with a trial on 4,952 rows of a simulated plant, with gaps. 3,554 rows got setpoints. The advice,
+the journal, the monitors and the trial's file were identical byte for byte. `control` was checked only by its tests.
