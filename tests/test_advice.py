@@ -9,6 +9,7 @@ import shutil
 import subprocess
 
 import pytest
+from local_night import WAIT_FOR_ALL_SITES
 from open_bugs import assert_bug_is_fixed, expect_open_bug
 
 STEPS_PER_DAY = 288
@@ -75,7 +76,7 @@ def write_rows(path, rows):
 
 
 def run_night(binary, directory):
-    arguments = ["local", directory, "--output", directory / "out", "--rounds=4", "--replicas=1"]
+    arguments = ["local", directory, "--output", directory / "out", "--rounds=4", "--replicas=1", WAIT_FOR_ALL_SITES]
     subprocess.run([binary, *arguments], check=True)
     return {site["id"]: site for site in json.loads((directory / "out/summary.json").read_text())["sites"]}
 
@@ -89,7 +90,6 @@ def run_trial(binary, directory, seed="", day_counts=(6,) * 5):
     (directory / "sites").mkdir()
     (directory / "task.toml").write_text(TASK)
     (directory / "sites/c.toml").write_text("meter_verified = true\n[trial]\namplitude = { supply = 1.5 }\n")
-    # The quorum of two sites is both. With three, timing would decide which uploads each round merges.
     _, plant = (Plant(directory / f"sites/{name}.csv", value, seed) for name, value in [("a", 95), ("c", 115)])
     assert not run_night(binary, directory)["c"]["adopted"]
     for day_count in day_counts:

@@ -313,7 +313,7 @@ def test_report_and_plant_pages_agree_with_the_summary(binary, page, tmp_path):
     task_path = task_directory / "task.toml"
     task_text = re.sub("(?m)^reward_unit.*", "", task_path.read_text())
     task_path.write_text(f"reward_unit = '{MARKUP}'\n{task_text}")
-    night = run_night(binary, task_directory, output_directory, "--rounds", "4")
+    night = run_night(binary, task_directory, output_directory, "--rounds", "4", WAIT_FOR_ALL_SITES)
     assert night.process.returncode == 0, night.read_log()
     with serve_dashboard(binary, output_directory, "--credentials", "state/operator") as url:
         page.goto(url)

@@ -5,7 +5,7 @@ import math
 import random
 import subprocess
 
-from local_night import run_night
+from local_night import WAIT_FOR_ALL_SITES, run_night
 
 TEMPLATE_CONFIG = """
 [constants]
@@ -86,7 +86,7 @@ def test_plants_with_hourly_meters_adopt_the_policy_and_are_not_flagged(binary, 
     for name in ["north", "south", "west"]:
         (directory / f"sites/{name}.csv").write_text(generate_template_log(name, 12))
         (directory / f"sites/{name}.toml").write_text(TEMPLATE_CONFIG)
-    night = run_night(binary, directory, tmp_path / "output", "--rounds", "4", "--replicas", "1")
+    night = run_night(binary, directory, tmp_path / "output", "--rounds", "4", "--replicas", "1", WAIT_FOR_ALL_SITES)
     assert night.process.returncode == 0, night.read_log()
     assert [(site["adopted"], site["flagged"]) for site in night.read_json("summary.json")["sites"]] == [
         (True, False)

@@ -17,7 +17,7 @@ import onnxruntime
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
-from local_night import Night, generate_fleet, run_night
+from local_night import WAIT_FOR_ALL_SITES, Night, generate_fleet, run_night
 from operations.deployment import NEW_SENSOR, SETTINGS, SITES, TASK, create_rows, write_log, write_task_directory
 
 from tools.harness.cluster import wait_until
@@ -39,7 +39,7 @@ def list_site_logs(fleet):
 
 
 def test_second_night_continues_the_ledger_with_a_site_removed_and_a_port_taken(binary, fleet, tmp_path):
-    first = run_night(binary, fleet, tmp_path / "out", "--rounds", "6")
+    first = run_night(binary, fleet, tmp_path / "out", "--rounds", "6", WAIT_FOR_ALL_SITES)
     assert first.process.returncode == 0, first.read_log()
     assert first.list_live_pids() == []
     summary, first_ledger = first.read_json("summary.json"), first.read_json("ledger.json")
@@ -243,9 +243,8 @@ def write_tank_task(directory, check_script="echo 1"):
 
 
 def run_tank_night(binary, task, round_count, *options):
-    return run_night(
-        binary, task, task.with_name("out"), "--rounds", str(round_count), "--settings", json.dumps(SETTINGS), *options
-    )
+    options = ("--rounds", str(round_count), "--settings", json.dumps(SETTINGS), WAIT_FOR_ALL_SITES, *options)
+    return run_night(binary, task, task.with_name("out"), *options)
 
 
 def test_night_with_only_an_untrained_version_fails_and_writes_no_policy(binary, tmp_path):
@@ -310,7 +309,7 @@ def test_first_night_on_unlike_plants_saves_cost_and_harms_none(binary, tmp_path
     fleet, output_directory = tmp_path / "fleet", tmp_path / "out"
     options = ["--form", "field", "--sites", "8", "--scale", "0.5", "--seed", "300"]
     subprocess.run([binary, "generate", fleet, *options], check=True)
-    night = run_night(binary, fleet, output_directory, "--rounds", "12")
+    night = run_night(binary, fleet, output_directory, "--rounds", "12", WAIT_FOR_ALL_SITES)
     assert night.process.returncode == 0, night.read_log()
     evaluation = json.loads(subprocess.check_output([binary, "evaluate", fleet, output_directory, "--json"]))
     assert evaluation["cost_change_percent"] < -0.5
@@ -326,7 +325,7 @@ def test_pendulum_night_with_a_python_check_exports_a_policy_that_onnxruntime_re
     task = tmp_path / "pendulum"
     generator = Path(__file__).parent.parent / "examples/generate.py"
     subprocess.run([sys.executable, generator, "pendulum", task, "--sites", "4", "--rows", "4000"], check=True)
-    night = run_night(binary, task, tmp_path / "out", "--rounds", "4")
+    night = run_night(binary, task, tmp_path / "out", "--rounds", "4", WAIT_FOR_ALL_SITES)
     assert night.process.returncode == 0, night.read_log()
     check_ledger(night.read_json("ledger.json"))
 

@@ -6,8 +6,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_night import Night, run_night
+from local_night import WAIT_FOR_ALL_SITES, Night, run_night
 from operations.deployment import SETTINGS, SITES, create_rows, write_log, write_task_directory
+
+OPTIONS = (WAIT_FOR_ALL_SITES, "--settings", json.dumps(SETTINGS), "--rounds")
 
 
 def test_nights_in_an_output_directory_and_in_its_copy_run_apart(binary: Path, tmp_path: Path) -> None:
@@ -15,8 +17,7 @@ def test_nights_in_an_output_directory_and_in_its_copy_run_apart(binary: Path, t
     write_task_directory(task)
     for site in SITES:
         write_log(task / f"sites/{site}.csv", create_rows(site))
-    options = ("--settings", json.dumps(SETTINGS), "--rounds")
-    first = run_night(binary, task, original, *options, "3")
+    first = run_night(binary, task, original, *OPTIONS, "3")
     assert first.process.returncode == 0, first.read_log()
     versions = first.read_json("ledger.json")["versions"]
     shutil.copytree(original, copy, symlinks=True)
@@ -25,9 +26,9 @@ def test_nights_in_an_output_directory_and_in_its_copy_run_apart(binary: Path, t
     assert [(output / "sites/north/policy.onnx").exists() for output in (original, copy)] == [True, False]
 
     # The copy must not dial the original's replicas at the addresses in its own stored membership.
-    with Night(binary, task, original, *options, "100000") as running:
+    with Night(binary, task, original, *OPTIONS, "100000") as running:
         running.wait_for_text("round 2/")
-        with Night(binary, task, copy, *options, "3") as night:
+        with Night(binary, task, copy, *OPTIONS, "3") as night:
             assert night.process.wait(120) == 0, night.read_log()
         assert running.process.poll() is None, running.read_log()
     ledger = night.read_json("ledger.json")
@@ -41,9 +42,7 @@ def output_directory(binary: Path, tmp_path_factory: pytest.TempPathFactory) -> 
     write_task_directory(directory / "task")
     for site in SITES:
         write_log(directory / f"task/sites/{site}.csv", create_rows(site))
-    night = run_night(
-        binary, directory / "task", directory / "out", "--settings", json.dumps(SETTINGS), "--rounds", "3"
-    )
+    night = run_night(binary, directory / "task", directory / "out", *OPTIONS, "3")
     assert night.process.returncode == 0, night.read_log()
     assert (directory / "out/sites/north/policy.onnx").exists()
     return directory / "out"

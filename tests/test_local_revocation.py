@@ -5,10 +5,12 @@ import signal
 import subprocess
 from pathlib import Path
 
-from local_night import Night, run_night
+from local_night import WAIT_FOR_ALL_SITES, Night, run_night
 from operations.deployment import SETTINGS, SITES, create_rows, write_log, write_task_directory
 
 from tools.harness.cluster import wait_until
+
+OPTIONS = (WAIT_FOR_ALL_SITES, "--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds")
 
 
 def test_nights_continue_without_a_revoked_site(binary: Path, tmp_path: Path) -> None:
@@ -17,13 +19,12 @@ def test_nights_continue_without_a_revoked_site(binary: Path, tmp_path: Path) ->
     for site in SITES:
         write_log(task / f"sites/{site}.csv", create_rows(site))
     revoked_site, *other_sites = sorted(SITES)
-    options = ("--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds")
-    first = run_night(binary, task, output, *options, "3")
+    first = run_night(binary, task, output, *OPTIONS, "3")
     assert first.process.returncode == 0, first.read_log()
     revoked_files = [output / "sites" / revoked_site / name for name in ("release.json", "policy.onnx")]
     assert any(path.exists() for path in revoked_files)
 
-    with Night(binary, task, output, *options, "100000") as night:
+    with Night(binary, task, output, *OPTIONS, "100000") as night:
         night.wait_for_text("round 2/")
         subprocess.run(
             [binary, "sites", "revoke", revoked_site, "--credentials", output / "state/operator"], check=True
@@ -36,7 +37,7 @@ def test_nights_continue_without_a_revoked_site(binary: Path, tmp_path: Path) ->
         night.process.send_signal(signal.SIGINT)
         night.wait_for_exit()
 
-    night = run_night(binary, task, output, *options, "3")
+    night = run_night(binary, task, output, *OPTIONS, "3")
     assert night.process.returncode == 0 and "restarting it" not in night.read_log(), night.read_log()
     [result] = [site for site in night.read_json("summary.json")["sites"] if site["id"] == revoked_site]
     assert (result["adopted"], result["reason"]) == (False, "the site is revoked")
@@ -49,7 +50,7 @@ def test_site_without_a_log_keeps_no_page_about_its_removed_policy(binary: Path,
     for site in SITES:
         write_log(task / f"sites/{site}.csv", create_rows(site))
     for expected in (True, False):
-        night = run_night(binary, task, output, "--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds", "3")
+        night = run_night(binary, task, output, *OPTIONS, "3")
         assert night.process.returncode == 0, night.read_log()
         assert [(output / "sites/north" / name).exists() for name in ("policy.onnx", "plant.html")] == [expected] * 2
         (task / "sites/north.csv").unlink(missing_ok=True)

@@ -6,10 +6,10 @@ import signal
 import subprocess
 from pathlib import Path
 
-from local_night import Night, run_night
+from local_night import WAIT_FOR_ALL_SITES, Night, run_night
 from operations.deployment import SETTINGS, SITES, create_rows, write_log, write_task_directory
 
-OPTIONS = ("--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds")
+OPTIONS = (WAIT_FOR_ALL_SITES, "--replicas", "1", "--settings", json.dumps(SETTINGS), "--rounds")
 
 
 def create_task(directory: Path) -> Path:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import onnxruntime
-from local_night import run_night
+from local_night import WAIT_FOR_ALL_SITES, run_night
 
 TASK = """
 name = "supply"
@@ -50,7 +50,7 @@ def test_policy_without_origins_is_replaced_after_a_new_start(binary: Path, tmp_
     # Like release 0.3.0, this baseline trains one absolute policy.
     for method in ["fedavg", "ensemble"]:
         options = ["--rounds=5", "--replicas=1", "--settings", json.dumps({**SETTINGS, "method": method})]
-        night = run_night(binary, task_directory, output_directory, *options)
+        night = run_night(binary, task_directory, output_directory, WAIT_FOR_ALL_SITES, *options)
         assert night.process.returncode == 0, night.read_log()
 
     versions = night.read_json("ledger.json")["versions"]

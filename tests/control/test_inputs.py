@@ -7,6 +7,7 @@ import pytest
 from asyncua import ua
 from deployment import SITES, write_log
 from heating_plant import STEP_SECONDS, TASK, HeatingPlant
+from local_night import WAIT_FOR_ALL_SITES
 
 pytestmark = pytest.mark.anyio
 
@@ -21,7 +22,8 @@ def install_metered_policy(alliance, directory, tag):
     for name in SITES:
         rows = HeatingPlant(name).generate_log(day_count=120)
         write_log(task_directory / f"sites/{name}.csv", [row | {tag: row["reward"]} for row in rows])
-    result = alliance.run_process("local", task_directory, "--output", directory / "output", "--rounds", "12")
+    options = ["--output", directory / "output", "--rounds", "12", WAIT_FOR_ALL_SITES]
+    result = alliance.run_process("local", task_directory, *options)
     assert result.returncode == 0, result.stderr
     shutil.copy(directory / "output/sites/west/policy.onnx", released_directory)
 

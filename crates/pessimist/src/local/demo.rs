@@ -29,6 +29,7 @@ pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
         site_process_count: None,
         replica_count: DEFAULT_REPLICA_COUNT,
         shard_count: 0,
+        min_grace: None,
         method: None,
         seed: None,
         settings: None,

@@ -16,6 +16,7 @@ mod unlinked_output;
 pub use self::layout::read_local_replicas;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use pessimist_learn::{Method, Settings};
@@ -23,6 +24,7 @@ use serde_json::json;
 
 pub use self::unlinked_output::find_unlinked_output_directory;
 use crate::DEFAULT_ROUND_COUNT;
+use crate::operator::values::parse_duration;
 use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
@@ -64,6 +66,9 @@ pub struct LocalArguments {
     /// Number of processes among which the sites are divided [default: one per site up to 128 sites, else one per core]
     #[arg(long = "site-processes", value_name = "COUNT")]
     site_process_count: Option<NonZeroUsize>,
+    /// Wait this long after each quorum for any live site. If every site reports in time, the night is reproducible [default: 200ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    min_grace: Option<Duration>,
     /// ensemble (the default), or a baseline: ensemble-min, ensemble-mean, fedavg, fedora, single-site
     #[arg(long, value_name = "NAME")]
     method: Option<Method>,

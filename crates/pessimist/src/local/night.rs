@@ -28,6 +28,7 @@ use super::task_directory::TaskDirectory;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
 /// Bounds the time from Ctrl-C to the exit when no replica answers.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_MIN_GRACE: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const HEALTH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -54,13 +55,14 @@ async fn run_cluster_night(
     prints_rounds: bool,
 ) -> Result<Outputs> {
     let (started_at, started_at_ms) = (Instant::now(), get_now_ms());
+    let min_grace_ms = arguments.min_grace.unwrap_or(DEFAULT_MIN_GRACE).as_millis() as u64;
     let parameters = RunParameters {
         task: None,
         task_text: None,
         learner_settings: Some(overrides),
         round_count: arguments.round_count,
         // The sites share this machine's cores, so waiting for the last of them leaves no core idle.
-        timing: RoundTiming { grace_percent: 300, min_grace_ms: 200, ..RoundTiming::default() },
+        timing: RoundTiming { grace_percent: 300, min_grace_ms, ..RoundTiming::default() },
     };
     let (replica_count, process_count) = (arguments.replica_count.into(), arguments.site_process_count);
     let layout = Layout::prepare_directory(

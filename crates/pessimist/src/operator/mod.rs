@@ -16,7 +16,7 @@ mod sites;
 mod staging;
 mod status;
 mod tasks;
-mod values;
+pub mod values;
 mod versions;
 mod webhook;
 
