@@ -128,6 +128,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [promise-check-of-tasks-and-shards](measurements/promise-check-of-tasks-and-shards.md): The promises, checked on tasks, shards, history files and staged releases
 - [promise-check-of-the-archive](measurements/promise-check-of-the-archive.md): The promises, checked on the archive, standbys and segments
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
+- [races-in-operations-tests](measurements/races-in-operations-tests.md): Races in the operations tests
 - [races-in-other-tests](measurements/races-in-other-tests.md): Races in the tests outside `tests/operations`
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
 - [second-reading-of-import-gate-and-smoother](measurements/second-reading-of-import-gate-and-smoother.md): Second reading of import, the gate and the loss smoother

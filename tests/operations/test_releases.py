@@ -66,8 +66,6 @@ def test_gate_refuses_only_a_drop_of_over_two_percent_and_the_night_succeeds(fle
 
 
 def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
-    # The file holds the verdict, which depends on whether three sites were merged.
-    fleet.require_all_sites()
     version = fleet.complete_run()["released_version"]
     policy = fleet.wait_for_policy("north", version)
     expected = {"release": None, "held": True, "candidate": None, "staging_policy": None}
@@ -83,8 +81,6 @@ def test_withdrawal_reaches_the_plants_and_outlasts_the_next_run(fleet):
 
 
 def test_rollback_restores_the_policy_file_and_holds_it(fleet):
-    # The file holds the verdict, which depends on whether three sites were merged.
-    fleet.require_all_sites()
     first_version = fleet.complete_run()["released_version"]
     first_policy = fleet.wait_for_policy("north", first_version)
     assert fleet.wait_for_policy("north", fleet.complete_run()["released_version"]) != first_policy
