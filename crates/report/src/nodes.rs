@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::format::ABSENT;
 
-/// The delay before an apparent outage is checked again. It is longer than an election.
+/// The time between two checks for an outage while a request waits. It is longer than an election.
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The timeout for one node's health.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(7);

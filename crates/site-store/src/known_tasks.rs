@@ -51,7 +51,7 @@ fn read_tasks(data_directory: &Path) -> impl Iterator<Item = (Task, TaskRecord)>
     })
 }
 
-pub fn list_tasks(data_directory: &Path) -> Vec<Task> {
+pub(crate) fn list_tasks(data_directory: &Path) -> Vec<Task> {
     read_tasks(data_directory).map(|(task, _)| task).collect()
 }
 

@@ -26,7 +26,7 @@ pub use clearance::{Clearance, METER_VERIFIED_KEY};
 pub use clock::BootTime;
 pub use config::SiteConfig;
 pub use history::{HISTORY_FILE, HistoryHeader, HistoryWriter, Record, read_history};
-pub use known_tasks::{find_later_revision, list_tasks, record_task};
+pub use known_tasks::{find_later_revision, record_task};
 pub use lease::LeaseCheck;
 pub use plant_mode::{ModeLock, find_plant_mode};
 pub use policy_directory::{

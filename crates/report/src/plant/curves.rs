@@ -14,7 +14,7 @@ use crate::format::{format_number, format_unit};
 
 /// The most rows, evenly spaced, on which the policy is evaluated.
 const MAX_ROW_COUNT: usize = 4000;
-/// The most recent rows that a chart shows as points.
+/// The largest number of recent rows that a chart shows as points.
 const MAX_LOGGED_POINT_COUNT: usize = 200;
 /// The number of bins, with equal row counts, whose means form a curve.
 const BIN_COUNT: usize = 20;

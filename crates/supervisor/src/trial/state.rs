@@ -11,7 +11,7 @@ use super::{GROUP_BLOCK_COUNT, Schedule};
 
 /// Version 1 has further fields, which are ignored.
 const FORMAT_VERSION: u32 = 2;
-/// The own controller gets half of a series' first this many blocks, so that a saving can be measured soon.
+/// The number of a series' first blocks of which the own controller gets half, so that a saving can be measured soon.
 const BALANCED_BLOCK_COUNT: usize = 12;
 /// After this many blocks, a clear saving leaves the own controller only the reserved blocks.
 const ESTABLISHED_BLOCK_COUNT: usize = 72;
