@@ -38,8 +38,6 @@ async def lose_archive(injector: Injector) -> None:
         for _ in range(2):
             await injector.workload.wait_for_publication()
     await wait_for_archive(injector, False)
-    # A write that was in progress can have created the directory again.
-    shutil.rmtree(directory, ignore_errors=True)
     if injector.random.random() < 0.5:
         hidden_directory.rename(directory)
     else:

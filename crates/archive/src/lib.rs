@@ -2,6 +2,7 @@
 //!
 //! This crate knows where objects are and how they are encrypted. `pessimist-consensus` decides what they contain.
 
+mod directory;
 mod encryption;
 mod location;
 mod store;

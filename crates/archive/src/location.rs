@@ -81,20 +81,14 @@ fn read_variable(name: &str) -> Option<String> {
 }
 
 impl Location {
-    /// A write would create a missing directory, and so fill the disk below a missing mount. This can block.
-    pub(crate) fn find_directory(&self) -> Result<Option<PathBuf>> {
-        match self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file") {
-            Some(path) if !path.is_dir() => Err(Error::Unavailable(format!("{} is no directory", path.display()))),
-            path => Ok(path),
-        }
-    }
-
-    /// This can block.
-    pub(crate) fn open_backend(&self) -> Result<Arc<dyn ObjectStore>> {
-        if let Some(path) = self.find_directory()? {
+    /// Creates the client of the location's backend, and resolves its path if it is a directory. This can block.
+    pub(crate) fn open_backend(&self) -> Result<(Arc<dyn ObjectStore>, Option<PathBuf>)> {
+        if let Some(path) = self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file") {
+            let root = path.canonicalize().ok().filter(|root| root.is_dir());
+            let root = root.ok_or_else(|| Error::Unavailable(format!("{} is no directory", path.display())))?;
             let backend =
-                LocalFileSystem::new_with_prefix(path).map_err(|error| Error::Unavailable(error.to_string()))?;
-            return Ok(Arc::new(backend.with_fsync(true)));
+                LocalFileSystem::new_with_prefix(&root).map_err(|error| Error::Unavailable(error.to_string()))?;
+            return Ok((Arc::new(backend.with_fsync(true)), Some(root)));
         }
         let [Some(key_id), Some(secret), token] = CREDENTIAL_VARIABLES.map(read_variable) else {
             let [key_id, secret, _] = CREDENTIAL_VARIABLES;
@@ -123,7 +117,8 @@ impl Location {
             builder = value.into_iter().fold(builder, apply_setting);
         }
         let backend = builder.build().map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok(Arc::new(PrefixStore::new(backend, Path::from_url_path(self.0.path()).expect("the URL was validated"))))
+        let prefix = Path::from_url_path(self.0.path()).expect("the URL was validated");
+        Ok((Arc::new(PrefixStore::new(backend, prefix)), None))
     }
 }
 

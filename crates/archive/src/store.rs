@@ -1,5 +1,6 @@
 //! Requests to an archive, each with a timeout.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::task::spawn_blocking;
 
+use crate::directory::write_file;
 use crate::{Error, Key, Location, Result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,8 +20,9 @@ const MIN_BYTES_PER_SECOND: u64 = 500_000;
 /// A directory of an archive. With a key, its objects are encrypted.
 #[derive(Clone)]
 pub struct Store {
-    location: Arc<Location>,
     backend: Arc<dyn ObjectStore>,
+    /// Absent for a bucket.
+    root_directory: Option<PathBuf>,
     /// Empty, or ends with a slash.
     prefix: String,
     key: Option<Key>,
@@ -42,9 +45,10 @@ async fn run_request<T>(
 
 impl Store {
     pub async fn open_location(location: &Location) -> Result<Self> {
-        let (location, opened) = (Arc::new(location.clone()), location.clone());
-        let backend = run_request("", 0, async { Ok(spawn_blocking(move || opened.open_backend()).await?) }).await??;
-        Ok(Self { location, backend, prefix: String::new(), key: None })
+        let location = location.clone();
+        let (backend, root_directory) =
+            run_request("", 0, async { Ok(spawn_blocking(move || location.open_backend()).await?) }).await??;
+        Ok(Self { backend, root_directory, prefix: String::new(), key: None })
     }
 
     pub fn open_directory(&self, name: &str) -> Self {
@@ -70,15 +74,17 @@ impl Store {
 
     async fn put_object(&self, name: &str, contents: Bytes, mode: PutMode) -> Result<()> {
         let (path, size_bytes) = (self.get_path(name), contents.len() as u64);
-        let (store, encrypted_path) = (self.clone(), path.clone());
-        let prepare_object = move || {
-            store.location.find_directory()?;
-            Ok(store.key.map_or_else(|| contents.clone(), |key| key.encrypt_object(&encrypted_path, &contents).into()))
+        let (key, encrypted_path) = (self.key, path.clone());
+        let encrypt_object =
+            move || key.map_or_else(|| contents.clone(), |key| key.encrypt_object(&encrypted_path, &contents).into());
+        let request = async {
+            let (object, location): (Bytes, _) = (spawn_blocking(encrypt_object).await?, Path::from(&*path));
+            match self.root_directory.clone() {
+                Some(root) => spawn_blocking(move || write_file(&root, &location, &object, &mode)).await?,
+                None => self.backend.put_opts(&location, object.into(), mode.into()).await.map(drop),
+            }
         };
-        let object: Result<Bytes> =
-            run_request(&path, size_bytes, async { Ok(spawn_blocking(prepare_object).await?) }).await?;
-        let location = Path::from(&*path);
-        run_request(&path, size_bytes, self.backend.put_opts(&location, object?.into(), mode.into())).await.map(drop)
+        run_request(&path, size_bytes, request).await
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes> {
@@ -135,5 +141,51 @@ impl Store {
                 Err(error) => return Err(error),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    async fn open_store(path: &std::path::Path) -> Store {
+        let location = format!("file://{}", path.display()).parse().unwrap();
+        Store::open_location(&location).await.unwrap().open_directory("a").open_directory("b")
+    }
+
+    #[tokio::test]
+    async fn object_in_a_directory_is_created_once_and_can_be_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path()).await;
+        store.create_object("name", "first".into()).await.unwrap();
+        assert_eq!(store.create_object("name", "second".into()).await, Err(Error::AlreadyExists("a/b/name".into())));
+        assert_eq!(store.read_object("name").await.unwrap(), "first");
+        store.write_object("name", "third".into()).await.unwrap();
+        assert_eq!(store.read_object("name").await.unwrap(), "third");
+        assert_eq!(std::fs::read_dir(directory.path().join("a/b")).unwrap().count(), 1);
+    }
+
+    /// The only blocking thread runs the encryption, then the rename, and then the write itself.
+    #[test]
+    fn write_does_not_create_a_directory_that_disappears_during_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, hidden_path] = ["archive", "hidden"].map(|name| directory.path().join(name));
+        std::fs::create_dir(&path).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_time().build();
+        runtime.unwrap().block_on(async {
+            let (store, (start_sender, start_receiver)) = (open_store(&path).await, mpsc::channel());
+            spawn_blocking(move || start_receiver.recv());
+            let mut write = store.write_object("name", "contents".into()).boxed();
+            assert!(futures::poll!(&mut write).is_pending());
+            let renamed_path = path.clone();
+            let rename = spawn_blocking(move || std::fs::rename(renamed_path, hidden_path));
+            start_sender.send(()).unwrap();
+            rename.await.unwrap().unwrap();
+            assert!(matches!(write.await, Err(Error::Unavailable(_))) && !path.exists());
+        });
     }
 }
