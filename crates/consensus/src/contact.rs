@@ -128,13 +128,13 @@ impl Consensus {
         }
     }
 
-    /// Counts the voters that have been silent for `duration`, during which a majority has answered.
-    pub fn count_silent_voters(&self, duration: Duration) -> usize {
+    /// Counts the voters among `node_ids` that have been silent for `duration`, during which a majority has answered.
+    pub fn count_silent_voters(&self, node_ids: &[NodeId], duration: Duration) -> usize {
         if self.node.contact.lock_table().majority_since.is_none_or(|start| start.elapsed() < duration) {
             return 0;
         }
-        let voters = self.get_status().get_voters();
-        voters.iter().filter(|voter| self.node.contact.measure_silence(voter.id) >= Some(duration)).count()
+        let voters = self.get_status().get_voters().into_iter().filter(|voter| node_ids.contains(&voter.id));
+        voters.filter(|voter| self.node.contact.measure_silence(voter.id) >= Some(duration)).count()
     }
 
     /// Returns an error once this node has no quorum, so that its clients need not wait for a timeout.

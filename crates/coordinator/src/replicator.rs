@@ -206,7 +206,8 @@ impl BlobReplicator {
         // With an archive, an old disk can continue beside a silent replica, and a round must not wait for that one.
         let is_expendable = has_known_holders
             && self.ledger.consensus.get_archive_status().is_some()
-            && failure_count <= self.ledger.consensus.count_silent_voters(LAST_HOLDER_TIMEOUT).min(required_count - 1);
+            && failure_count
+                <= self.ledger.consensus.count_silent_voters(&holders, LAST_HOLDER_TIMEOUT).min(required_count - 1);
         Err(if failure_count == 0 || is_expendable {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {

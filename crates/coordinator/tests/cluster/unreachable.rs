@@ -86,6 +86,22 @@ async fn upload_stays_pending_until_its_unreachable_holder_returns() {
 }
 
 #[tokio::test]
+async fn archive_gives_up_no_upload_of_a_worker_because_an_unrelated_replica_is_down() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = format!("file://{}", directory.path().display()).parse().ok();
+    let mut cluster =
+        Cluster::start_with(REPLICA_COUNT, 1, 3, |config| config.initial_archive.clone_from(&archive)).await;
+    let address = cluster.get_address(0).to_owned();
+    wait_until("it is attached", async || cluster.operator.get_node_health(&address).await.ok()?.archive).await;
+    cluster.start_run(1).await;
+    let upload = reach_quorum_with_unreachable_upload(&mut cluster).await;
+    cluster.stop_node(REPLICA_COUNT - 1);
+    // This outlasts the 15 s after which the copies of a stopped replica count as lost.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Pending);
+}
+
+#[tokio::test]
 async fn run_ends_at_its_finish_time_while_a_holder_is_unreachable() {
     let mut cluster = Cluster::start_with(REPLICA_COUNT, 1, 3, |_| {}).await;
     let finish_by_ms = Some(get_now_ms() + 45_000);
