@@ -170,6 +170,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
+- [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
@@ -361,6 +362,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
+- [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list

@@ -22,6 +22,8 @@ from .uploads import DEFECTS
 
 RECOVERY_TIMEOUT_SECONDS = 30
 MAX_MESSAGE_COUNT = 10
+# The status omits a round's `missing_sites` if they are more.
+MAX_STATUS_SITE_COUNT = 1000
 # The reasons that the test's faults can justify for a valid upload. `bytes_lost` needs more than f faults.
 VALID_UPLOAD_REASONS = {"stale", "superseded", "round_refused", "run_finished"}
 
@@ -251,7 +253,12 @@ class Checker:
         self._observe_version(record["base_version"], record["base_hash"])
         self._require_constant("P2", "base version of round", record["round"], record["base_version"])
         if record["status"] in ("published", "refused"):
-            self._require_constant("P5", "closed round", record["round"], record)
+            sites = record.get("missing_sites")
+            is_long = len(sites or []) > MAX_STATUS_SITE_COUNT
+            bounded = {key: value for key, value in record.items() if key != "missing_sites" or not is_long}
+            self._require_constant("P5", "closed round", record["round"], bounded)
+            if sites is not None or self._event["path"] != "/v1/status":
+                self._require_constant("P5", "missing sites of round", record["round"], sites)
 
     def _process_manifests(self, call: Json) -> None:
         texts, first_version = call["body"]["manifests"], call["query"]["from"]

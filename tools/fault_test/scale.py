@@ -34,19 +34,22 @@ CAMPAIGNS = {
         3,
         True,
         ["kill_shards_and_leader", "pause_shards", "roll_back_disk", "lose_archive", "recover_archive_beside_shards"]
-        + ["wipe_shards", "resume_memory_snapshots", "lose_all_unsynced_writes", "partition_symmetric"],
+        + ["wipe_shards", "resume_memory_snapshots", "lose_all_unsynced_writes", "partition_symmetric"]
+        + ["corrupt_shards", "reboot_all_nodes", "withdraw_release", "verify_history_files"],
     ),
     "backup": (
         3,
         False,
         ["isolate_leader_with_shard", "reboot_all_nodes", "wipe_disk", "fail_shard_writes", "pause_leader"]
-        + ["recover_backup_beside_shards", "roll_back_shard", "roll_back_with_peer_down", "kill_before_reply"],
+        + ["recover_backup_beside_shards", "roll_back_shard", "roll_back_with_peer_down", "kill_before_reply"]
+        + ["overlap_faults", "corrupt_database", "replace_replica", "lose_all_unsynced_writes", "verify_history_files"],
     ),
     "five-replicas": (
         5,
         True,
         ["isolate_shards", "wipe_shards", "overlap_faults", "replace_shards", "fill_disks", "kill_majority"]
-        + ["partition_one_way", "wipe_with_peer_down", "kill_agents"],
+        + ["partition_one_way", "wipe_with_peer_down", "kill_agents"]
+        + ["disturb_rejoin", "lose_archive", "recover_archive_beside_shards", "verify_history_files"],
     ),
 }
 # Each edit of the second task's history, with the promise and the message that the checker must report.

@@ -149,11 +149,12 @@ async def roll_back_disk(injector: Injector) -> None:
 
 
 async def disturb_replicas(injector: Injector, step_count: int) -> None:
-    """Overlaps kills, pauses and partitions of any replicas, with no recovery between them."""
+    """Overlaps kills, pauses and partitions of any replicas and shards, with no recovery between them."""
     network, generator = injector.deployment.network, injector.random
+    nodes = [*injector.replicas, *injector.deployment.shards.values()]
     for _ in range(step_count):
         await injector.hold_fault(0, generator.choice([0.1, 0.5, 2.5]))
-        replica, peer = generator.sample(injector.replicas, 2)
+        replica, peer = generator.sample(nodes, 2)
         match generator.choice(["restart", "restart", "pause", "resume", "isolate", "block", "heal"]):
             case "restart":
                 replica.kill_process()
@@ -161,15 +162,15 @@ async def disturb_replicas(injector: Injector, step_count: int) -> None:
             case "pause":
                 replica.send_signal(signal.SIGSTOP)
             case "resume":
-                for paused in injector.replicas:
+                for paused in nodes:
                     paused.send_signal(signal.SIGCONT)
             case "isolate":
-                network.block_flows(list_all_flows([replica.name], list_names(injector.list_others([replica]))))
+                network.block_flows(list_all_flows([replica.name], [node.name for node in nodes if node != replica]))
             case "block":
                 network.block_flows([(replica.name, peer.name, generator.choice(["request", "reply"]))])
             case "heal":
                 network.heal_partition(drops_held_bytes=generator.random() < 0.5)
-    for replica in injector.replicas:
+    for replica in nodes:
         replica.send_signal(signal.SIGCONT)
     network.heal_partition(drops_held_bytes=generator.random() < 0.5)
 

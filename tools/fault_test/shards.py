@@ -1,6 +1,7 @@
 """Faults of the shards, which hold the pending uploads, and of all nodes at once."""
 
 import asyncio
+import json
 import signal
 import time
 
@@ -10,7 +11,7 @@ from .disasters import restore_backup
 from .injector import Injector
 from .processes import Replica
 from .relay import list_all_flows
-from .scenarios import Scenario, kill_processes, list_names, start_processes
+from .scenarios import Scenario, flip_bits, kill_processes, list_names, start_processes
 
 
 def list_shards(injector: Injector) -> list[Replica]:
@@ -127,6 +128,18 @@ async def wipe_shards(injector: Injector) -> None:
     await wait_for_shards(injector)
 
 
+async def corrupt_shards(injector: Injector) -> None:
+    """Damages their files of uploads, and kills the leader, whose successor needs some of those again."""
+    leader = await injector.find_leader()
+    shards = await begin_shard_fault(injector)
+    kill_processes([*shards, leader])
+    for shard in shards:
+        for path in shard.data_directory.glob("blobs/uploads/*/*"):
+            flip_bits(injector, path, 3)
+    start_processes([*shards, leader])
+    await wait_for_shards(injector)
+
+
 async def replace_shards(injector: Injector) -> None:
     """Removes all shards in turn, and destroys each as soon as its removal is acknowledged."""
     names = list(injector.deployment.shards)
@@ -212,11 +225,21 @@ async def recover_backup_beside_shards(injector: Injector) -> None:
             workload.recorder.record_event("force")
 
 
+async def verify_history_files(injector: Injector) -> None:
+    """Requires that rounds have moved to history files, and that a backup with them passes its drill."""
+    deployment = injector.deployment
+    await injector.begin_fault([])
+    async with injector.expect_completion("restore", "a backup that `pessimist recover --verify` accepts", 90):
+        summary = await deployment.run_node_command(injector.replicas[0], "backup", "verified-backup", "--json")
+        await deployment.run_operator_command("recover", "verified-backup", "--verify")
+    injector.require_condition(json.loads(summary).get("history_file_count"), "coverage", "no round was moved")
+
+
 SHARD_SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
     for scenario in (
         *(kill_shards_and_leader, pause_shards, isolate_shards, isolate_leader_with_shard),
-        *(roll_back_shard, wipe_shards, replace_shards, fail_shard_writes),
+        *(roll_back_shard, wipe_shards, corrupt_shards, replace_shards, fail_shard_writes, verify_history_files),
         *(reboot_all_nodes, lose_all_unsynced_writes, recover_archive_beside_shards, recover_backup_beside_shards),
     )
 }

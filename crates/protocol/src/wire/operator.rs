@@ -100,6 +100,7 @@ pub struct ClusterStatus {
     pub state: LedgerState,
     /// The last run, active or not. The same holds for `round`.
     pub run: Option<Run>,
+    /// It omits `missing_sites` if they are more than 1,000. `GET /v1/rounds` has them.
     pub round: Option<Round>,
     pub latest_version: Option<Version>,
     /// The release of all sites but the pilots.
