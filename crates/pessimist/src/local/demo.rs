@@ -17,9 +17,9 @@ use crate::output::{format_option, format_table, format_variant, print_text};
 const SITE_COUNT: usize = 8;
 const LOG_SCALE: f64 = 0.25;
 const FIRST_ROUND_COUNT: u32 = 20;
-const LATER_ROUND_COUNT: u32 = 6;
-const TRIAL_PERIOD_COUNT: usize = 3;
-const PERIOD_DAY_COUNT: usize = 20;
+const SECOND_ROUND_COUNT: u32 = 6;
+/// After 60 days, the interval of the measured saving can still include 0. See journal/decisions/site/demo.md.
+const TRIAL_DAY_COUNT: usize = 180;
 
 pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
     let mut arguments = LocalArguments {
@@ -46,21 +46,20 @@ pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
     let mut trial = DirectoryTrial::new(&fleet, &arguments.task_directory, &TrialOptions::default())?;
 
     eprintln!("\nNight 1: the plants learn one policy from their logs, with no simulator");
-    let mut outputs = run_night(&arguments, false)?;
+    let outputs = run_night(&arguments, false)?;
     let adopted_count = outputs.sites.iter().filter(|site| site.adopted).count();
     eprintln!(
         "{adopted_count} of {SITE_COUNT} plants find evidence of a gain in their logs, and adopt their site policies"
     );
 
-    arguments.round_count = LATER_ROUND_COUNT;
-    for period in 1..=TRIAL_PERIOD_COUNT {
-        let day = period * PERIOD_DAY_COUNT;
-        eprintln!("\nTrial to day {day}: random blocks of hours go to the policy or to the plant's own controller");
-        trial.run_days(&arguments.output_directory, PERIOD_DAY_COUNT)?;
-        eprintln!("Night {}: the plants learn from the longer logs", period + 1);
-        outputs = run_night(&arguments, false)?;
-        eprintln!("{}", format_pooled_saving(&outputs.sites)?);
-    }
+    eprintln!(
+        "\nTrial of {TRIAL_DAY_COUNT} days: random blocks of hours go to the policy or to the plant's own controller"
+    );
+    trial.run_days(&arguments.output_directory, TRIAL_DAY_COUNT)?;
+
+    eprintln!("\nNight 2: the plants measure their savings, and learn from the longer logs");
+    arguments.round_count = SECOND_ROUND_COUNT;
+    let outputs = run_night(&arguments, false)?;
     let header = ["plant", "size", "operator", "site policy", "measured saving (90%)", "true saving at the end"];
     let report = trial.create_report(PolicyScorer::from_field_fleet(&fleet).get_best_site_index())?;
     let table = format_table(
