@@ -80,6 +80,10 @@ BASELINES = {
     for method, (key, values) in BASELINE_GRIDS.items()
     for value in values
 }
+# One learner with all sites' rows needs more rows and steps than a single site.
+LARGE_BUDGET = format_settings(
+    max_row_count=4_000_000, dynamics_step_count=4000, rollout_count=256, critic_step_count=1200, policy_step_count=4000
+)
 VARIANTS = {
     "default": [],
     "no-check": ["--no-check"],
@@ -91,6 +95,8 @@ VARIANTS = {
     "noise-critics": ["--noise-critics"],
     "single-site": [],
     "pooled": ["--pooled"],
+    "pooled-large": ["--pooled", *LARGE_BUDGET],
+    "pooled-large-ensemble": ["--pooled", "--method", "ensemble", *LARGE_BUDGET],
     "alone": ["--alone"],
     **BASELINES,
 }
