@@ -51,6 +51,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [clearance](decisions/site/clearance.md): An offset needs a clearance
 - [crate-borders](decisions/site/crate-borders.md): The borders of the site's crates
+- [demo](decisions/site/demo.md): The demo's trial
 - [history-sources](decisions/site/history-sources.md): Fetching history from the plant's systems
 - [hosted-sites](decisions/site/hosted-sites.md): Many sites in one process
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
@@ -120,6 +121,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [baseline](measurements/baseline.md): The baseline commit
 - [build-time](measurements/build-time.md): Build time
 - [ci-time](measurements/ci-time.md): The time of CI
+- [figures-of-0-4-0](measurements/figures-of-0-4-0.md): The figures of 0.4.0
+- [figures-of-earlier-builds](measurements/figures-of-earlier-builds.md): Figures of earlier builds
 - [frozen-sensor-table](measurements/frozen-sensor-table.md): Measuring the check for frozen sensors
 - [merge-rules](measurements/merge-rules.md): The merge's rules, and faulty quarters
 - [night-speed](measurements/night-speed.md): The speed of a night

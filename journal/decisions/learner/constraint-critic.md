@@ -116,7 +116,7 @@ A wrong guess: the learned policy seemed to stay 2 K above its limit. In fact th
 ## The year
 
 The reporting seeds were written down before the runs: 401 for buildings, 401 to 403 for first nights on `field`, and 201 for the year. The first two met their targets
-([docs](../../../docs/constraints.md#results)). The year did not, with nights every 28 days and 8 rounds:
+([docs](../../../docs/results.md#buildings)). The year did not, with nights every 28 days and 8 rounds:
 
 | Workload | Cost | Ceiling | Share | Target | Worst plant; worst 14 days; violations |
 |---|---|---|---|---|---|
