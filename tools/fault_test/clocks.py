@@ -33,7 +33,8 @@ async def set_wrong_clocks(injector: Injector, targets: list[Replica], offsets_s
         await workload.operator.call_cluster("PUT", "/v1/schedule", request=schedule)
         await injector.begin_fault(list_names(targets))
         set_offset(offsets_seconds[0])
-        await injector.hold_fault(3, 4)
+        # libfaketime's cache, the exchange of the clocks and the driver's sleep can together take over 3 s.
+        await injector.hold_fault(6, 7)
         run = (await workload.get_status())["run"]
         injector.require_condition(run["run"] == state["last_run"], "clock", f"a wrong clock started {run}")
         await workload.cancel_run()

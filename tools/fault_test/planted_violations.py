@@ -371,7 +371,9 @@ def install_unreleased_version(events: Events) -> None:
 
 
 def end_lease_of_last_release(events: Events) -> None:
-    find_events(events, "advice")[-1]["is_unleased"] = True
+    """The last row can precede the installation of the last release."""
+    release = list_ledgers(events)[-1]["releases"][-1]
+    find_events(events, "advice")[-1].update(is_unleased=True, installed_hash=release["hash"])
 
 
 def end_lease_before_rollback(events: Events) -> None:
