@@ -103,7 +103,7 @@ struct Cycle {
 #[derive(Default)]
 pub struct ProgressTracker {
     run: u64,
-    roster_size: u32,
+    active_site_count: u32,
     cycle: Option<Cycle>,
     /// How long each phase took the last time in this run.
     durations: [Option<Duration>; 3],
@@ -120,7 +120,7 @@ impl ProgressTracker {
         if self.run != round.run {
             *self = Self { run: round.run, ..Self::default() };
         }
-        self.roster_size = round.roster_size;
+        self.active_site_count = round.active_site_count;
         if self.cycle.as_ref().is_none_or(|cycle| cycle.round != round.round) {
             let (round, base_version) = (round.round, round.base_version);
             self.last_cycle_start = Some(now);
@@ -184,7 +184,7 @@ impl ProgressTracker {
     pub fn compute_poll_wait_ms(&self, timing: &RoundTiming, now: Instant) -> u64 {
         let max_wait = Duration::from_millis((timing.liveness_timeout_ms / 4).clamp(50, 10_000));
         let min_wait = MIN_POLL_WAIT.max(self.durations.iter().flatten().sum::<Duration>() / 2);
-        let fleet_wait = (POLL_WAIT_PER_SITE * self.roster_size).min(2 * max_wait);
+        let fleet_wait = (POLL_WAIT_PER_SITE * self.active_site_count).min(2 * max_wait);
         let wait = self.last_cycle_start.map_or(max_wait, |start| (now - start).max(min_wait).min(max_wait));
         wait.max(fleet_wait).as_millis() as u64
     }

@@ -47,7 +47,7 @@ fn create_view(latest_manifest: &str) -> SiteView {
         status: RoundStatus::Open,
         base_version: manifest.version,
         base_hash: hash,
-        roster_size: 1,
+        active_site_count: 1,
         quorum_size: 1,
         reported_count: 0,
         step_scale: 1.0,

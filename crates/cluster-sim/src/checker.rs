@@ -141,15 +141,15 @@ pub fn check_merges(history: &History, export: &Export) -> Result<(), Violation>
             );
         }
         if let Some(round) = version.round {
-            let roster = &history.rosters[&round];
+            let registry = &history.active_sites[&round];
             let sites: BTreeSet<_> =
-                version.uploads.iter().map(|upload| &upload.site).filter(|site| roster.contains(site)).collect();
+                version.uploads.iter().map(|upload| &upload.site).filter(|site| registry.contains(site)).collect();
             verify!(
                 P5,
-                sites.len() * 100 >= roster.len() * 60,
+                sites.len() * 100 >= registry.len() * 60,
                 "version {number} used {} of {} sites",
                 sites.len(),
-                roster.len()
+                registry.len()
             );
             for baseline in [previous_score, best_score] {
                 verify!(

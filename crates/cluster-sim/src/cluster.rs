@@ -50,7 +50,7 @@ pub struct Cluster {
     pub activity: BTreeMap<SiteId, SiteActivity>,
     /// A version that `PlantedBug::EarlyAnnouncement` exposes.
     pub uncommitted_version: Option<(u64, Hash)>,
-    roster: BTreeSet<SiteId>,
+    registry: BTreeSet<SiteId>,
 }
 
 impl Cluster {
@@ -89,13 +89,13 @@ impl Cluster {
         self.log.push(encode_value(command));
         let response = apply_command(&mut self.ledger, command.clone()).expect("the ledger is consistent");
         match (command, &response) {
-            (Command::RegisterSites { sites }, _) => self.roster.extend(sites.iter().cloned()),
+            (Command::RegisterSites { sites }, _) => self.registry.extend(sites.iter().cloned()),
             (Command::SetSiteStatus { site, status: SiteStatus::Active }, Response::Site(_)) => {
-                _ = self.roster.insert(site.clone())
+                _ = self.registry.insert(site.clone())
             }
-            (Command::SetSiteStatus { site, .. }, Response::Site(_)) => _ = self.roster.remove(site),
+            (Command::SetSiteStatus { site, .. }, Response::Site(_)) => _ = self.registry.remove(site),
             (Command::OpenRound { round, .. }, Response::Round(_)) => {
-                _ = history.rosters.entry(*round).or_insert(self.roster.clone())
+                _ = history.active_sites.entry(*round).or_insert(self.registry.clone())
             }
             _ => {}
         }

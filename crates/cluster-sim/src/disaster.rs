@@ -53,7 +53,7 @@ impl Recovery {
         for page in records.chunks(page_size).filter(|_| !world.has_bug(PlantedBug::UnreturnedChain)) {
             self.apply_recovery(RecoveryCommand::OfferRecords { records: page.into(), rank, now_ms })?;
         }
-        self.apply_recovery(RecoveryCommand::OfferRoster {
+        self.apply_recovery(RecoveryCommand::OfferRegistry {
             head,
             entries: ledger.list_witnessed_entries(site)?,
             now_ms,

@@ -135,7 +135,7 @@ impl Simulation {
         while world.scheduler.get_now_ms() < FAULT_PERIOD_MS {
             self.inject_fault();
             self.cut_power()?;
-            self.send_operator_command();
+            self.send_administrator_command();
             self.run_for(world.draw_number(1..=longest_gap_ms));
         }
         self.heal_all();
@@ -271,7 +271,7 @@ impl Simulation {
         self.agents[index].get_or_insert_with(|| self.sites[index].start_agent(&self.world));
     }
 
-    fn send_operator_command(&self) {
+    fn send_administrator_command(&self) {
         let world = &self.world;
         let membership = world.cluster.borrow().create_membership();
         world.commit_command(&membership);
@@ -307,7 +307,7 @@ impl Simulation {
         (0..self.sites.len()).for_each(|index| self.restart_site(index));
     }
 
-    /// Lets the active run finish, then runs one more night, and leaves the sites time to learn the results.
+    /// Lets the active run finish, then runs one more run, and leaves the sites time to learn the results.
     fn finish_runs(&mut self) -> Result<(), Violation> {
         self.run_for(1000);
         let membership = self.world.cluster.borrow().create_membership();
@@ -319,8 +319,8 @@ impl Simulation {
         );
         loop {
             let (state, now_ms) = (self.read_ledger(Queries::get_state), self.world.scheduler.get_now_ms());
-            if state.roster_size == 0 {
-                // A run without sites waits for the operator, by design.
+            if state.active_site_count == 0 {
+                // A run without sites waits for the administrator, by design.
                 self.world.commit_command(&Command::SetSiteStatus {
                     site: self.sites[0].id.clone(),
                     status: SiteStatus::Active,

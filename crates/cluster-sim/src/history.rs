@@ -13,8 +13,8 @@ pub struct History {
     /// The version that each upload was really trained from.
     pub base_versions: BTreeMap<Hash, u64>,
     pub models: BTreeMap<Hash, ModelOrigin>,
-    /// The active sites when each round opened, according to the operator's committed commands.
-    pub rosters: BTreeMap<u64, BTreeSet<SiteId>>,
+    /// The active sites when each round opened, according to the administrator's committed commands.
+    pub active_sites: BTreeMap<u64, BTreeSet<SiteId>>,
 }
 
 /// How a model was really made.

@@ -23,7 +23,7 @@ use pessimist_cluster_sim::recovery::archive::ArchiveModel;
 use pessimist_cluster_sim::recovery::chain::ChainModel;
 use pessimist_cluster_sim::recovery::membership::MembershipModel;
 use pessimist_cluster_sim::recovery::{RecoveryModel, Verdict, check_model};
-use pessimist_cluster_sim::stragglers::{Measurement, Scenario, measure_night};
+use pessimist_cluster_sim::stragglers::{Measurement, Scenario, measure_run};
 use pessimist_ledger::RoundTiming;
 use rayon::prelude::*;
 
@@ -115,23 +115,23 @@ fn print_straggler_table(seeds: Range<u64>, timing: RoundTiming) {
         "scenario       night_s  median_s  mean_ratio  max_ratio  long  max_wait_s  min_merged  mean_merged  min_effort  wasted  refused"
     );
     for &scenario in Scenario::value_variants() {
-        let measure_seed = |seed| measure_night(scenario, seed, timing).expect("the ledger is consistent");
-        let nights: Vec<_> = seeds.clone().into_par_iter().map(measure_seed).collect();
-        let find_max = |get_value: fn(&Measurement) -> f64| nights.iter().map(get_value).fold(f64::MIN, f64::max);
+        let measure_seed = |seed| measure_run(scenario, seed, timing).expect("the ledger is consistent");
+        let measurements: Vec<_> = seeds.clone().into_par_iter().map(measure_seed).collect();
+        let find_max = |get_value: fn(&Measurement) -> f64| measurements.iter().map(get_value).fold(f64::MIN, f64::max);
         println!(
             "{:<13} {:>8.0} {:>9.1} {:>11.3} {:>10.3} {:>5} {:>11.1} {:>11.3} {:>12.3} {:>11.3} {:>7.3} {:>8}",
             format!("{scenario:?}"),
-            find_max(|night| night.night_seconds),
-            find_max(|night| night.median_round_seconds),
-            find_max(|night| night.mean_ratio),
-            find_max(|night| night.max_ratio),
-            find_max(|night| night.long_round_count.into()),
-            find_max(|night| night.max_wait_seconds),
-            -find_max(|night| -night.min_merged_share),
-            -find_max(|night| -night.mean_merged_share),
-            -find_max(|night| -night.min_effort),
-            find_max(|night| night.wasted_share),
-            find_max(|night| night.refused_count.into()),
+            find_max(|measurement| measurement.run_seconds),
+            find_max(|measurement| measurement.median_round_seconds),
+            find_max(|measurement| measurement.mean_ratio),
+            find_max(|measurement| measurement.max_ratio),
+            find_max(|measurement| measurement.long_round_count.into()),
+            find_max(|measurement| measurement.max_wait_seconds),
+            -find_max(|measurement| -measurement.min_merged_share),
+            -find_max(|measurement| -measurement.mean_merged_share),
+            -find_max(|measurement| -measurement.min_effort),
+            find_max(|measurement| measurement.wasted_share),
+            find_max(|measurement| measurement.refused_count.into()),
         );
     }
 }

@@ -1,4 +1,4 @@
-//! Measures the straggler policy on one night of 120 sites, without faults.
+//! Measures the straggler policy on one run of 120 sites, without faults.
 
 use std::rc::Rc;
 
@@ -45,7 +45,7 @@ pub enum Scenario {
 
 #[derive(Debug, Clone, Copy)]
 pub struct Measurement {
-    pub night_seconds: f64,
+    pub run_seconds: f64,
     pub median_round_seconds: f64,
     /// A round's duration, merge included, over the longer of its quorum's time and half the slowest cycle.
     pub mean_ratio: f64,
@@ -86,12 +86,12 @@ fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
     SiteSpeed { download_ms, preparation_ms: 3 * training_ms, training_ms, upload_ms }
 }
 
-pub fn measure_night(scenario: Scenario, seed: u64, timing: RoundTiming) -> StoreResult<Measurement> {
-    measure_night_within(scenario, seed, timing, None)
+pub fn measure_run(scenario: Scenario, seed: u64, timing: RoundTiming) -> StoreResult<Measurement> {
+    measure_run_within(scenario, seed, timing, None)
 }
 
-/// Like [`measure_night`], with a finish-by time `duration_ms` after the start.
-pub fn measure_night_within(
+/// Like [`measure_run`], with a finish-by time `duration_ms` after the start.
+pub fn measure_run_within(
     scenario: Scenario,
     seed: u64,
     timing: RoundTiming,
@@ -111,8 +111,8 @@ pub fn measure_night_within(
     world.scheduler.spawn_task(elect_leaders(world.clone())).forget();
     world.scheduler.run_step(&mut pool);
     let membership = world.cluster.borrow().create_membership();
-    let roster = Command::RegisterSites { sites: sites.iter().map(|site| site.id.clone()).collect() };
-    for command in [membership, roster] {
+    let registry = Command::RegisterSites { sites: sites.iter().map(|site| site.id.clone()).collect() };
+    for command in [membership, registry] {
         world.commit_command(&command).expect("the first leader is elected at once");
     }
     while world.scheduler.get_now_ms() < 5000 {
@@ -130,14 +130,14 @@ pub fn measure_night_within(
     loop {
         let state = world.cluster.borrow().ledger.get_state()?;
         if state.active_run.is_none() {
-            return summarize_night(&world, &sites);
+            return summarize_run(&world, &sites);
         }
         hung_site.iter().for_each(|site| site.is_hung.set(state.last_round >= hang_round));
         world.scheduler.run_step(&mut pool);
     }
 }
 
-fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement> {
+fn summarize_run(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement> {
     let ledger = &world.cluster.borrow().ledger;
     let run = ledger.get_run(1)?.expect("the run was started");
     let (mut ratios, mut max_wait_ms) = (Vec::new(), 0);
@@ -172,7 +172,7 @@ fn summarize_night(world: &World, sites: &[Rc<Site>]) -> StoreResult<Measurement
     durations_ms.sort_unstable();
     Ok(Measurement {
         median_round_seconds: durations_ms[durations_ms.len() / 2] as f64 / 1000.0,
-        night_seconds: (run.finished_at_ms.expect("the run has finished") - run.started_at_ms) as f64 / 1000.0,
+        run_seconds: (run.finished_at_ms.expect("the run has finished") - run.started_at_ms) as f64 / 1000.0,
         mean_ratio: compute_mean(&ratios),
         max_ratio: ratios.iter().copied().fold(0.0, f64::max),
         long_round_count: ratios.iter().filter(|&&ratio| ratio > 1.25).count() as u32,

@@ -115,7 +115,7 @@ fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
         version_limit,
         recovery_limit,
         enrolled_count: 3,
-        roster_change_limit: 0,
+        registry_change_limit: 0,
         has_lying_site: false,
         has_outdated_root: false,
         flaw: None,
@@ -125,7 +125,7 @@ fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
 #[test]
 fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
     let lying = ChainModel { has_lying_site: true, ..create_chain_model(1, 1) };
-    let enrolling = ChainModel { enrolled_count: 2, roster_change_limit: 1, ..create_chain_model(1, 1) };
+    let enrolling = ChainModel { enrolled_count: 2, registry_change_limit: 1, ..create_chain_model(1, 1) };
     for (model, flaw) in [
         (create_chain_model(1, 1), ChainFlaw::NoMajority),
         (create_chain_model(1, 1), ChainFlaw::NoSkip),
@@ -133,7 +133,7 @@ fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
         (create_chain_model(2, 1), ChainFlaw::NoFence),
         (create_chain_model(1, 2), ChainFlaw::NoEpochRank),
         (lying, ChainFlaw::NoRotationRank),
-        (enrolling, ChainFlaw::BackupRoster),
+        (enrolling, ChainFlaw::BackupRegistry),
     ] {
         assert_eq!(check_model(model, 4).violation, None, "{flaw:?}");
         assert!(check_model(ChainModel { flaw: Some(flaw), ..model }, 4).violation.is_some(), "{flaw:?} is harmless");
@@ -143,6 +143,6 @@ fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
 /// docs/guarantees.md excludes this for a backup. An archive has both enrolments.
 #[test]
 fn recovery_from_a_backup_cannot_know_two_enrolments_that_no_reporting_site_has() {
-    let model = ChainModel { enrolled_count: 1, roster_change_limit: 2, ..create_chain_model(1, 1) };
+    let model = ChainModel { enrolled_count: 1, registry_change_limit: 2, ..create_chain_model(1, 1) };
     assert!(check_model(model, 4).violation.is_some());
 }

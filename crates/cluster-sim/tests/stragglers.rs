@@ -1,12 +1,15 @@
 //! The straggler policy's targets, in simulated time.
 
-use pessimist_cluster_sim::stragglers::{Measurement, Scenario, measure_night, measure_night_within};
+use pessimist_cluster_sim::stragglers::{Measurement, Scenario, measure_run, measure_run_within};
 use pessimist_ledger::RoundTiming;
 
 fn measure_scenario(scenario: Scenario) -> Measurement {
-    let night = measure_night(scenario, 0, RoundTiming::default()).unwrap();
-    assert!(night.refused_count == 0 && night.min_merged_share >= 1.0 / 3.0 && night.wasted_share < 0.01, "{night:?}");
-    night
+    let measurement = measure_run(scenario, 0, RoundTiming::default()).unwrap();
+    assert!(
+        measurement.refused_count == 0 && measurement.min_merged_share >= 1.0 / 3.0 && measurement.wasted_share < 0.01,
+        "{measurement:?}"
+    );
+    measurement
 }
 
 #[test]
@@ -18,21 +21,24 @@ fn rounds_stay_within_the_bound_when_speeds_and_links_are_spread() {
 
 #[test]
 fn six_slow_links_keep_the_median_round_of_wide_uploads_within_35_seconds() {
-    let night = measure_scenario(Scenario::WideSlowLinks);
-    assert!(night.median_round_seconds <= 35.0, "{night:?}");
+    let measurement = measure_scenario(Scenario::WideSlowLinks);
+    assert!(measurement.median_round_seconds <= 35.0, "{measurement:?}");
 }
 
 #[test]
 fn hung_site_delays_no_round_beyond_the_bound_or_the_cap() {
-    let night = measure_scenario(Scenario::HungSite);
-    assert_eq!(night.long_round_count, 0, "{night:?}");
-    assert!(night.max_wait_seconds * 1000.0 <= RoundTiming::default().straggler_cap_ms as f64, "{night:?}");
+    let measurement = measure_scenario(Scenario::HungSite);
+    assert_eq!(measurement.long_round_count, 0, "{measurement:?}");
+    assert!(measurement.max_wait_seconds * 1000.0 <= RoundTiming::default().straggler_cap_ms as f64, "{measurement:?}");
 }
 
 fn assert_hang_costs_at_most_the_cap(scenario: Scenario) {
-    let [night, expected] = [scenario, Scenario::Alike].map(measure_scenario);
-    let max_seconds = expected.night_seconds + RoundTiming::default().straggler_cap_ms as f64 / 1000.0;
-    assert!(night.night_seconds <= max_seconds, "the hung site cost more than the cap: {night:?}, {expected:?}");
+    let [measurement, expected] = [scenario, Scenario::Alike].map(measure_scenario);
+    let max_seconds = expected.run_seconds + RoundTiming::default().straggler_cap_ms as f64 / 1000.0;
+    assert!(
+        measurement.run_seconds <= max_seconds,
+        "the hung site cost more than the cap: {measurement:?}, {expected:?}"
+    );
 }
 
 #[test]
@@ -45,22 +51,24 @@ fn site_that_hangs_in_its_first_cycle_while_it_uses_cpu_costs_at_most_the_cap() 
     assert_hang_costs_at_most_the_cap(Scenario::BusyFirstCycle);
 }
 
-/// No pace both doubles the night at most and merges these sites in a third of the rounds. The finish-by time decides.
+/// No pace both doubles the run at most and merges these sites in a third of the rounds. The finish-by time decides.
 #[test]
-fn slow_sites_cost_no_round_of_a_night_that_may_last_twice_as_long_as_without_them() {
-    let max_seconds = 2.0 * measure_scenario(Scenario::Alike).night_seconds;
+fn slow_sites_cost_no_round_of_a_run_that_may_last_twice_as_long_as_without_them() {
+    let max_seconds = 2.0 * measure_scenario(Scenario::Alike).run_seconds;
     let duration_ms = Some((1000.0 * max_seconds) as u64);
-    let night = measure_night_within(Scenario::FewSlow, 0, RoundTiming::default(), duration_ms).unwrap();
-    assert!(night.published_count == 40 && night.night_seconds <= max_seconds, "{night:?}");
-    assert!(night.min_merged_share > 0.0, "{night:?}");
+    let measurement = measure_run_within(Scenario::FewSlow, 0, RoundTiming::default(), duration_ms).unwrap();
+    assert!(measurement.published_count == 40 && measurement.run_seconds <= max_seconds, "{measurement:?}");
+    assert!(measurement.min_merged_share > 0.0, "{measurement:?}");
 }
 
 #[test]
 fn finish_by_time_that_suffices_leaves_slow_sites_a_third_of_the_rounds() {
-    let night = measure_night_within(Scenario::FewSlow, 0, RoundTiming::default(), Some(400_000)).unwrap();
+    let measurement = measure_run_within(Scenario::FewSlow, 0, RoundTiming::default(), Some(400_000)).unwrap();
     assert!(
-        night.published_count == 40 && night.min_merged_share >= 1.0 / 3.0 && night.wasted_share < 0.01,
-        "{night:?}"
+        measurement.published_count == 40
+            && measurement.min_merged_share >= 1.0 / 3.0
+            && measurement.wasted_share < 0.01,
+        "{measurement:?}"
     );
 }
 

@@ -45,7 +45,7 @@ pub struct Config {
     pub peers: Vec<Peer>,
     /// Create a cluster if every node in `peers` reports that it has never been in one.
     pub bootstrap: bool,
-    /// The operator confirms that no other replica has joined since the disk was written.
+    /// The administrator confirms that no other replica has joined since the disk was written.
     pub is_sole_replica: bool,
     /// One supervisor runs all replicas, and never two under one name. A name then proves what otherwise only an
     /// address does: that the process and the disk of an earlier node with that name are gone.

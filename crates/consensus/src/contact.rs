@@ -15,15 +15,15 @@ use crate::{Consensus, Error, Member, Phase};
 
 const CONTACT_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter silence, such as a restart, is not reported.
-const REPORTED_SILENCE: Duration = Duration::from_secs(3);
+const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(3);
 
 /// A node's current view of the other voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contact {
     /// False after a few seconds in which this node heard no leader, or its leader no majority.
     pub has_quorum: bool,
-    pub silent_names: Vec<String>,
-    /// The silent voters without which this node cannot safely take its full part.
+    pub unreachable_names: Vec<String>,
+    /// The unreachable voters without which this node cannot safely take its full part.
     pub awaited_names: Vec<String>,
     /// Whether a majority of the voters answers with its Raft state.
     pub has_intact_majority: bool,
@@ -37,7 +37,7 @@ pub struct ContactTable(Mutex<Table>);
 #[derive(Default)]
 struct Table {
     /// For each voter of the last poll, when the first of its consecutive unanswered polls began.
-    silent_since: HashMap<NodeId, Option<Instant>>,
+    unreachable_since: HashMap<NodeId, Option<Instant>>,
     /// The voters at whose addresses a node without their state answered the last poll.
     replaced_ids: BTreeSet<NodeId>,
     /// Whether a voter answered the last poll from another Raft cluster.
@@ -56,12 +56,12 @@ impl ContactTable {
 
     pub fn record_poll(&self, poll: &Poll, cluster: Cluster, start: Instant) {
         let (voters, mut table) = (poll.get_voters(cluster), self.lock_table());
-        let find_silence = |voter: &Member| {
+        let find_outage_start = |voter: &Member| {
             poll.find_report(voter)
                 .is_none()
-                .then(|| table.silent_since.get(&voter.id).copied().flatten().unwrap_or(start))
+                .then(|| table.unreachable_since.get(&voter.id).copied().flatten().unwrap_or(start))
         };
-        table.silent_since = voters.iter().map(|voter| (voter.id, find_silence(voter))).collect();
+        table.unreachable_since = voters.iter().map(|voter| (voter.id, find_outage_start(voter))).collect();
         let reports: Vec<_> = voters.iter().filter_map(|voter| Some((voter.id, poll.find_report(voter)?))).collect();
         let is_foreign = |report: &NodeReport| report.cluster.is_some_and(|other| other != cluster);
         let replaced = reports.iter().filter(|(id, report)| report.node_id != *id && !is_foreign(report));
@@ -87,8 +87,8 @@ impl ContactTable {
         self.lock_table().registration_refusal = None;
     }
 
-    fn measure_silence(&self, id: NodeId) -> Option<Duration> {
-        self.lock_table().silent_since.get(&id)?.map(|start| start.elapsed())
+    fn measure_outage(&self, id: NodeId) -> Option<Duration> {
+        self.lock_table().unreachable_since.get(&id)?.map(|start| start.elapsed())
     }
 
     pub fn has_lost_disk(&self, id: NodeId) -> bool {
@@ -100,7 +100,7 @@ impl ContactTable {
     }
 
     pub fn is_answering(&self, id: NodeId) -> bool {
-        self.lock_table().silent_since.get(&id) == Some(&None)
+        self.lock_table().unreachable_since.get(&id) == Some(&None)
     }
 }
 
@@ -114,27 +114,27 @@ pub async fn poll_periodically(node: &Node) -> Infallible {
 impl Consensus {
     pub fn get_contact(&self) -> Contact {
         let (node, status) = (&self.node, self.get_status());
-        let mut silent = status.get_voters();
-        silent.retain(|voter| node.contact.measure_silence(voter.id) >= Some(REPORTED_SILENCE));
+        let mut unreachable = status.get_voters();
+        unreachable.retain(|voter| node.contact.measure_outage(voter.id) >= Some(MIN_REPORTED_OUTAGE));
         let has_leader = node.get_current_session().is_ok_and(|session| !session.is_isolated(node));
         let table = node.contact.lock_table();
         Contact {
             // A leader without a majority still sends heartbeats to the followers that it reaches.
             has_quorum: has_leader && !status.leader.is_some_and(|id| table.isolated_leader_ids.contains(&id)),
-            silent_names: silent.into_iter().map(|voter| voter.peer.name).collect(),
+            unreachable_names: unreachable.into_iter().map(|voter| voter.peer.name).collect(),
             awaited_names: if let Phase::Recovering { waiting_for } = status.phase { waiting_for } else { Vec::new() },
             has_intact_majority: table.has_intact_majority,
             registration_refusal: table.registration_refusal.clone(),
         }
     }
 
-    /// Counts the voters among `node_ids` that have been silent for `duration`, during which a majority has answered.
-    pub fn count_silent_voters(&self, node_ids: &[NodeId], duration: Duration) -> usize {
+    /// Counts the voters among `node_ids` that have been unreachable for `duration`, during which a majority has answered.
+    pub fn count_unreachable_voters(&self, node_ids: &[NodeId], duration: Duration) -> usize {
         if self.node.contact.lock_table().majority_since.is_none_or(|start| start.elapsed() < duration) {
             return 0;
         }
         let voters = self.get_status().get_voters().into_iter().filter(|voter| node_ids.contains(&voter.id));
-        voters.filter(|voter| self.node.contact.measure_silence(voter.id) >= Some(duration)).count()
+        voters.filter(|voter| self.node.contact.measure_outage(voter.id) >= Some(duration)).count()
     }
 
     /// Returns an error once this node has no quorum, so that its clients need not wait for a timeout.

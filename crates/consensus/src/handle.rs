@@ -8,10 +8,10 @@ use pessimist_protocol::tls::{TlsListener, bind_listener};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::lifecycle::run_lifecycle;
 use crate::network::{Call, MembershipChange, serve_connections};
 use crate::node::Node;
 use crate::session::Session;
-use crate::supervisor::supervise_node;
 use crate::types::{Proposal, list_members};
 use crate::{BlobHook, Config, Error, LedgerView, Member, Peer, Phase, Role, Status};
 
@@ -53,7 +53,7 @@ impl Consensus {
         let run_thread = move || {
             let _stopped_guard = handle.stopped.clone().drop_guard();
             runtime.spawn(serve_connections(handle.node.clone(), listener));
-            runtime.block_on(supervise_node(&handle));
+            runtime.block_on(run_lifecycle(&handle));
             // This waits for the blocking threads, which close the files.
             drop(runtime);
             handle.node.directory.release_lock();
@@ -164,7 +164,7 @@ impl Consensus {
         .await
     }
 
-    /// Only the operator's client repeats an outdated change, since only it knows that it has not sent a later one.
+    /// Only the administrator's client repeats an outdated change, since only it knows that it has not sent a later one.
     pub(crate) async fn change_membership(&self, change: MembershipChange, origin_index: u64) -> Result<(), Error> {
         let call = Call::ChangeMembership { change, origin_index };
         let is_applied: bool =

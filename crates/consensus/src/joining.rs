@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
+use crate::lifecycle::{RETRY_DELAY, Restart};
 use crate::network::Call;
 use crate::poll::{POLL_INTERVAL, poll_until};
 use crate::recovery::{refresh_fence, request_barrier};
 use crate::session::Session;
 use crate::startup::check_epoch;
-use crate::supervisor::{RETRY_DELAY, Restart};
 use crate::{Consensus, Error, Member, Phase, Role};
 
 const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -25,7 +25,7 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
         let leader = status.borrow().leader;
         let poll = tokio::select! {
             poll = poll_until(node, |poll| poll.has_leader(identity.cluster, leader)) => poll,
-            // A poll that began before the election would wait for every silent node.
+            // A poll that began before the election would wait for every unreachable node.
             _ = status.wait_for(|status| status.leader.is_some() && status.leader != leader) => continue,
         };
         check_epoch(node, &poll, &session.storage)?;

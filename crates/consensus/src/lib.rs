@@ -10,9 +10,9 @@
 //!
 //! With an `archive`, no entry is applied before it is archived, and a blocked majority continues from there.
 //!
-//! `supervisor` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
+//! `lifecycle` runs these steps, and repeats them after a storage fault, or when `latency` changes the timeouts.
 
-// The futures of `supervisor` nest deeper than the default limit.
+// The futures of `lifecycle` nest deeper than the default limit.
 #![recursion_limit = "256"]
 
 mod archive;
@@ -25,6 +25,7 @@ mod failure_detector;
 mod handle;
 mod joining;
 mod latency;
+mod lifecycle;
 mod membership;
 mod monitor;
 mod network;
@@ -36,7 +37,6 @@ mod session;
 mod startup;
 mod status;
 mod storage;
-mod supervisor;
 #[cfg(test)]
 mod tests;
 mod types;

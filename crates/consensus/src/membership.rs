@@ -1,7 +1,7 @@
 //! The leader's side of membership changes. Every function is idempotent, because callers retry.
 //!
 //! A node may join if the membership has one with its name, role and Raft address. That is either its own earlier
-//! ID, or the placeholder of an operator's admission. With `Config::has_unique_names`, the address may differ.
+//! ID, or the placeholder of an administrator's admission. With `Config::has_unique_names`, the address may differ.
 //!
 //! A standby replaces a voter in two changes. The first only swaps their roles, after which a recovery waits for the
 //! standby as for any replica that may be a voter in some log. The second is the standby's ordinary promotion.
@@ -242,8 +242,8 @@ async fn remove_node(editor: MembershipEditor<'_>, name: &str) -> Result<(), Err
 async fn swap_roles(editor: MembershipEditor<'_>, replica_name: &str, standby_name: &str) -> Result<(), Error> {
     let mut records = BTreeMap::new();
     for (name, role) in [(replica_name, Role::Standby), (standby_name, Role::Voter)] {
-        let namesakes = editor.membership.nodes().filter(|(_, record)| record.peer.name == name);
-        records.extend(namesakes.map(|(&id, record)| (id, NodeRecord { role, ..record.clone() })));
+        let same_name_nodes = editor.membership.nodes().filter(|(_, record)| record.peer.name == name);
+        records.extend(same_name_nodes.map(|(&id, record)| (id, NodeRecord { role, ..record.clone() })));
     }
     editor.commit_changes(vec![ChangeMembers::SetNodes(records)]).await
 }

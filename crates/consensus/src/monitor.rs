@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::archive::NO_NODE;
 use crate::failure_detector::FailureDetector;
+use crate::lifecycle::Restart;
 use crate::membership::leave_joint_configuration;
 use crate::node::{HEARTBEAT_INTERVAL, Node};
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes, poll_until};
@@ -17,7 +18,6 @@ use crate::recovery::{refresh_fence, request_barrier};
 use crate::session::{CALL_TIMEOUT, Session};
 use crate::startup::check_epoch;
 use crate::storage::Fault;
-use crate::supervisor::Restart;
 use crate::types::list_members;
 
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,7 +82,7 @@ pub async fn watch_membership(node: &Node, session: &Session) -> Result<std::con
     }
 }
 
-/// Enables elections, and starts one early when the leader has stopped or fallen silent, or there has been no leader.
+/// Enables elections, and starts one early when the leader has stopped or become unreachable, or there has been no leader.
 ///
 /// openraft's fixed timeouts must be long enough for an overloaded machine. Skipping the lease is safe because reads
 /// use ReadIndex, not the lease.
@@ -133,11 +133,11 @@ async fn has_leader_stopped(node: &Node, session: &Session, detector: &mut Failu
     let Some(record) = metrics.membership_config.get_node(&leader_id) else { return false };
     let address = node.transport.get_address(leader_id, &record.peer);
     let state = session.storage.state_machine.create_view().ok().and_then(|ledger| ledger.get_state().ok());
-    let roster_size = state.map_or(0, |state| state.roster_size);
+    let active_site_count = state.map_or(0, |state| state.active_site_count);
     let wait_for_timeout = async {
         // The probe gets at least one tick, and a node with slow links keeps openraft's timeouts.
         detector.wait_for_tick(|| observe_leader(node, session)).await;
-        while !detector.has_timed_out(roster_size) || *node.transport.timeout_factor.borrow() > 1 {
+        while !detector.has_timed_out(active_site_count) || *node.transport.timeout_factor.borrow() > 1 {
             detector.wait_for_tick(|| observe_leader(node, session)).await;
         }
     };
@@ -150,7 +150,7 @@ async fn has_leader_stopped(node: &Node, session: &Session, detector: &mut Failu
         Ok(report) => {
             report.node_id != leader_id || !report.is_leader && report.vote <= Some(*metrics.vote.leader_id())
         }
-        Err(error) => error.kind() == io::ErrorKind::ConnectionRefused || detector.has_timed_out(roster_size),
+        Err(error) => error.kind() == io::ErrorKind::ConnectionRefused || detector.has_timed_out(active_site_count),
     }
 }
 

@@ -33,7 +33,7 @@ pub async fn poll_nodes(node: &Node) -> Poll {
     poll_until(node, |_| false).await
 }
 
-/// Like [`poll_nodes`], but does not wait for the timeouts of silent nodes once `is_sufficient` holds.
+/// Like [`poll_nodes`], but does not wait for the timeouts of unreachable nodes once `is_sufficient` holds.
 pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> Poll {
     let start = Instant::now();
     let mut poll = Poll {
@@ -132,12 +132,12 @@ impl Poll {
 
     /// Returns the names of the replicas that a fence waits for.
     ///
-    /// These are the silent required replicas. A single voter also waits for half of the admitted replicas, and half of
+    /// These are the unreachable required replicas. A single voter also waits for half of the admitted replicas, and half of
     /// the configured ones, since the cluster may have grown since its disk was written.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
-        let silent =
+        let unreachable =
             self.list_required_replicas(cluster).into_iter().filter(|replica| self.find_report(replica).is_none());
-        let mut names: BTreeSet<_> = silent.map(|replica| replica.peer.name.clone()).collect();
+        let mut names: BTreeSet<_> = unreachable.map(|replica| replica.peer.name.clone()).collect();
         if self.get_voters(cluster).len() <= 1 {
             let has_left = |name: &String| {
                 self.reports
@@ -157,9 +157,9 @@ impl Poll {
     }
 
     /// Returns the configured replicas that did not answer.
-    pub fn list_silent_names(&self) -> Vec<String> {
-        let is_silent = |name: &&String| self.reports.iter().all(|report| report.peer.name != **name);
-        self.configured_names.iter().filter(is_silent).cloned().collect()
+    pub fn list_unreachable_names(&self) -> Vec<String> {
+        let is_persistently_unreachable = |name: &&String| self.reports.iter().all(|report| report.peer.name != **name);
+        self.configured_names.iter().filter(is_persistently_unreachable).cloned().collect()
     }
 
     /// Sends `call` once to the leader with the highest vote.

@@ -5,13 +5,13 @@ use std::convert::Infallible;
 use tokio::time::sleep;
 
 use crate::archive::is_established;
+use crate::lifecycle::Restart;
 use crate::network::{BarrierReply, Call, NodeBarrier, NodeReport};
 use crate::node::Node;
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes, poll_until};
 use crate::rules::{self, BarrierDecision, Fence, Report};
 use crate::startup::{SOLE_PEER_DELAY, check_epoch};
 use crate::storage::{Fault, Storage, StorageResult};
-use crate::supervisor::Restart;
 use crate::types::{Identity, LeaderId, LogId, Vote};
 use crate::{Member, Phase};
 

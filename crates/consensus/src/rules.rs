@@ -8,7 +8,7 @@
 //!   See [`decide_after_barrier`].
 //! - *Reports* from all voters, also those that are joining or leaving, when no leader can commit. See [`decide_from_reports`].
 //!
-//! Reports from only a majority are not sufficient: the silent node can be a leader or candidate that holds this
+//! Reports from only a majority are not sufficient: the unreachable node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/decisions/cluster/restart-recovery.md`.
 //!
 //! A running majority therefore waits in these cases, since it cannot rule out a history in which continuing loses data:
@@ -64,7 +64,7 @@ pub fn decide_from_reports<V: Ord + Copy, L: Ord + Copy>(
 
 /// Whether [`decide_from_reports`] would ask only the node itself, given the voters of the most recent reported log.
 ///
-/// Such a disk can predate any number of other voters, none of which it names, so only an operator can confirm it.
+/// Such a disk can predate any number of other voters, none of which it names, so only an administrator can confirm it.
 pub fn is_sole_voter<I: PartialEq>(own_id: I, voter_ids: impl IntoIterator<Item = I>) -> bool {
     voter_ids.into_iter().eq([own_id])
 }
@@ -139,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn silent_or_restarted_voter_prevents_a_fence() {
+    fn unreachable_or_restarted_voter_prevents_a_fence() {
         let complete = [create_report(1, 1, 1), create_report(2, 1, 1)];
         for other in [None, create_report(3, 1, 1)] {
             let incomplete = [complete[0], other];

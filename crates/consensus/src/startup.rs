@@ -10,10 +10,10 @@ use pessimist_protocol::runtime::run_blocking;
 use serde_bytes::ByteBuf;
 use tokio::time::sleep;
 
+use crate::lifecycle::Restart;
 use crate::node::{Node, State};
 use crate::poll::{POLL_INTERVAL, Poll, poll_nodes};
 use crate::storage::{StateMachine, Storage, StorageResult};
-use crate::supervisor::Restart;
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, generate_id};
 use crate::{Config, Peer, Phase, Role};
 
@@ -51,7 +51,7 @@ pub async fn create_identity(node: &Arc<Node>) -> StorageResult<()> {
                 Some(membership),
             );
         }
-        node.set_phase(Phase::Recovering { waiting_for: poll.list_silent_names() });
+        node.set_phase(Phase::Recovering { waiting_for: poll.list_unreachable_names() });
         sleep(POLL_INTERVAL).await;
     };
     let node = node.clone();

@@ -22,7 +22,7 @@ pub enum Phase {
     Failed {
         cause: String,
     },
-    /// An operator removed the node from the cluster.
+    /// An administrator removed the node from the cluster.
     Removed,
     Stopped,
 }

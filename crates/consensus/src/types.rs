@@ -49,7 +49,7 @@ impl fmt::Display for Proposal {
 pub struct NodeRecord {
     pub peer: Peer,
     pub role: Role,
-    /// An operator's admission created the ID. No process answers for it, and the admitted node replaces it.
+    /// An administrator's admission created the ID. No process answers for it, and the admitted node replaces it.
     pub is_placeholder: bool,
 }
 

@@ -1,6 +1,6 @@
 //! Lets concurrent callers share one request to another node, or one Raft entry.
 //!
-//! A batch does not wait for the previous one's reply, so a long round trip or a silent node does not limit the
+//! A batch does not wait for the previous one's reply, so a long round trip or an unreachable node does not limit the
 //! throughput. See journal/decisions/cluster/batched-admission.md.
 
 use std::sync::Arc;

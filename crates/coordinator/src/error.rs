@@ -80,7 +80,7 @@ impl From<CommandError> for Error {
             }
             InvalidArgument(_) => ErrorCode::InvalidRequest,
             UnknownSite(_) | UnknownRun(_) | UnknownVersion(_) => ErrorCode::NotFound,
-            OperatorRevoked(_) => ErrorCode::Forbidden,
+            AdministratorRevoked(_) => ErrorCode::Forbidden,
             SiteRevoked(_) => ErrorCode::SiteRevoked,
             TokenInvalid | TokenExpired => ErrorCode::TokenInvalid,
             TooFewCopies { .. } | ConcurrentUpdate => ErrorCode::Unavailable,

@@ -122,7 +122,7 @@ impl Coordinator {
             let peer = self.peers.get_member_peer(member);
             let has_disk_problem = if self.peers.is_own_peer(&peer) {
                 has_own_disk_problem
-            } else if self.peers.is_silent(&peer) && self.peers.find_relay(&peer).is_none() {
+            } else if self.peers.is_persistently_unreachable(&peer) && self.peers.find_relay(&peer).is_none() {
                 continue;
             } else {
                 reports_disk_problem(&peer)
@@ -147,7 +147,7 @@ impl Coordinator {
     fn find_link_problem(&self, status: &Status, contact: &Contact) -> Option<NodeProblem> {
         let describe_link = |member: &Member| {
             let (peer, name) = (self.peers.get_member_peer(member), &member.peer.name);
-            match (self.peers.is_silent(&peer), contact.silent_names.contains(name)) {
+            match (self.peers.is_persistently_unreachable(&peer), contact.unreachable_names.contains(name)) {
                 (true, false) if member.is_voter => Some(format!("{name} on its API port")),
                 (true, _) => Some(name.clone()),
                 (false, true) if !peer.health.is_reachable() => Some(name.clone()),

@@ -1,6 +1,6 @@
 //! The last heartbeat of each site.
 //!
-//! Heartbeats are not in the ledger. Nodes exchange them with their pings, so every node can answer an operator, and
+//! Heartbeats are not in the ledger. Nodes exchange them with their pings, so every node can answer an administrator, and
 //! a new leader knows at once which sites are live.
 
 use std::collections::BTreeMap;

@@ -26,7 +26,7 @@ const RECENT_RUN_COUNT: usize = 100;
 
 /// A larger fleet has series only for this many of the sites with each condition, the worst first.
 const MAX_SITE_SERIES_COUNT: usize = 500;
-const SILENCE_SECONDS: f64 = 120.0;
+const MAX_CONTACT_AGE_SECONDS: f64 = 120.0;
 const EXPIRY_WARNING_SECONDS: f64 = 30.0 * 86_400.0;
 
 struct SiteGauge {
@@ -46,7 +46,7 @@ const SITE_GAUGES: [SiteGauge; 4] = [
         get_value: |report| {
             Some(convert_to_seconds(report.seen_at_ms.max(report.site.statistics.last_upload_at_ms).unwrap_or(0)))
         },
-        measure_excess: |contact_seconds, now_seconds| now_seconds - contact_seconds - SILENCE_SECONDS,
+        measure_excess: |contact_seconds, now_seconds| now_seconds - contact_seconds - MAX_CONTACT_AGE_SECONDS,
     },
     SiteGauge {
         name: "site_problem",
@@ -266,7 +266,7 @@ impl Coordinator {
 
 fn add_run_metrics(scrape: &mut Scrape, ledger: &TaskLedger) -> StoreResult<()> {
     let state = ledger.get_state()?;
-    scrape.add_gauge("roster_sites", "Active sites", f64::from(state.roster_size));
+    scrape.add_gauge("roster_sites", "Active sites", f64::from(state.active_site_count));
     scrape.add_gauge("run_active", "1 during a run", f64::from(state.active_run.is_some()));
     scrape.add_gauge("release_held", "1 while releases are held", f64::from(state.release_held));
 

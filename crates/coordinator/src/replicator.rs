@@ -21,7 +21,7 @@ use crate::error::{Error, Result};
 use crate::ledger_reader::LedgerReader;
 use crate::peers::{BlobCopy, Peer, Peers, collect_successes};
 
-/// With an archive, an upload is lost if one holder lacks it and the others have been silent for this long.
+/// With an archive, an upload is lost if one holder lacks it and the others have been unreachable for this long.
 const LAST_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
@@ -203,12 +203,12 @@ impl BlobReplicator {
         }
         causes.push(own_error.into());
         let failure_count = causes.iter().filter(|cause| cause.get_code() != ErrorCode::NotFound).count();
-        // With an archive, an old disk can continue beside a silent replica, and a round must not wait for that one.
-        let is_expendable = has_known_holders
+        // With an archive, an old disk can continue beside an unreachable replica, and a round must not wait for that one.
+        let counts_as_lost = has_known_holders
             && self.ledger.consensus.get_archive_status().is_some()
             && failure_count
-                <= self.ledger.consensus.count_silent_voters(&holders, LAST_HOLDER_TIMEOUT).min(required_count - 1);
-        Err(if failure_count == 0 || is_expendable {
+                <= self.ledger.consensus.count_unreachable_voters(&holders, LAST_HOLDER_TIMEOUT).min(required_count - 1);
+        Err(if failure_count == 0 || counts_as_lost {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {
             let error = Error::from_causes(ErrorCode::Unavailable, &format!("cannot fetch blob {}", key.hash), &causes);

@@ -32,7 +32,7 @@ fn refuse_research_settings(settings: &Settings) -> Result<()> {
 }
 
 impl Coordinator {
-    /// Validates an operator's parameters. Without a choice of the task, `bundle` is `None`, and the ledger inserts the
+    /// Validates an administrator's parameters. Without a choice of the task, `bundle` is `None`, and the ledger inserts the
     /// task that is active when it applies the command.
     pub async fn create_run_spec(&self, parameters: RunParameters) -> Result<RunSpec> {
         let RunParameters { task, task_text, learner_settings, round_count, timing } = parameters;

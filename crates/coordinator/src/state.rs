@@ -57,7 +57,7 @@ pub struct Coordinator {
     pub driver_phase: Mutex<Option<DriverPhase>>,
     /// The last (run, round) in which this node passed the leadership on, and how often it did.
     pub leadership_transfers: Mutex<((u64, u64), u32)>,
-    /// The numbers of the operators' changes that this process has logged.
+    /// The numbers of the administrators' changes that this process has logged.
     pub logged_changes: Mutex<HashSet<u64>>,
 }
 

@@ -127,7 +127,7 @@ impl Coordinator {
             tokio::select! {
                 biased;
                 result = peer.stage_initial_task() => result,
-                () = self.peers.wait_until_silent(&peer) => Err(peer.create_error(ErrorCode::Unavailable, "no answer")),
+                () = self.peers.wait_until_persistently_unreachable(&peer) => Err(peer.create_error(ErrorCode::Unavailable, "no answer")),
             }
         });
         let mut requests: FuturesUnordered<_> = requests.collect();

@@ -205,7 +205,7 @@ impl<'a> Cluster<'a> {
             self.settings,
             sealed.round.round,
         )?
-        .with_active_site_count(sealed.round.roster_size as usize);
+        .with_active_site_count(sealed.round.active_site_count as usize);
         let uploads = (sealed.receipts.par_iter())
             .map(|receipt| {
                 score_upload(&self.blobs[&receipt.hash], &receipt.site, evaluation_states, self.task).map(Arc::new)

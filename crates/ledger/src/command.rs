@@ -185,28 +185,28 @@ pub enum Command {
         detail: String,
         now_ms: u64,
     },
-    /// Revokes the certificates of an operator or a node for good.
+    /// Revokes the certificates of an administrator or a node for good.
     RevokeIdentity {
         identity: String,
     },
     RetiredAdoptRevocations,
 
     /// Applies `command`, and records a `Change` if it had an effect. Returns what `command` returns.
-    ByOperator {
+    ByAdministrator {
         #[serde(with = "since_format_3")]
-        operator: String,
+        administrator: String,
         command: Box<Command>,
         now_ms: u64,
     },
-    /// Has no effect but the `Change` that an enclosing `ByOperator` records.
+    /// Has no effect but the `Change` that an enclosing `ByAdministrator` records.
     RecordNodeRequest {
         request: NodeRequest,
         node: String,
     },
     RetiredAdoptOutcome,
-    /// Like `ByOperator`, but refused if the operator is revoked or the command's subject has changed since the
+    /// Like `ByAdministrator`, but refused if the administrator is revoked or the command's subject has changed since the
     /// request's revision. A duplicate gets the first response.
-    OperatorRequest(OperatorRequest),
+    AdministratorRequest(AdministratorRequest),
     RetiredAwaitSite,
     /// Adds a signing key, unless the newest has the same `access_hash`, which identifies the authority and the
     /// revoked identities.
@@ -246,11 +246,11 @@ impl Command {
         if task == TaskId::FIRST { self } else { Self::ForTask { task, command: Box::new(self) } }
     }
 
-    pub fn with_operator(self, operator: String, now_ms: u64) -> Self {
-        Self::ByOperator { operator, command: Box::new(self), now_ms }
+    pub fn with_administrator(self, administrator: String, now_ms: u64) -> Self {
+        Self::ByAdministrator { administrator, command: Box::new(self), now_ms }
     }
 
-    /// Returns what an operator's command overwrites. A command without a subject cannot undo another.
+    /// Returns what an administrator's command overwrites. A command without a subject cannot undo another.
     pub fn get_subject(&self) -> Option<Subject> {
         match self {
             Self::SetReleaseHold { .. } => Some(Subject::ReleaseHold),
@@ -272,10 +272,10 @@ impl Command {
     /// Lists the models, tasks, merge states and history files that the command can make live.
     pub fn list_version_blobs(&self) -> Vec<(BlobKind, Hash)> {
         let (model, merge_states) = match self {
-            Self::ByOperator { command, .. }
+            Self::ByAdministrator { command, .. }
             | Self::ForTask { command, .. }
             | Self::IfUnchanged { command, .. }
-            | Self::OperatorRequest(OperatorRequest { command, .. }) => return command.list_version_blobs(),
+            | Self::AdministratorRequest(AdministratorRequest { command, .. }) => return command.list_version_blobs(),
             Self::MoveRound { blob, .. } => return vec![(BlobKind::History, blob.hash)],
             Self::PublishInitialVersion { model, .. }
             | Self::Recovery(RecoveryCommand::AdoptModel { model, .. })
@@ -304,9 +304,9 @@ impl Command {
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct OperatorRequest {
+pub struct AdministratorRequest {
     #[serde(with = "since_format_3")]
-    pub operator: String,
+    pub administrator: String,
     /// The same in all attempts. Absent if the sender named no revision.
     pub id: Option<Hash>,
     /// The revision that the sender saw, or else the one at the request's arrival.
@@ -315,10 +315,10 @@ pub struct OperatorRequest {
     pub now_ms: u64,
 }
 
-/// A value that operators overwrite.
+/// A value that administrators overwrite.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Subject {
-    /// The hold, and the release that an operator chose.
+    /// The hold, and the release that an administrator chose.
     ReleaseHold,
     Schedule,
     /// A site's status, key and enrolment token.
@@ -388,7 +388,7 @@ pub struct Submission {
     /// protects what the plants have. Between two candidates of one run, it would only favor the earlier one.
     #[serde(default, with = "since_format_3")]
     pub run_best_score: Option<f64>,
-    /// The fleet check's score of the previous version, computed like `score` and not from the judges' differences.
+    /// The fleet check's score of the previous version, computed like `score` and not from the evaluators' differences.
     #[serde(default, with = "since_format_3")]
     pub unpaired_previous_score: Option<f64>,
     /// See `Judgement::effect_signs`. Absent if the merge had fewer than three voters.
@@ -415,7 +415,7 @@ pub enum Response {
     Release(Release),
     /// The command changed nothing.
     Error(CommandError),
-    /// An `OperatorRequest` about a node may be carried out while this is its subject's sequence number.
+    /// An `AdministratorRequest` about a node may be carried out while this is its subject's sequence number.
     Accepted(u64),
     /// By index in the batch. The other uploads have their records in the ledger.
     RefusedUploads(Vec<(usize, CommandError)>),
@@ -474,7 +474,7 @@ pub enum CommandError {
     #[error("another request changed the same setting at the same time; repeat this one")]
     ConcurrentUpdate,
     #[error("the certificate of operator {0} is revoked; ask for new credentials")]
-    OperatorRevoked(String),
+    AdministratorRevoked(String),
 }
 
 impl CommandError {

@@ -105,7 +105,7 @@ impl Version {
         } else if !uploads.iter().all(is_eligible) {
             Err(describe("has an upload whose base_version is out of range"))
         } else if manifest.kind == VersionKind::Merged
-            && manifest.upload_count < compute_quorum_size(manifest.roster_size)
+            && manifest.upload_count < compute_quorum_size(manifest.active_site_count)
         {
             Err(describe("is smaller than the quorum"))
         } else {

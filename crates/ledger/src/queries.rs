@@ -61,7 +61,7 @@ pub trait Queries: ReadStore {
         Ok(tables::SUBJECT_SEQUENCES.get_record(self, subject)?.unwrap_or(0))
     }
 
-    fn is_operator_revoked(&self, name: &str) -> StoreResult<bool> {
+    fn is_administrator_revoked(&self, name: &str) -> StoreResult<bool> {
         Ok(self.list_revoked_identities()?.contains(&format!("operator {name}")))
     }
 
@@ -312,12 +312,12 @@ pub trait Queries: ReadStore {
         Ok(tables::LOST_REVERSALS.get_record(self, &())?.unwrap_or_default())
     }
 
-    /// Lists the operators' changes, newest first.
+    /// Lists the administrators' changes, newest first.
     fn list_changes(&self, before: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
         tables::CHANGES.list_before(self, before.as_ref(), limit)
     }
 
-    /// Lists the operators' changes in ascending order.
+    /// Lists the administrators' changes in ascending order.
     fn list_changes_after(&self, after: Option<u64>, limit: usize) -> StoreResult<Vec<Change>> {
         tables::CHANGES.list_after(self, after.as_ref(), limit)
     }

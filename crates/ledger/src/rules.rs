@@ -23,9 +23,9 @@ pub fn is_stale(base_version: u64, latest_version: u64) -> bool {
     latest_version.saturating_sub(base_version) > MAX_STALENESS
 }
 
-/// Returns 60% of `roster_size`, rounded up, and at least 1 (P5).
-pub fn compute_quorum_size(roster_size: u32) -> u32 {
-    ((u64::from(roster_size) * 3).div_ceil(5) as u32).max(1)
+/// Returns 60% of `active_site_count`, rounded up, and at least 1 (P5).
+pub fn compute_quorum_size(active_site_count: u32) -> u32 {
+    ((u64::from(active_site_count) * 3).div_ceil(5) as u32).max(1)
 }
 
 /// Decides whether a candidate with `score` may be published (P5).

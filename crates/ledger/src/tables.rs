@@ -21,8 +21,8 @@ use crate::records::{NOTIFICATIONS, SITE_TASKS, WEBHOOK};
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
 use crate::{
-    Blob, BlobKind, Change, Generation, LedgerState, Node, Order, ReadStore, Recovery, Response, Restore,
-    RevocationList, RosterEntry, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteHistory, Store,
+    Blob, BlobKind, Change, Generation, LedgerState, Node, Order, ReadStore, Recovery, RegistryEntry, Response,
+    Restore, RevocationList, Round, Row, Run, RunSpec, RunTrigger, Schedule, SigningKey, Site, SiteHistory, Store,
     StoreError, StoreResult, Subject, TaskId, TaskQueries, TaskRecovery, decode_value, encode_value,
 };
 
@@ -58,13 +58,13 @@ pub const DEPARTED_SITES: Table<SiteId, SiteId> = Table::new(23);
 pub const INTERRUPTED: Table<(u64, SiteId), Receipt> = Table::new(24);
 /// Before version 5: the restore that began the current epoch, if it ended without skipping numbers.
 pub const FINISHED_RESTORE: Table<(), Restore> = Table::new(27);
-/// The last release number before a restore, until the operator resumes releases.
+/// The last release number before a restore, until the administrator resumes releases.
 pub const WITHHELD_RELEASE: Table<(), u64> = Table::new(28);
 /// `Revision::sequence`.
 pub const SEQUENCE: Table<(), u64> = Table::new(29);
 /// The sequence number of each subject's last change.
 pub const SUBJECT_SEQUENCES: Table<Subject, u64> = Table::new(30);
-/// The sequence number and the response, by `OperatorRequest::id`.
+/// The sequence number and the response, by `AdministratorRequest::id`.
 pub const ANSWERED_REQUESTS: Table<Hash, (u64, Response)> = Table::new(31);
 /// Keyed by round and site. Old rounds move to history files.
 pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
@@ -87,13 +87,13 @@ pub const CHAIN_HASHES: Table<u64, Hash> = Table::new(50);
 pub const DECISION_RECORDS: Table<u64, Vec<u8>> = Table::new(51);
 /// What each record has overwritten, so that a recovery can undo it.
 pub const REPLACED_ROWS: Table<u64, Vec<Row>> = Table::new(52);
-/// Keyed by `RosterEntry::compute_key`.
-pub const ROSTER: Table<Hash, RosterEntry> = Table::new(53);
+/// Keyed by `RegistryEntry::compute_key`.
+pub const REGISTRY: Table<Hash, RegistryEntry> = Table::new(53);
 pub const RECOVERY: Table<(), Recovery> = Table::new(54);
 /// The sites that have reported to the last recovery, by the hash of their key and their name.
 pub const REPORTS: Table<(Hash, SiteId), (SiteId, Hash, SiteHistory)> = Table::new(55);
 /// The latest entry that the statements of each generation have returned for each site.
-pub const RETURNED_ROSTER: Table<(Generation, SiteId), (Generation, RosterEntry)> = Table::new(56);
+pub const RETURNED_REGISTRY: Table<(Generation, SiteId), (Generation, RegistryEntry)> = Table::new(56);
 /// The keys and values of the releases and revocations in chains that have lost, and the returned holds, by the hash of the entry.
 pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::new(57);
 /// The number and time of each lost withdrawal or rollback that this epoch has repeated.
@@ -120,10 +120,10 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         CHAIN_HASHES.prefix,
         DECISION_RECORDS.prefix,
         REPLACED_ROWS.prefix,
-        ROSTER.prefix,
+        REGISTRY.prefix,
         RECOVERY.prefix,
         REPORTS.prefix,
-        RETURNED_ROSTER.prefix,
+        RETURNED_REGISTRY.prefix,
         ABANDONED_ROWS.prefix,
         UNRECORDED_ROWS.prefix,
         WEBHOOK.prefix,

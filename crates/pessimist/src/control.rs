@@ -9,7 +9,7 @@ use pessimist_site_store::SiteConfig;
 use pessimist_task::Task;
 use tokio_util::sync::CancellationToken;
 
-use crate::operator::run_to_completion;
+use crate::administration::run_to_completion;
 
 const TASK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// As in `deploy/pessimist-control.service`.

@@ -12,7 +12,7 @@ use pessimist_report::{create_dashboard_router, create_plant_router, render_plan
 use pessimist_site_store::SiteConfig;
 use tokio::net::TcpListener;
 
-use crate::operator::{Connection, run_to_completion};
+use crate::administration::{Connection, run_to_completion};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -1,5 +1,6 @@
 //! The `pessimist` command line.
 
+mod administration;
 mod advice;
 mod agent;
 mod control;
@@ -8,7 +9,6 @@ mod fleet;
 mod local;
 mod log_writer;
 mod logs;
-mod operator;
 mod output;
 mod recovery;
 mod replica;
@@ -60,7 +60,7 @@ enum Command {
     #[command(flatten)]
     Replica(replica::Command),
     #[command(flatten)]
-    Operator(operator::Command),
+    Administration(administration::Command),
     #[command(flatten)]
     Recovery(recovery::Command),
     #[command(flatten)]
@@ -110,7 +110,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Advice(command) => advice::run_command(command),
         Command::Agent(command) => agent::run_command(command),
         Command::Replica(command) => replica::run_command(command),
-        Command::Operator(command) => operator::run_command(command),
+        Command::Administration(command) => administration::run_command(command),
         Command::Recovery(command) => recovery::run_command(command),
         Command::Dashboard(command) => dashboard::run_command(command),
         Command::Control(arguments) => control::run_command(arguments),

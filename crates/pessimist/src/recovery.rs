@@ -6,7 +6,7 @@ use anyhow::ensure;
 use pessimist_agent::backup as site_backup;
 use pessimist_coordinator::{CoordinatorConfig, create_backup};
 
-use crate::operator::run_to_completion;
+use crate::administration::run_to_completion;
 use crate::output::{Output, format_time};
 
 const SECRECY_ADVICE: &str = "It holds private keys, so keep it secret.";

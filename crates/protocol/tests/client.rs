@@ -104,7 +104,7 @@ async fn call_fails_over_past_dead_paused_and_unavailable_nodes() {
 #[tokio::test]
 async fn failover_skips_a_second_node_that_answers_no_ping() {
     let cluster = Cluster::new();
-    // The first two nodes that the client contacts are silent, whichever it prefers.
+    // The first two nodes that the client contacts are unreachable, whichever it prefers.
     let (contacted, request_count) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicUsize::new(0)));
     let addresses = [0, 1, 2, 3, 4].map(|index| {
         let (contacted, request_count) = (contacted.clone(), request_count.clone());
@@ -131,12 +131,12 @@ async fn failover_skips_a_second_node_that_answers_no_ping() {
 #[tokio::test]
 async fn long_poll_leaves_a_node_that_stalled_another_request() {
     let cluster = Cluster::new();
-    // The node that the client prefers is silent.
-    let silent_index = Arc::new(std::sync::OnceLock::new());
+    // The node that the client prefers is unreachable.
+    let unreachable_index = Arc::new(std::sync::OnceLock::new());
     let addresses = [0, 1].map(|index| {
-        let silent_index = silent_index.clone();
+        let unreachable_index = unreachable_index.clone();
         let answer_request = async move || {
-            if *silent_index.get_or_init(|| index) == index {
+            if *unreachable_index.get_or_init(|| index) == index {
                 std::future::pending::<()>().await;
             }
             Json(SiteView::default())
@@ -416,12 +416,12 @@ async fn refused_login_is_not_repeated_for_other_addresses_or_calls() {
 }
 
 #[tokio::test]
-async fn call_to_a_silent_node_fails_over_to_one_that_returns_later() {
+async fn call_to_an_unreachable_node_fails_over_to_one_that_returns_later() {
     let cluster = Cluster::new();
-    let ((_silent_listener, silent_address), (listener, address)) = (bind_loopback(), bind_loopback());
+    let ((_unreachable_listener, unreachable_address), (listener, address)) = (bind_loopback(), bind_loopback());
     let node_credentials = cluster.issue_credentials(Role::Node, &[], DEFAULT_CERTIFICATE_LIFETIME);
     let credentials =
-        cluster.issue_credentials(Role::Operator, &[silent_address, address], DEFAULT_CERTIFICATE_LIFETIME);
+        cluster.issue_credentials(Role::Operator, &[unreachable_address, address], DEFAULT_CERTIFICATE_LIFETIME);
     let ping_count = Arc::new(AtomicUsize::new(0));
     let counter = ping_count.clone();
     tokio::spawn(async move {

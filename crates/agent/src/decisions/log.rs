@@ -78,7 +78,7 @@ impl StoredChain {
         self.record_hashes.extend(marks.iter().map(|(mark, _)| mark.hash));
         self.generation = marks.last().map_or(self.generation, |(_, generation)| *generation);
         self.restrictions.retain(|generation, _| *generation > self.generation);
-        if statement.roster.is_some() {
+        if statement.registry.is_some() {
             self.roster = Some((signed.clone(), statement.clone()));
         }
         self.latest = Some((signed, statement));

@@ -97,7 +97,7 @@ impl DecisionStore {
             index: head.index,
             hash: head.hash,
             records: chain.get_mark(self.search_count.unwrap_or(u64::MAX).min(chain.count_records())),
-            roster_index: chain.roster.as_ref().map_or(0, |(_, statement)| statement.head.roster_index),
+            registry_index: chain.roster.as_ref().map_or(0, |(_, statement)| statement.head.registry_index),
         }
     }
 
@@ -108,7 +108,7 @@ impl DecisionStore {
     pub(crate) fn is_update_required(&self, update: Option<&DecisionUpdate>) -> bool {
         let Some(DecisionUpdate::Page { page, .. }) = update else { return update.is_some() };
         matches!(page.statement.decode_unverified(), Ok(StatementBody::Chain(statement))
-            if statement.roster.is_some() || statement.head.generation.epoch > self.lock_log().chain.generation.epoch)
+            if statement.registry.is_some() || statement.head.generation.epoch > self.lock_log().chain.generation.epoch)
     }
 
     /// Tells whether the site has stored a record of the epoch of its last statement.

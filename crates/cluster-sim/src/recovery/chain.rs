@@ -1,7 +1,7 @@
 //! An exhaustive model of `pessimist recover`, in which three sites select a chain of decisions.
 //!
 //! Every earlier cluster keeps running, and a recovery may start from any backup. With three sites, each keeps every
-//! roster entry, so enrolments and revocations are records like the others. The ledger's tests cover what a losing
+//! registry entry, so enrolments and revocations are records like the others. The ledger's tests cover what a losing
 //! chain contributes.
 
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ const LYING_SITE: u8 = 0;
 pub enum ChainFlaw {
     /// A recovery ends with one report.
     NoMajority,
-    /// Numbers continue although a site is silent.
+    /// Numbers continue although a site is unreachable.
     NoSkip,
     /// Numbers continue although a site has seen a version whose record it has not stored.
     NoReportedNumbers,
@@ -31,7 +31,7 @@ pub enum ChainFlaw {
     /// Sites train before they have stored the first record of the epoch.
     EarlyRound,
     /// The recovery waits for the sites of its backup, and not for those of the winning chain.
-    BackupRoster,
+    BackupRegistry,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -45,7 +45,7 @@ pub struct ChainModel {
     pub enrolled_count: u8,
     /// The number of later enrolments and revocations.
     #[arg(long = "roster-changes", default_value_t = 0)]
-    pub roster_change_limit: u8,
+    pub registry_change_limit: u8,
     /// One site breaks its promises, hides records and numbers, and signs with a key that a rotation has replaced.
     #[arg(long = "lying-site")]
     pub has_lying_site: bool,
@@ -91,9 +91,9 @@ struct Site {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct Recovery {
     authority: Authority,
-    backup_roster: u8,
+    backup_registry: u8,
     best_chain: Chain,
-    /// A bit for each site, like a roster.
+    /// A bit for each site, like a site registry.
     reported_sites: u8,
     highest_version: u8,
 }
@@ -106,11 +106,11 @@ pub struct State {
     recovery_count: u8,
     highest_epoch: u8,
     version_count: u8,
-    roster_change_count: u8,
+    registry_change_count: u8,
     has_rotated: bool,
     /// The versions that honest sites have seen.
     seen_versions: BTreeSet<Record>,
-    /// What honest sites that were over half of the roster have stored.
+    /// What honest sites that were over half of the enrolled sites have stored.
     stable_records: BTreeSet<Record>,
     has_received_older_version: bool,
     has_lost_stable_record: bool,
@@ -158,8 +158,8 @@ fn get_next_version(chain: &[Record]) -> u8 {
     chain.iter().rev().find_map(find_next).unwrap_or(1)
 }
 
-fn list_sites(roster: u8) -> impl Iterator<Item = u8> {
-    (0..SITE_COUNT).filter(move |site| roster >> site & 1 == 1)
+fn list_sites(registry: u8) -> impl Iterator<Item = u8> {
+    (0..SITE_COUNT).filter(move |site| registry >> site & 1 == 1)
 }
 
 impl ChainModel {
@@ -171,10 +171,10 @@ impl ChainModel {
         !self.has_lying_site || site != LYING_SITE
     }
 
-    fn get_roster(&self, chain: &[Record]) -> u8 {
-        chain.iter().fold((1 << self.enrolled_count) - 1, |roster, (_, decision)| match decision {
-            Decision::ToggleSite(site) => roster ^ 1 << site,
-            _ => roster,
+    fn get_registry(&self, chain: &[Record]) -> u8 {
+        chain.iter().fold((1 << self.enrolled_count) - 1, |registry, (_, decision)| match decision {
+            Decision::ToggleSite(site) => registry ^ 1 << site,
+            _ => registry,
         })
     }
 
@@ -192,17 +192,17 @@ impl ChainModel {
             || self.has_flaw(ChainFlaw::NoFence)
     }
 
-    /// A round needs the uploads of 60% of the roster, each of which has stored the epoch's first record
-    /// and the last roster change.
+    /// A round needs the uploads of 60% of the enrolled sites, each of which has stored the epoch's first record
+    /// and the last registry change.
     fn has_quorum(&self, state: &State, chain: &[Record]) -> bool {
-        let roster = self.get_roster(chain);
+        let registry = self.get_registry(chain);
         let is_required = |(_, decision): &Record| match decision {
             Decision::FinishRecovery { .. } => !self.has_flaw(ChainFlaw::EarlyRound),
             decision => matches!(decision, Decision::ToggleSite(_)),
         };
         let length = chain.iter().rposition(is_required).map_or(0, |index| index + 1);
         let is_current = |site: &u8| state.sites[usize::from(*site)].chain.starts_with(&chain[..length]);
-        roster != 0 && 5 * list_sites(roster).filter(is_current).count() >= 3 * roster.count_ones() as usize
+        registry != 0 && 5 * list_sites(registry).filter(is_current).count() >= 3 * registry.count_ones() as usize
     }
 
     fn list_cluster_actions(&self, state: &State, cluster: usize, actions: &mut Vec<Action>) {
@@ -211,14 +211,14 @@ impl ChainModel {
         if state.version_count < self.version_limit && self.has_quorum(state, chain) {
             add_decision(Decision::Publish { version: get_next_version(chain) });
         }
-        if state.roster_change_count < self.roster_change_limit {
+        if state.registry_change_count < self.registry_change_limit {
             (0..SITE_COUNT).map(Decision::ToggleSite).for_each(&mut add_decision);
         }
         if self.has_lying_site && !state.has_rotated {
             add_decision(Decision::Rotate);
         }
         let authority = get_authority(chain);
-        for site in list_sites(self.get_roster(chain)).filter(|&site| self.accepts_cluster(state, site, authority)) {
+        for site in list_sites(self.get_registry(chain)).filter(|&site| self.accepts_cluster(state, site, authority)) {
             let stored = &state.sites[usize::from(site)].chain;
             // A page never shortens the site's chain, unless the cluster lacks its last record.
             let min_length =
@@ -256,18 +256,18 @@ impl ChainModel {
                 actions.push(Action::Report { site });
             }
         }
-        let roster = self.get_awaited_roster(recovery);
-        let reported_count = (recovery.reported_sites & roster).count_ones();
-        if 2 * reported_count > roster.count_ones() || reported_count > 0 && self.has_flaw(ChainFlaw::NoMajority) {
+        let registry = self.get_awaited_registry(recovery);
+        let reported_count = (recovery.reported_sites & registry).count_ones();
+        if 2 * reported_count > registry.count_ones() || reported_count > 0 && self.has_flaw(ChainFlaw::NoMajority) {
             actions.push(Action::FinishRecovery);
         }
     }
 
-    fn get_awaited_roster(&self, recovery: &Recovery) -> u8 {
-        if self.has_flaw(ChainFlaw::BackupRoster) {
-            recovery.backup_roster
+    fn get_awaited_registry(&self, recovery: &Recovery) -> u8 {
+        if self.has_flaw(ChainFlaw::BackupRegistry) {
+            recovery.backup_registry
         } else {
-            self.get_roster(&recovery.best_chain)
+            self.get_registry(&recovery.best_chain)
         }
     }
 
@@ -289,8 +289,8 @@ impl ChainModel {
                 let Site { trusted, chain: stored, .. } = &state.sites[usize::from(*site)];
                 self.is_honest(*site) && trusted.cluster_id == record.0.cluster_id && stored.get(index) == Some(record)
             };
-            let roster = self.get_roster(&chain[..=index]);
-            if 2 * list_sites(roster).filter(has_stored).count() > roster.count_ones() as usize {
+            let registry = self.get_registry(&chain[..=index]);
+            if 2 * list_sites(registry).filter(has_stored).count() > registry.count_ones() as usize {
                 state.stable_records.insert(*record);
             }
         }
@@ -307,7 +307,7 @@ impl ChainModel {
     }
 
     fn finish_recovery(&self, state: &mut State, recovery: Recovery) {
-        let has_all_sites = self.get_awaited_roster(&recovery) & !recovery.reported_sites == 0;
+        let has_all_sites = self.get_awaited_registry(&recovery) & !recovery.reported_sites == 0;
         let Recovery { authority, best_chain: mut chain, highest_version, .. } = recovery;
         let is_continued = (has_all_sites || self.has_flaw(ChainFlaw::NoSkip))
             && (highest_version < get_next_version(&chain) || self.has_flaw(ChainFlaw::NoReportedNumbers));
@@ -351,7 +351,7 @@ impl Model for ChainModel {
                 state.clusters[cluster].push((authority, decision));
                 state.has_rotated |= decision == Decision::Rotate;
                 state.version_count += u8::from(matches!(decision, Decision::Publish { .. }));
-                state.roster_change_count += u8::from(matches!(decision, Decision::ToggleSite(_)));
+                state.registry_change_count += u8::from(matches!(decision, Decision::ToggleSite(_)));
             }
             Action::Poll { cluster, site, length } => {
                 self.poll_cluster(&mut state, &previous.clusters[cluster], site, length)
@@ -361,9 +361,9 @@ impl Model for ChainModel {
                 state.highest_epoch = state.highest_epoch.max(epoch);
                 let best_chain = state.clusters[cluster][..backup_length].to_vec();
                 let authority = Authority { epoch, rotation: 0, cluster_id: state.recovery_count };
-                let backup_roster = self.get_roster(&best_chain);
+                let backup_registry = self.get_registry(&best_chain);
                 state.recovery =
-                    Some(Recovery { authority, backup_roster, best_chain, reported_sites: 0, highest_version: 0 });
+                    Some(Recovery { authority, backup_registry, best_chain, reported_sites: 0, highest_version: 0 });
             }
             Action::Report { site } => {
                 let Site { chain, highest_version, .. } = previous.sites[usize::from(site)].clone();

@@ -41,7 +41,7 @@ pub enum Flaw {
     EarlyFenceEnd,
     /// A majority may be rolled back at once.
     MajorityRollback,
-    /// A node trusts a disk that holds all that a running leader has, although the other voters are silent.
+    /// A node trusts a disk that holds all that a running leader has, although the other voters are unreachable.
     LeaderVouching,
     /// The runtime record is updated after the acknowledgement, and so matches a disk without the last entry.
     LateRecord,

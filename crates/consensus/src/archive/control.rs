@@ -180,7 +180,7 @@ impl Leadership<'_> {
         let may_continue_alone = |index| has_failed && self.have_all_voters_stored(applied, index);
         let is_archived = is_working && archived_index >= committed.changed_index;
         match committed.mode {
-            // The entry forbids rebuilds, so it is not proposed while a voter is known to be silent.
+            // The entry forbids rebuilds, so it is not proposed while a voter is known to be unreachable.
             Mode::Active if may_continue_alone(committed.get_index()) => Some(Mode::Suspending),
             Mode::Suspending if may_continue_alone(committed.changed_index) => Some(Mode::Suspended),
             Mode::Detaching if is_archived || may_continue_alone(committed.changed_index) => Some(Mode::Detached),

@@ -1,4 +1,4 @@
-//! Lets a majority continue that Raft's own rules block, as after a reboot beside a silent replica.
+//! Lets a majority continue that Raft's own rules block, as after a reboot beside an unreachable replica.
 //!
 //! Each node brings its ledger to the archive's head, drops its vote and any log that contradicts that head, and joins a Raft cluster whose ID is
 //! derived from that head. The nodes need not agree on anything: whichever cluster creates the next segment is the
@@ -17,17 +17,17 @@ use tokio::time::{sleep, timeout};
 use super::history::{Head, History, READ_CONCURRENCY};
 use super::state::{ArchiveCommand, ArchiveState, Mode, advance_state};
 use super::{ArchiveError, ArchiveResult};
+use crate::lifecycle::Restart;
 use crate::network::NodeReport;
 use crate::node::Node;
 use crate::poll::{Poll, poll_until};
 use crate::rules::ArchiveHead;
 use crate::storage::{Storage, StorageResult};
-use crate::supervisor::Restart;
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, Vote, list_members};
 use crate::{Member, Peer, Role};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
-/// How long a majority tries Raft's own recovery, after which a silent replica can return without a copy of the ledger.
+/// How long a majority tries Raft's own recovery, after which an unreachable replica can return without a copy of the ledger.
 const REBUILD_DELAY: Duration = Duration::from_millis(1500);
 /// No node has this ID. A rebuilt node's first vote names it.
 pub const NO_NODE: NodeId = 0;

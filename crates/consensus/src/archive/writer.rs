@@ -124,8 +124,8 @@ impl Leadership<'_> {
         // The archive can no longer tell which cluster is the current one, so this one must have no rival.
         self.record_failure(ArchiveError::Incomplete);
         let is_leader = self.session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok();
-        let has_rival = !is_established(&self.session.storage) || self.node.contact.has_other_cluster();
-        if is_leader && !has_rival { Ok(None) } else { Err(ArchiveError::Incomplete) }
+        let has_competing_cluster = !is_established(&self.session.storage) || self.node.contact.has_other_cluster();
+        if is_leader && !has_competing_cluster { Ok(None) } else { Err(ArchiveError::Incomplete) }
     }
 
     /// A later leader of the same cluster also writes segments that this node lacks.

@@ -62,7 +62,7 @@ pub enum Call {
     ChangeMembership { change: MembershipChange, origin_index: u64 },
 }
 
-/// A change that an operator or the leader's coordinator asks for.
+/// A change that an administrator or the leader's coordinator asks for.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum MembershipChange {
     Admit { peer: Peer, role: Role },

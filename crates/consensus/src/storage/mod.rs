@@ -171,7 +171,7 @@ impl DataDirectory {
     ) -> StorageResult<u64> {
         let directory = self.path.join("consensus.new");
         let transaction_id = write_state(&directory, identity, None, initialize)?;
-        self.set_storage_aside()?;
+        self.move_to_replaced_directory()?;
         fs::rename(&directory, self.get_state_path())?;
         sync_parent_directory(&directory)?;
         Ok(transaction_id)
@@ -179,7 +179,7 @@ impl DataDirectory {
 
     /// Without a Raft state, takes the one that a recovery has written for `epoch`. Returns whether there was one.
     ///
-    /// An operator may have copied it twice, so it recovers like any old disk.
+    /// An administrator may have copied it twice, so it recovers like any old disk.
     pub fn take_recovered_state(&self, epoch: u64) -> StorageResult<bool> {
         let path = get_recovered_path(&self.path, epoch);
         let is_present = path.try_exists()?;
@@ -190,7 +190,7 @@ impl DataDirectory {
         Ok(is_present)
     }
 
-    /// Moves aside a Raft state that its cluster no longer needs. An operator can still inspect it, and it prevents a later bootstrap.
+    /// Moves aside a Raft state that its cluster no longer needs. An administrator can still inspect it, and it prevents a later bootstrap.
     pub fn discard_storage(&self) -> StorageResult<()> {
         if self.get_state_path().try_exists()? {
             remove_directory(&self.get_discarded_path())?;

@@ -1,4 +1,4 @@
-//! Raft states that another history has replaced. Each has the layout of a backup, and only an operator deletes it.
+//! Raft states that another history has replaced. Each has the layout of a backup, and only an administrator deletes it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ impl DataDirectory {
 
     /// Moves the Raft state to a new directory, with hard links to the blobs, since the blob store deletes those that
     /// the new history does not name.
-    pub fn set_storage_aside(&self) -> StorageResult<()> {
+    pub fn move_to_replaced_directory(&self) -> StorageResult<()> {
         let state_path = self.get_state_path();
         if !state_path.try_exists()? {
             return Ok(());

@@ -129,7 +129,7 @@ async fn every_confirmed_command_is_archived_and_compaction_bounds_the_archive()
     assert_eq!(cluster.read_archived_sites().await, expected);
 }
 
-async fn reboot_beside_silent_replicas(voter_count: usize, running_count: usize) {
+async fn reboot_beside_unreachable_replicas(voter_count: usize, running_count: usize) {
     let mut cluster = TestCluster::start_with_archive(voter_count).await;
     for index in running_count..voter_count {
         cluster.stop_node(index).await;
@@ -142,7 +142,7 @@ async fn reboot_beside_silent_replicas(voter_count: usize, running_count: usize)
     (0..running_count).for_each(|index| cluster.start_node(index));
     cluster.commit_site(0, "3").await;
 
-    // The silent replicas return, one with an empty disk, as others fall silent and all machines reboot.
+    // The unreachable replicas return, one with an empty disk, as others become unreachable and all machines reboot.
     cluster.stop_all_nodes().await;
     if running_count < voter_count {
         cluster.wipe_disk(running_count);
@@ -155,10 +155,10 @@ async fn reboot_beside_silent_replicas(voter_count: usize, running_count: usize)
 }
 
 #[tokio::test]
-async fn every_majority_commits_after_reboots_beside_silent_replicas() {
+async fn every_majority_commits_after_reboots_beside_unreachable_replicas() {
     let sizes = [(1, 1), (3, 2), (5, 3), (5, 4), (7, 5)];
     futures::future::join_all(
-        sizes.map(|(voter_count, running_count)| reboot_beside_silent_replicas(voter_count, running_count)),
+        sizes.map(|(voter_count, running_count)| reboot_beside_unreachable_replicas(voter_count, running_count)),
     )
     .await;
 }
@@ -205,7 +205,7 @@ async fn minority_does_not_continue_from_the_archive() {
 }
 
 #[tokio::test]
-async fn old_or_empty_disk_beside_a_silent_replica_loses_nothing() {
+async fn old_or_empty_disk_beside_an_unreachable_replica_loses_nothing() {
     for is_wiped in [false, true] {
         let mut cluster = TestCluster::start_with_archive(3).await;
         save_disk_of_running_node(&mut cluster, 0).await;
@@ -319,7 +319,7 @@ async fn cluster_continues_without_its_archive_and_never_rebuilds_from_an_outdat
     cluster.commit_site(0, "second").await;
     cluster.stop_all_nodes().await;
 
-    // Only the silent node has the second entry, and only node 1 knows of the suspension.
+    // Only the unreachable node has the second entry, and only node 1 knows of the suspension.
     cluster.roll_back_disk(0);
     cluster.set_archive_reachable(true);
     (0..2).for_each(|index| cluster.start_node(index));
@@ -331,7 +331,7 @@ async fn cluster_continues_without_its_archive_and_never_rebuilds_from_an_outdat
 }
 
 #[tokio::test]
-async fn majority_without_its_archive_waits_for_the_archive_or_the_silent_replica() {
+async fn majority_without_its_archive_waits_for_the_archive_or_the_unreachable_replica() {
     let mut cluster = TestCluster::start_with_archive(3).await;
     cluster.stop_node(2).await;
     cluster.set_archive_reachable(false);
@@ -458,7 +458,7 @@ async fn replica_that_returns_without_the_current_state_lets_the_others_suspend_
 }
 
 #[tokio::test]
-async fn majority_fills_an_emptied_archive_without_the_silent_replica() {
+async fn majority_fills_an_emptied_archive_without_the_unreachable_replica() {
     let mut cluster = TestCluster::start_with_archive(3).await;
     cluster.stop_node(2).await;
     cluster.commit_site(0, "first").await;

@@ -270,8 +270,8 @@ impl TestCluster {
         self.wait_until("the node has retried", async || (count_requests() >= expected_count).then_some(())).await;
     }
 
-    pub async fn wait_until_waiting_for(&self, index: usize, silent_index: usize) {
-        let expected = Phase::Recovering { waiting_for: vec![self.configs[silent_index].node.name.clone()] };
+    pub async fn wait_until_waiting_for(&self, index: usize, unreachable_index: usize) {
+        let expected = Phase::Recovering { waiting_for: vec![self.configs[unreachable_index].node.name.clone()] };
         self.wait_for_status(index, |status| status.phase == expected).await;
     }
 

@@ -82,7 +82,7 @@ async fn copies_are_confirmed_again_after_a_removal_unless_the_removed_node_hand
 }
 
 #[tokio::test]
-async fn replica_at_a_new_address_replaces_its_running_namesake() {
+async fn replica_at_a_new_address_replaces_the_running_node_of_its_name() {
     let mut cluster = TestCluster::start_voters(3).await;
     cluster.commit_site(0, "site").await;
     let replaced = cluster.sort_by_leadership().await[0];

@@ -1,4 +1,4 @@
-//! Old disks beside a silent or removed replica.
+//! Old disks beside an unreachable or removed replica.
 
 use std::fs;
 
@@ -10,7 +10,7 @@ use crate::storage::Database;
 use crate::{Phase, Role};
 
 /// Saves the disks of the nodes 0 and 1 after they have committed without the stopped node 2.
-async fn save_disks_beside_silent_replica(has_archive: bool) -> TestCluster {
+async fn save_disks_beside_unreachable_replica(has_archive: bool) -> TestCluster {
     let mut cluster = TestCluster::start_cluster(3, has_archive).await;
     cluster.keeps_runtime_records = true;
     cluster.stop_node(2).await;
@@ -24,9 +24,9 @@ async fn save_disks_beside_silent_replica(has_archive: bool) -> TestCluster {
     cluster
 }
 
-/// Node 1 falls silent as node 2 returns. After a commit, node 2 falls silent, and node 0 gets its earlier disk.
-async fn roll_back_after_two_silences(has_archive: bool, is_power_loss: bool) {
-    let mut cluster = save_disks_beside_silent_replica(has_archive).await;
+/// Node 1 becomes unreachable as node 2 returns. After a commit, node 2 becomes unreachable, and node 0 gets its earlier disk.
+async fn roll_back_after_two_outages(has_archive: bool, is_power_loss: bool) {
+    let mut cluster = save_disks_beside_unreachable_replica(has_archive).await;
     cluster.stop_node(1).await;
     cluster.start_node(2);
     cluster.commit_site(0, "second").await;
@@ -51,9 +51,9 @@ async fn roll_back_after_two_silences(has_archive: bool, is_power_loss: bool) {
 }
 
 #[tokio::test]
-async fn old_disk_loses_nothing_whichever_replica_was_silent() {
+async fn old_disk_loses_nothing_whichever_replica_was_unreachable() {
     let cases = [(false, false), (false, true), (true, false), (true, true)];
-    join_all(cases.map(|(has_archive, is_power_loss)| roll_back_after_two_silences(has_archive, is_power_loss))).await;
+    join_all(cases.map(|(has_archive, is_power_loss)| roll_back_after_two_outages(has_archive, is_power_loss))).await;
 }
 
 #[tokio::test]
@@ -102,7 +102,7 @@ async fn replica_keeps_committed_entries_that_the_leader_lacks() {
 }
 
 async fn roll_back_beside_removed_replica(has_archive: bool, is_power_loss: bool) {
-    let mut cluster = save_disks_beside_silent_replica(has_archive).await;
+    let mut cluster = save_disks_beside_unreachable_replica(has_archive).await;
     for removed_name in ["node-2", "node-1"] {
         let index = cluster.add_config(Role::Voter);
         let peer = cluster.configs[index].node.clone();

@@ -1,4 +1,4 @@
-//! A load generator with thousands of sites in one process, which replay a night that real agents have recorded.
+//! A load generator with thousands of sites in one process, which replay a run that real agents have recorded.
 //!
 //! Each site has its own certificate and connections, and uses the agent's client, decisions and progress tracker. It
 //! sleeps instead of training, and stores nothing. `benchmarks.scaling.city` runs it and reads its JSON lines.
@@ -53,8 +53,8 @@ async fn main() -> Result<()> {
     let credentials = Credentials::load_directory(&arguments.cluster_directory.join("operator"))?;
     let addresses = credentials.get_replica_addresses();
     let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
-    let operator = Client::new(credentials, ClientOptions::default())?;
-    let initial_state = &*Box::leak(Box::new(operator.get_status().await?.state));
+    let administrator = Client::new(credentials, ClientOptions::default())?;
+    let initial_state = &*Box::leak(Box::new(administrator.get_status().await?.state));
     let directory = tempfile::tempdir()?;
     let create_site = |index: usize| {
         let name = format!("site-{index:06}");
@@ -67,9 +67,9 @@ async fn main() -> Result<()> {
     let indices = (arguments.generator_index..arguments.site_count).into_par_iter().step_by(arguments.generator_count);
     let sites = indices.map(create_site).collect::<Result<Vec<_>>>()?;
     for sites in sites.chunks(1000) {
-        operator.register_sites(sites.iter().map(|site| site.id.clone()).collect()).await?;
+        administrator.register_sites(sites.iter().map(|site| site.id.clone()).collect()).await?;
     }
-    for result in try_join_all(sites.into_iter().map(|site| tokio::spawn(site.run_night()))).await? {
+    for result in try_join_all(sites.into_iter().map(|site| tokio::spawn(site.replay_run()))).await? {
         println!("{result}");
     }
     Ok(())

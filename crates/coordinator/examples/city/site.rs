@@ -1,4 +1,4 @@
-//! One site's requests during the night, in the order of the agent's main loop and heartbeat.
+//! One site's requests during the run, in the order of the agent's main loop and heartbeat.
 
 use std::time::{Duration, Instant};
 
@@ -88,7 +88,7 @@ pub struct Site {
     pub id: SiteId,
     client: Client,
     profile: Profile,
-    /// The ledger before the night. The site behaves as if it had followed that history.
+    /// The ledger before the run. The site behaves as if it had followed that history.
     initial_state: &'static LedgerState,
     shared: Mutex<Shared>,
 }
@@ -101,7 +101,7 @@ impl Site {
     }
 
     /// Returns the site's measurements, and the error if an answer was wrong.
-    pub async fn run_night(self) -> serde_json::Value {
+    pub async fn replay_run(self) -> serde_json::Value {
         let (sender, views) = watch::channel(SiteView::default());
         let result = tokio::select! {
             biased;
@@ -172,7 +172,7 @@ impl Site {
             self.retry_call(|| self.client.report_to_recovery(&report)).await?;
         }
         let ChainHead { generation, index, hash, records, .. } = self.initial_state.chain;
-        let cursor = DecisionCursor { generation, index, hash, records, roster_index: 0 };
+        let cursor = DecisionCursor { generation, index, hash, records, registry_index: 0 };
         let (decisions, instance_id) = (Some(cursor), Some(rand::random()));
         let mut request = PollRequest { health, decisions, instance_id, ..PollRequest::default() };
         loop {

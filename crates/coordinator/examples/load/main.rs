@@ -61,8 +61,8 @@ fn format_site_id(index: usize) -> SiteId {
     format!("site-{index:04}").parse().expect("the name is a valid site ID")
 }
 
-async fn start_run(arguments: &Arguments, operator: &Client) -> Result<()> {
-    operator.register_sites((0..arguments.site_count).map(format_site_id).collect()).await?;
+async fn start_run(arguments: &Arguments, administrator: &Client) -> Result<()> {
+    administrator.register_sites((0..arguments.site_count).map(format_site_id).collect()).await?;
     // Each round waits for every site, so that all rounds do the same work.
     let timing = RoundTiming {
         min_grace_ms: 600_000,
@@ -73,19 +73,19 @@ async fn start_run(arguments: &Arguments, operator: &Client) -> Result<()> {
     let learner_settings = Some(arguments.settings.clone());
     let parameters =
         RunParameters { task: None, task_text: None, learner_settings, round_count: arguments.round_count, timing };
-    operator.start_run(parameters, None).await?;
+    administrator.start_run(parameters, None).await?;
     Ok(())
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let operator = create_client(Credentials::load_directory(&arguments.cluster_directory.join("operator"))?)?;
+    let administrator = create_client(Credentials::load_directory(&arguments.cluster_directory.join("operator"))?)?;
     if arguments.generator_index == 0 {
-        start_run(&arguments, &operator).await?;
+        start_run(&arguments, &administrator).await?;
     }
-    let first_round = round::wait_for_round(&operator, 1, |_| true).await?;
-    let addresses: Vec<String> = operator.get_status().await?.nodes.into_iter().map(|node| node.address).collect();
+    let first_round = round::wait_for_round(&administrator, 1, |_| true).await?;
+    let addresses: Vec<String> = administrator.get_status().await?.nodes.into_iter().map(|node| node.address).collect();
 
     let authority = Authority::load_directory(&arguments.cluster_directory.join("authority"))?;
     let credentials_directory = tempfile::tempdir()?;
@@ -100,14 +100,15 @@ async fn main() -> Result<()> {
     let indices = (arguments.generator_index..arguments.site_count).step_by(arguments.generator_count);
     let sites = indices.map(create_site).collect::<Result<Vec<_>>>()?;
 
-    let description = operator.get_run_description(first_round.run).await?;
+    let description = administrator.get_run_description(first_round.run).await?;
     let mut trainer = UploadTrainer::new(&arguments.task_directory, description.spec)?;
     for number in 1..=u64::from(arguments.round_count) {
-        let round = round::wait_for_round(&operator, number, |_| true).await?;
-        let model = operator.download_model(&operator.get_version(round.base_version).await?.manifest).await?;
+        let round = round::wait_for_round(&administrator, number, |_| true).await?;
+        let model =
+            administrator.download_model(&administrator.get_version(round.base_version).await?.manifest).await?;
         let bodies = tokio::task::block_in_place(|| trainer.create_uploads(&model, &round, &sites))?;
         let start_at_ms = arguments.preparation_seconds.map(|seconds| round.opened_at_ms + seconds * 1000);
-        round::measure_round(&operator, &round, &sites, bodies, start_at_ms).await?;
+        round::measure_round(&administrator, &round, &sites, bodies, start_at_ms).await?;
     }
     Ok(())
 }

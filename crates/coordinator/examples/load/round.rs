@@ -19,10 +19,10 @@ use crate::{Site, create_client};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-pub async fn wait_for_round(operator: &Client, number: u64, condition: impl Fn(&Round) -> bool) -> Result<Round> {
+pub async fn wait_for_round(administrator: &Client, number: u64, condition: impl Fn(&Round) -> bool) -> Result<Round> {
     loop {
-        let run = operator.get_status().await?.run;
-        let rounds = operator.list_rounds(PageQuery { from: Some(number), limit: Some(1) }).await?;
+        let run = administrator.get_status().await?.run;
+        let rounds = administrator.list_rounds(PageQuery { from: Some(number), limit: Some(1) }).await?;
         if let Some(round) = rounds.into_iter().find(&condition) {
             return Ok(round);
         }
@@ -49,13 +49,13 @@ async fn send_heartbeats(client: Client, round: Round) {
 
 /// Returns the sorted latencies of status requests. It has its own runtime, so the uploads do not delay it.
 #[tokio::main(flavor = "current_thread")]
-async fn measure_status_latencies(operator: Client, stop: CancellationToken) -> Result<Vec<Duration>> {
-    let operator = create_client(operator.get_credentials().clone())?;
-    operator.get_status().await?;
+async fn measure_status_latencies(administrator: Client, stop: CancellationToken) -> Result<Vec<Duration>> {
+    let administrator = create_client(administrator.get_credentials().clone())?;
+    administrator.get_status().await?;
     let mut latencies = Vec::new();
     while latencies.is_empty() || !stop.is_cancelled() {
         let start = Instant::now();
-        operator.get_status().await?;
+        administrator.get_status().await?;
         latencies.push(start.elapsed());
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -63,13 +63,13 @@ async fn measure_status_latencies(operator: Client, stop: CancellationToken) -> 
     Ok(latencies)
 }
 
-async fn get_term(operator: &Client) -> Result<u64> {
-    let reports = operator.get_status().await?.node_reports;
+async fn get_term(administrator: &Client) -> Result<u64> {
+    let reports = administrator.get_status().await?.node_reports;
     reports.into_iter().filter_map(|report| Some(report.health?.term)).max().context("no node reports a term")
 }
 
 pub async fn measure_round(
-    operator: &Client,
+    administrator: &Client,
     round: &Round,
     sites: &[Site],
     bodies: Vec<Bytes>,
@@ -85,13 +85,13 @@ pub async fn measure_round(
         let delay_ms = start_at_ms.checked_sub(get_now_ms());
         start_delay = Duration::from_millis(delay_ms.context("training took longer than --preparation-seconds")?);
     }
-    let (first_term, leader) = (get_term(operator).await?, operator.get_status().await?.leader);
+    let (first_term, leader) = (get_term(administrator).await?, administrator.get_status().await?.leader);
     tokio::time::sleep(start_delay).await;
 
     println!("{}", json!({"event": "sending", "round": round.round, "leader": leader}));
     let (start, upload_bytes, stop) = (Instant::now(), bodies[0].len(), CancellationToken::new());
     let _stop_guard = stop.clone().drop_guard();
-    let (probe_client, probe_stop) = (operator.clone(), stop.clone());
+    let (probe_client, probe_stop) = (administrator.clone(), stop.clone());
     let status_probe = std::thread::spawn(move || measure_status_latencies(probe_client, probe_stop));
     // `bodies` keeps the memory until the round has closed, so that freeing it is not timed.
     let sends = sites.iter().zip(bodies.clone()).zip(heartbeats).map(|((site, body), heartbeat)| {
@@ -106,13 +106,13 @@ pub async fn measure_round(
     let (receipts, mut acknowledgements): (Vec<_>, Vec<_>) =
         try_join_all(sends).await?.into_iter().collect::<Result<_, _>>()?;
     let acknowledged = start.elapsed();
-    let closed_round = wait_for_round(operator, round.round, |round| round.closed_at_ms.is_some()).await?;
+    let closed_round = wait_for_round(administrator, round.round, |round| round.closed_at_ms.is_some()).await?;
     // `closed_at_ms` precedes the commit, so the round ends when a client sees it closed.
     let (closed, seen_at_ms) = (start.elapsed(), get_now_ms());
     stop.cancel();
     let latencies = status_probe.join().expect("the status probe does not panic")?;
 
-    check_receipts(operator, &closed_round, &receipts).await?;
+    check_receipts(administrator, &closed_round, &receipts).await?;
     acknowledgements.sort_unstable();
     let get_percentile =
         |sorted: &[Duration], percent: usize| sorted[((sorted.len() - 1) * percent).div_ceil(100)].as_secs_f64();
@@ -133,16 +133,16 @@ pub async fn measure_round(
         "status_p50_ms": get_latency_ms(50),
         "status_p99_ms": get_latency_ms(99),
         "status_max_ms": get_latency_ms(100),
-        "election_count": get_term(operator).await? - first_term,
+        "election_count": get_term(administrator).await? - first_term,
     });
     println!("{result}");
     Ok(())
 }
 
 /// Each upload was sent until its first acknowledgement only. It must have reached the merge, with that receipt.
-async fn check_receipts(operator: &Client, round: &Round, receipts: &[Receipt]) -> Result<()> {
-    ensure!(round.reported_count == round.roster_size, "the round did not wait for every site: {round:?}");
-    let uploads = operator.list_round_uploads(round.round).await?;
+async fn check_receipts(administrator: &Client, round: &Round, receipts: &[Receipt]) -> Result<()> {
+    ensure!(round.reported_count == round.active_site_count, "the round did not wait for every site: {round:?}");
+    let uploads = administrator.list_round_uploads(round.round).await?;
     for receipt in receipts {
         let upload = uploads.iter().find(|upload| upload.receipt == *receipt);
         let upload = upload.with_context(|| format!("the ledger has lost {receipt:?}"))?;

@@ -82,9 +82,9 @@ where
 async fn main() -> Result<()> {
     let Arguments { cluster_directory, data_directories, site_count, name_prefix, last_run, audit } =
         Arguments::parse();
-    let operator =
+    let administrator =
         Client::new(Credentials::load_directory(&cluster_directory.join("operator"))?, ClientOptions::default())?;
-    let addresses: Vec<_> = operator.get_status().await?.nodes.into_iter().map(|node| node.address).collect();
+    let addresses: Vec<_> = administrator.get_status().await?.nodes.into_iter().map(|node| node.address).collect();
     let authority = Authority::load_directory(&cluster_directory.join("authority"))?;
     let start_watcher = |data_directory| {
         let (sender, receiver) = watch::channel(Bytes::new());
@@ -102,7 +102,7 @@ async fn main() -> Result<()> {
         Ok(Site { id: name.parse()?, client, templates: templates[index % templates.len()].clone() })
     };
     let sites = (0..site_count).into_par_iter().map(create_site).collect::<Result<Vec<_>>>()?;
-    operator.register_sites(sites.iter().map(|site| site.id.clone()).collect()).await?;
+    administrator.register_sites(sites.iter().map(|site| site.id.clone()).collect()).await?;
 
     measure_operation("upload", &sites, |site| site.take_part(last_run)).await?;
     if !audit {
@@ -113,7 +113,7 @@ async fn main() -> Result<()> {
         Ok(site.client.poll_cluster(&PollRequest::default()).await.map(|_| Vec::new())?)
     };
     measure_operation("reconnect", &sites, reconnect_site).await?;
-    let manifest = operator.get_status().await?.latest_version.context("there is no version")?.manifest;
+    let manifest = administrator.get_status().await?.latest_version.context("there is no version")?.manifest;
     let download_model = |site: Site| {
         let manifest = manifest.clone();
         async move { Ok(site.client.download_model(&manifest).await.map(|_| Vec::new())?) }

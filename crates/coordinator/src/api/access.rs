@@ -11,7 +11,7 @@ use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, SiteId};
 
-use super::operator_requests::identify_request;
+use super::administrator_requests::identify_request;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -98,15 +98,15 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     }
 }
 
-/// An operator, or in a `GET` request a viewer. The read barrier has passed, so the handler's reads are linearizable.
-pub struct OperatorCaller {
+/// An administrator, or in a `GET` request a viewer. The read barrier has passed, so the handler's reads are linearizable.
+pub struct AdministratorCaller {
     pub name: String,
-    /// See `OperatorRequest`, also for `revision`.
+    /// See `AdministratorRequest`, also for `revision`.
     pub request_id: Option<Hash>,
     pub revision: Revision,
 }
 
-/// A monitoring system, an operator or a viewer, without a read barrier, for calls that must work without a quorum.
+/// A monitoring system, an administrator or a viewer, without a read barrier, for calls that must work without a quorum.
 pub struct MonitoringCaller;
 
 /// An enrolled site that is not revoked. The read barrier has passed.
@@ -126,9 +126,9 @@ pub struct ReturningSite {
 /// A `ReturningSite` whose report is due, or whose key the ledger accepts.
 pub struct ReportingSite(pub ReturningSite);
 
-/// An `OperatorCaller` or an enrolled site. The read barrier has passed.
+/// An `AdministratorCaller` or an enrolled site. The read barrier has passed.
 pub enum ReadCaller {
-    Operator,
+    Administrator,
     Site(SiteCaller),
 }
 
@@ -144,7 +144,7 @@ pub struct NodeCaller;
 /// The holder of a certificate that can be renewed. The read barrier has passed for a site.
 pub enum RenewalCaller {
     Site(SiteCaller),
-    OperatorOrNode(Arc<CertificateInfo>),
+    AdministratorOrNode(Arc<CertificateInfo>),
 }
 
 impl SiteCaller {
@@ -177,13 +177,13 @@ impl ReadCaller {
     /// Refuses a site that asks about another one.
     pub fn require_site_access(&self, site: &SiteId) -> Result<()> {
         match self {
-            Self::Operator => Ok(()),
+            Self::Administrator => Ok(()),
             Self::Site(caller) => caller.require_own_site(site),
         }
     }
 }
 
-impl FromRequestParts<Arc<Coordinator>> for OperatorCaller {
+impl FromRequestParts<Arc<Coordinator>> for AdministratorCaller {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
@@ -262,7 +262,7 @@ impl FromRequestParts<Arc<Coordinator>> for ReadCaller {
     async fn from_request_parts(parts: &mut Parts, coordinator: &Arc<Coordinator>) -> Result<Self> {
         match require_role(parts, &[Role::Site, Role::Operator, Role::Viewer])?.identity.role {
             Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
-            _ => OperatorCaller::from_request_parts(parts, coordinator).await.map(|_| Self::Operator),
+            _ => AdministratorCaller::from_request_parts(parts, coordinator).await.map(|_| Self::Administrator),
         }
     }
 }
@@ -291,7 +291,7 @@ impl FromRequestParts<Arc<Coordinator>> for RenewalCaller {
         let certificate = require_role(parts, &[Role::Site, Role::Operator, Role::Viewer, Role::Node])?;
         match certificate.identity.role {
             Role::Site => SiteCaller::from_request_parts(parts, coordinator).await.map(Self::Site),
-            _ => Ok(Self::OperatorOrNode(certificate)),
+            _ => Ok(Self::AdministratorOrNode(certificate)),
         }
     }
 }

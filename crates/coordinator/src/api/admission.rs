@@ -39,8 +39,8 @@ pub struct Admission {
     next_download_at: Mutex<Instant>,
     site_barriers: Batcher<(), (), ()>,
     pub site_reads: ReadQueue,
-    /// Operators do not wait behind the fleet.
-    pub operator_reads: ReadQueue,
+    /// Administrators do not wait behind the fleet.
+    pub administrator_reads: ReadQueue,
 }
 
 impl Default for Admission {
@@ -49,7 +49,7 @@ impl Default for Admission {
         let download_interval = Duration::from_secs(1) / (DOWNLOADS_PER_CORE_SECOND * core_count as u32);
         // The other cores remain for the rounds.
         let thread_count = core_count.div_ceil(2);
-        let [site_reads, operator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
+        let [site_reads, administrator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
         let site_barriers = Batcher::new(usize::MAX, MAX_BARRIER_PAUSE);
         Self {
             upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(),
@@ -57,7 +57,7 @@ impl Default for Admission {
             next_download_at: Mutex::new(Instant::now()),
             site_barriers,
             site_reads,
-            operator_reads,
+            administrator_reads,
         }
     }
 }
@@ -65,7 +65,7 @@ impl Default for Admission {
 impl Admission {
     pub(super) fn get_read_queue(&self, caller: &ReadCaller) -> &ReadQueue {
         match caller {
-            ReadCaller::Operator => &self.operator_reads,
+            ReadCaller::Administrator => &self.administrator_reads,
             ReadCaller::Site(_) => &self.site_reads,
         }
     }

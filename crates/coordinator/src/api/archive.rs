@@ -8,7 +8,7 @@ use pessimist_ledger::NodeRequest;
 use pessimist_protocol::wire::ErrorCode;
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 
@@ -25,12 +25,12 @@ pub fn create_routes() -> Routes {
 )]
 async fn attach_archive(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(url): Json<String>,
 ) -> Result<StatusCode> {
     let location: Location = url.parse().map_err(|error: String| Error::new(ErrorCode::InvalidRequest, error))?;
     let (url, attachment) = (location.to_string(), Box::pin(coordinator.consensus.attach_archive(location)));
-    coordinator.change_membership(&operator, NodeRequest::AttachArchive, &url, attachment).await?;
+    coordinator.change_membership(&administrator, NodeRequest::AttachArchive, &url, attachment).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -38,9 +38,12 @@ async fn attach_archive(
 ///
 /// Its objects stay. The call needs either the archive or every replica.
 #[utoipa::path(delete, path = "/v1/archive", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
-async fn detach_archive(State(coordinator): CoordinatorState, operator: OperatorCaller) -> Result<StatusCode> {
+async fn detach_archive(
+    State(coordinator): CoordinatorState,
+    administrator: AdministratorCaller,
+) -> Result<StatusCode> {
     coordinator
-        .change_membership(&operator, NodeRequest::DetachArchive, "", coordinator.consensus.detach_archive())
+        .change_membership(&administrator, NodeRequest::DetachArchive, "", coordinator.consensus.detach_archive())
         .await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -15,7 +15,7 @@ use pessimist_protocol::wire::{EnrolRequest, ErrorCode, IssuedCertificate, Token
 use pessimist_types::{Hash, SiteId};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, RenewalCaller, TokenCaller};
+use super::access::{AdministratorCaller, RenewalCaller, TokenCaller};
 use super::poll::list_addresses;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
@@ -47,19 +47,20 @@ fn describe_certificate(pem: &str) -> Result<SiteCertificate> {
 #[utoipa::path(post, path = "/v1/sites/{site}/token", tag = "operator", responses((status = OK, description = "The token", body = TokenReply)))]
 async fn create_token(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(site): Path<SiteId>,
     Json(request): Json<TokenRequest>,
 ) -> Result<Json<TokenReply>> {
     let addresses = coordinator.read_ledger(|ledger| list_addresses(ledger))?;
     let lifetime = Duration::from_secs(request.lifetime_seconds);
-    let seed = operator.request_id.map_or_else(rand::random, |id| id.0);
+    let seed = administrator.request_id.map_or_else(rand::random, |id| id.0);
     let token = EnrolmentToken::issue_for_site(get_authority(&coordinator)?, site.as_str(), addresses, lifetime, seed);
     let token = token.map_err(Error::from_invalid_input)?;
     let info = token.get_certificate_info()?;
     let record =
         pessimist_ledger::EnrolmentToken { hash: Hash(info.key_hash), expires_at_ms: convert_to_ms(info.not_after) };
-    let site = propose_for!(Site, coordinator.with_operator(&operator), Command::InviteSite { site, token: record });
+    let site =
+        propose_for!(Site, coordinator.with_administrator(&administrator), Command::InviteSite { site, token: record });
     // The token of a retry expires with that of the first attempt.
     let expires_at_ms = site.token.unwrap_or(record).expires_at_ms;
     Ok(Json(TokenReply { token: token.encode_text(), expires_at_ms }))
@@ -98,7 +99,7 @@ async fn renew_certificate(
 ) -> Result<Json<IssuedCertificate>> {
     let authority = get_authority(&coordinator)?;
     let certificate = match caller {
-        RenewalCaller::OperatorOrNode(presented) => authority.renew_certificate(&presented)?,
+        RenewalCaller::AdministratorOrNode(presented) => authority.renew_certificate(&presented)?,
         RenewalCaller::Site(caller) => {
             let pem = authority.renew_certificate(&caller.certificate)?;
             let (presented_key_hash, certificate) = (Hash(caller.certificate.key_hash), describe_certificate(&pem)?);
@@ -116,7 +117,7 @@ async fn renew_certificate(
     get, path = "/v1/revoked-identities", tag = "operator",
     responses((status = OK, description = "Each role and name, with a space between them", body = Vec<String>)),
 )]
-async fn list_revoked_identities(State(coordinator): CoordinatorState, _: OperatorCaller) -> Json<Vec<String>> {
+async fn list_revoked_identities(State(coordinator): CoordinatorState, _: AdministratorCaller) -> Json<Vec<String>> {
     Json(coordinator.credentials.list_revoked_identities().into_iter().collect())
 }
 
@@ -126,7 +127,7 @@ async fn list_revoked_identities(State(coordinator): CoordinatorState, _: Operat
 #[utoipa::path(post, path = "/v1/revoked-identities", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn revoke_identity(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     ConnectInfo(caller): ConnectInfo<Peer>,
     Json(identity): Json<Identity>,
 ) -> Result<StatusCode> {
@@ -143,7 +144,7 @@ async fn revoke_identity(
         ),
         _ => {
             coordinator
-                .with_operator(&operator)
+                .with_administrator(&administrator)
                 .propose_command(Command::RevokeIdentity { identity: identity.to_string() })
                 .await?;
             return Ok(StatusCode::NO_CONTENT);

@@ -1,13 +1,13 @@
-//! Records and lists which operator changed what.
+//! Records and lists which administrator changed what.
 
 use axum::Json;
 use axum::extract::{Query, State};
-use pessimist_ledger::{Change, Command, CommandError, NodeRequest, OperatorRequest, Queries, Response};
+use pessimist_ledger::{AdministratorRequest, Change, Command, CommandError, NodeRequest, Queries, Response};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::Result;
 use crate::state::{Coordinator, propose_for};
@@ -16,33 +16,33 @@ pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(list_changes))
 }
 
-/// Proposes the commands of one request in an operator's name.
-pub struct OperatorProposer<'a> {
+/// Proposes the commands of one request in an administrator's name.
+pub struct AdministratorProposer<'a> {
     coordinator: &'a Coordinator,
-    caller: &'a OperatorCaller,
+    caller: &'a AdministratorCaller,
 }
 
 impl Coordinator {
-    pub fn with_operator<'a>(&'a self, caller: &'a OperatorCaller) -> OperatorProposer<'a> {
-        OperatorProposer { coordinator: self, caller }
+    pub fn with_administrator<'a>(&'a self, caller: &'a AdministratorCaller) -> AdministratorProposer<'a> {
+        AdministratorProposer { coordinator: self, caller }
     }
 
     /// Records the request and then runs `change`, which is dropped as soon as a later request names the same node or
-    /// the operator is revoked. `change` can wait for minutes, and a membership entry cannot carry the ledger's check.
+    /// the administrator is revoked. `change` can wait for minutes, and a membership entry cannot carry the ledger's check.
     pub async fn change_membership(
         &self,
-        caller: &OperatorCaller,
+        caller: &AdministratorCaller,
         request: NodeRequest,
         node: &str,
         change: impl Future<Output = Result<(), pessimist_consensus::Error>>,
     ) -> Result<()> {
         let command = Command::RecordNodeRequest { request, node: node.to_owned() };
         let subject = command.get_subject().expect("a request has a subject");
-        let sequence = propose_for!(Accepted, self.with_operator(caller), command);
+        let sequence = propose_for!(Accepted, self.with_administrator(caller), command);
         tokio::select! {
             biased;
-            () = self.wait_for_ledger(|ledger| ledger.is_operator_revoked(&caller.name)) => {
-                Err(CommandError::OperatorRevoked(caller.name.clone()).into())
+            () = self.wait_for_ledger(|ledger| ledger.is_administrator_revoked(&caller.name)) => {
+                Err(CommandError::AdministratorRevoked(caller.name.clone()).into())
             }
             () = self.wait_for_ledger(|ledger| Ok(ledger.get_subject_sequence(&subject)? > sequence)) => {
                 Err(CommandError::from_later_change(&subject).into())
@@ -51,26 +51,26 @@ impl Coordinator {
         }
     }
 
-    async fn propose_and_log_changes(&self, operator: &str, command: Command) -> Result<Response> {
+    async fn propose_and_log_changes(&self, administrator: &str, command: Command) -> Result<Response> {
         let last_change = self.read_ledger(|ledger| ledger.list_changes(None, 1))?.pop();
         let response = self.propose_command(command).await?;
         let after = last_change.map(|last| last.change);
         let new_changes = self.read_ledger(|ledger| ledger.list_changes_after(after, MAX_PAGE_SIZE));
-        for change in new_changes.iter().flatten().filter(|change| change.operator == operator) {
-            // Concurrent requests of one operator see overlapping ranges of changes, in any order.
+        for change in new_changes.iter().flatten().filter(|change| change.operator == administrator) {
+            // Concurrent requests of one administrator see overlapping ranges of changes, in any order.
             if self.logged_changes.lock().insert(change.change) {
-                tracing::info!(operator, change = change.change, "an operator {}", change.description);
+                tracing::info!(operator = administrator, change = change.change, "an operator {}", change.description);
             }
         }
         Ok(response)
     }
 }
 
-impl OperatorProposer<'_> {
+impl AdministratorProposer<'_> {
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
         let Self { coordinator, caller } = *self;
-        let request = Command::OperatorRequest(OperatorRequest {
-            operator: caller.name.clone(),
+        let request = Command::AdministratorRequest(AdministratorRequest {
+            administrator: caller.name.clone(),
             id: caller.request_id,
             revision: caller.revision,
             command: Box::new(command),
@@ -80,14 +80,14 @@ impl OperatorProposer<'_> {
     }
 }
 
-/// List the operators' changes
+/// List the administrators' changes
 #[utoipa::path(
     get, path = "/v1/changes", tag = "operator", params(PageQuery),
     responses((status = OK, description = "One page, newest first", body = Vec<Change>)),
 )]
 async fn list_changes(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Change>>> {
     let (before, limit) = (convert_to_upper_bound(page.from), clamp_page_size(page.limit));

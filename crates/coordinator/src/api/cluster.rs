@@ -24,7 +24,7 @@ use tokio::sync::watch::error::RecvError;
 use tokio_util::io::ReaderStream;
 use utoipa_axum::routes;
 
-use super::access::{MonitoringCaller, OperatorCaller};
+use super::access::{AdministratorCaller, MonitoringCaller};
 use super::tasks::list_task_summaries;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
@@ -94,7 +94,7 @@ async fn get_metrics(State(coordinator): CoordinatorState, _: MonitoringCaller) 
 )]
 async fn get_status(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<ClusterStatus>> {
     let mut consensus_status = coordinator.consensus.watch_status();
@@ -150,7 +150,7 @@ async fn get_status(
 ///
 /// The body is `ledger.json`: one snapshot with the lists `versions`, `rounds`, `uploads`, `releases` and `changes`.
 #[utoipa::path(get, path = "/v1/ledger", tag = "operator", responses((status = OK, description = "The history", body = Object)))]
-async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<impl IntoResponse> {
+async fn download_ledger(State(coordinator): CoordinatorState, _: AdministratorCaller) -> Result<impl IntoResponse> {
     // The file keeps memory flat, and keeps a slow client from holding the ledger's read transaction open.
     let file = run_blocking(move || {
         let file = tempfile::tempfile_in(&coordinator.config.data_directory)?;
@@ -172,7 +172,7 @@ async fn download_ledger(State(coordinator): CoordinatorState, _: OperatorCaller
 #[utoipa::path(put, path = "/v1/nodes/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn add_node(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(name): Path<String>,
     Json(request): Json<AddNodeRequest>,
 ) -> Result<StatusCode> {
@@ -202,7 +202,7 @@ async fn add_node(
         }
         coordinator.consensus.admit_node(peer.clone(), role).await
     };
-    coordinator.change_membership(&operator, NodeRequest::Add, &peer.name, admission).await?;
+    coordinator.change_membership(&administrator, NodeRequest::Add, &peer.name, admission).await?;
     let has_joined = |member: &Member| member.peer == peer && member.is_holder;
     let mut status = coordinator.consensus.watch_status();
     let wait_for_commit = async {
@@ -227,7 +227,7 @@ async fn add_node(
     }
 }
 
-/// A node that works in a cluster of its own never joins. A silent node may still be started later.
+/// A node that works in a cluster of its own never joins. An unreachable node may still be started later.
 async fn refuse_other_cluster(coordinator: &Coordinator, Peer { name, api_address, .. }: &Peer) -> Result<()> {
     let (peer, query) =
         (coordinator.peers.get_peer(name, api_address), PingQuery { max_age_ms: 0, heartbeat_cursor: None });
@@ -261,7 +261,7 @@ struct RemoveNodeQuery {
 )]
 async fn remove_node(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(name): Path<String>,
     Query(query): Query<RemoveNodeQuery>,
 ) -> Result<StatusCode> {
@@ -271,6 +271,6 @@ async fn remove_node(
         }
         coordinator.consensus.remove_node(&name).await
     };
-    coordinator.change_membership(&operator, NodeRequest::Remove, &name, removal).await?;
+    coordinator.change_membership(&administrator, NodeRequest::Remove, &name, removal).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -15,7 +15,7 @@ use crate::state::Coordinator;
 const REFUSED_KEY_LIMIT: usize = 4;
 /// An audit beside the agent uses about 20.
 const SITE_LIMIT: usize = 64;
-const OPERATOR_LIMIT: usize = 1024;
+const ADMINISTRATOR_LIMIT: usize = 1024;
 
 /// The hash of a key. It is `None` for all keys that the thief of a replaced authority can have generated.
 type Group = Option<[u8; 32]>;
@@ -53,7 +53,7 @@ fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issu
         _ if coordinator.credentials.is_revoked(&certificate.identity) => REFUSED_KEY_LIMIT,
         Role::Site if is_site_revoked() => REFUSED_KEY_LIMIT,
         Role::Site | Role::Enrolment | Role::Monitor => SITE_LIMIT,
-        Role::Operator | Role::Viewer => OPERATOR_LIMIT,
+        Role::Operator | Role::Viewer => ADMINISTRATOR_LIMIT,
         Role::Node => usize::MAX,
     };
     (Some(certificate.key_hash), limit)

@@ -19,7 +19,7 @@ use pessimist_protocol::wire::{AVOID_HEADER, ErrorCode};
 
 use super::CoordinatorState;
 use super::access::{check_revocation, get_certificate};
-use super::operator_requests::buffer_body;
+use super::administrator_requests::buffer_body;
 use crate::error::Error;
 use crate::state::Coordinator;
 
@@ -58,8 +58,8 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));
     }
     if is_change {
-        let (operator, status) = (&identity.name, response.status().as_u16());
-        tracing::info!(operator, method = %route.0, path = route.1.path(), status, "answered an operator's request");
+        let (administrator, status) = (&identity.name, response.status().as_u16());
+        tracing::info!(operator = administrator, method = %route.0, path = route.1.path(), status, "answered an operator's request");
     }
     convert_plain_error(response, &route, &has_body_failed).await
 }

@@ -1,6 +1,7 @@
 //! The HTTP API. Every node serves every call, and the handlers' comments become `docs/openapi.json`.
 
 mod access;
+mod administrator_requests;
 mod admission;
 mod archive;
 mod certificates;
@@ -12,7 +13,6 @@ mod idle_connections;
 mod internal;
 mod middleware;
 mod openapi;
-mod operator_requests;
 mod poll;
 mod recovery;
 mod releases;
@@ -64,7 +64,7 @@ fn create_public_routes() -> Routes {
     .fold(Routes::with_openapi(openapi::create_base_document()), Routes::merge)
 }
 
-/// Returns the OpenAPI description of the calls that sites and operators make, as JSON.
+/// Returns the OpenAPI description of the calls that sites and administrators make, as JSON.
 pub fn generate_openapi_json() -> String {
     openapi::complete_document(create_public_routes().into_openapi())
 }

@@ -38,9 +38,9 @@ pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
     let mut previous_key = (None, None, false);
     loop {
         let state = coordinator.read_ledger(|ledger| ledger.get_state()).ok();
-        // `roster_size` changes with a site's status.
+        // `active_site_count` changes with a site's status.
         let key = state.map(|state| {
-            (SiteView::compute_revision(&state, SiteStatus::Active), state.roster_size, state.lost_decision)
+            (SiteView::compute_revision(&state, SiteStatus::Active), state.active_site_count, state.lost_decision)
         });
         let key = (key, coordinator.read_ledger(|ledger| list_addresses(ledger)).ok(), is_removed(&coordinator));
         if key != previous_key {
@@ -220,7 +220,7 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_release
             epoch: state.epoch,
             is_restoring: state.restore.is_some(),
             site_status,
-            roster_size: state.roster_size,
+            active_site_count: state.active_site_count,
             active_run: state.active_run,
             round: state.active_round.map_or(Ok(None), |round| ledger.get_round(round))?,
             latest_version: state.latest_version,

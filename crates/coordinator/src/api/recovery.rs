@@ -17,7 +17,7 @@ use pessimist_protocol::wire::{
 use pessimist_types::{Hash, SiteId, UploadStatus};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, ReportingSite, ReturningSite};
+use super::access::{AdministratorCaller, ReportingSite, ReturningSite};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
@@ -69,8 +69,8 @@ impl Coordinator {
                 let statement = ledger.find_restrictions(site)?.map(StatementBody::Restrictions).map(sign_body);
                 return Ok(statement.transpose().map(|statement| statement.map(DecisionUpdate::Restrictions)));
             }
-            let has_roster = (cursor.generation, cursor.roster_index) == (head.generation, head.roster_index);
-            if has_roster && (cursor.hash, cursor.records) == (head.hash, head.records) {
+            let has_registry = (cursor.generation, cursor.registry_index) == (head.generation, head.registry_index);
+            if has_registry && (cursor.hash, cursor.records) == (head.hash, head.records) {
                 return Ok(Ok(None));
             }
             if !ledger.has_records(cursor.records)? {
@@ -80,11 +80,11 @@ impl Coordinator {
             let count = cursor.records.count + records.len() as u64;
             let mark =
                 records.last().map_or(cursor.records, |bytes| RecordMark { count, hash: Hash::digest_bytes(bytes) });
-            let roster = (!has_roster).then(|| ledger.list_witnessed_entries(site)).transpose()?;
-            let statement = sign_body(StatementBody::Chain(Statement { head, records: mark, roster }));
+            let registry = (!has_registry).then(|| ledger.list_witnessed_entries(site)).transpose()?;
+            let statement = sign_body(StatementBody::Chain(Statement { head, records: mark, registry }));
             let records = records.into_iter().map(OpaqueBytes).collect();
-            let ChainHead { generation, index, hash, roster_index, .. } = head;
-            let cursor = DecisionCursor { generation, index, hash, records: mark, roster_index };
+            let ChainHead { generation, index, hash, registry_index, .. } = head;
+            let cursor = DecisionCursor { generation, index, hash, records: mark, registry_index };
             Ok(statement
                 .map(|statement| Some(DecisionUpdate::Page { page: SignedRecords { statement, records }, cursor })))
         })?
@@ -187,8 +187,8 @@ async fn return_decisions(
     bodies.dedup();
     for body in bodies.into_iter().filter(|_| is_report_due) {
         let command = match body {
-            StatementBody::Chain(Statement { head, roster, .. }) => {
-                RecoveryCommand::OfferRoster { head, entries: roster.unwrap_or_default(), now_ms: get_now_ms() }
+            StatementBody::Chain(Statement { head, registry, .. }) => {
+                RecoveryCommand::OfferRegistry { head, entries: registry.unwrap_or_default(), now_ms: get_now_ms() }
             }
             StatementBody::Restrictions(restrictions) => {
                 RecoveryCommand::OfferRestrictions { restrictions, now_ms: get_now_ms() }
@@ -283,9 +283,9 @@ async fn report_site(
 #[utoipa::path(post, path = "/v1/restore/finish", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn finish_recovery(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<FinishRestoreRequest>,
 ) -> Result<StatusCode> {
     let command = coordinator.prepare_recovery_finish(request.force).await?;
-    coordinator.with_operator(&operator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+    coordinator.with_administrator(&administrator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -10,7 +10,7 @@ use pessimist_protocol::wire::{ErrorCode, HoldRequest, MAX_PAGE_SIZE, NextReleas
 use pessimist_types::Release;
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
 use crate::state::{Coordinator, propose_for};
@@ -30,7 +30,7 @@ pub fn create_routes() -> Routes {
 )]
 async fn list_releases(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Release>>> {
     let (before, limit) = (convert_to_upper_bound(page.from), clamp_page_size(page.limit));
@@ -43,14 +43,14 @@ async fn list_releases(
 #[utoipa::path(post, path = "/v1/releases", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn release_version(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<ReleaseRequest>,
 ) -> Result<Json<Release>> {
     let ReleaseRequest { release, version } = request;
     check_releasable(&coordinator, version).await?;
     Ok(Json(propose_for!(
         Release,
-        coordinator.with_operator(&operator),
+        coordinator.with_administrator(&administrator),
         Command::ReleaseVersion { release, version, now_ms: get_now_ms() }
     )))
 }
@@ -69,13 +69,17 @@ async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()>
 #[utoipa::path(post, path = "/v1/releases/rollback", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn roll_back_release(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
     let previous = coordinator.read_ledger(|ledger| ledger.list_releases(Some(release), 1))?.pop();
     if previous.is_some_and(|previous| previous.is_staged) {
         let command = StagingCommand::Reject { release, cause: None, now_ms: coordinator.get_reversal_time_ms()? };
-        return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), Command::Staging(command))));
+        return Ok(Json(propose_for!(
+            Release,
+            coordinator.with_administrator(&administrator),
+            Command::Staging(command)
+        )));
     }
     let (last_release, existing, targets) = coordinator.read_ledger(|ledger| {
         let existing = ledger.list_releases(release.checked_add(1), 1)?.pop();
@@ -98,7 +102,7 @@ async fn roll_back_release(
         }
         let command =
             Command::RollBackRelease { release, target: target.release, now_ms: coordinator.get_reversal_time_ms()? };
-        return Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)));
+        return Ok(Json(propose_for!(Release, coordinator.with_administrator(&administrator), command)));
     }
     let message = "no trained version was released before; `pessimist releases withdraw` returns the plants to their own controllers";
     Err(Error::new(ErrorCode::Conflict, message))
@@ -110,11 +114,11 @@ async fn roll_back_release(
 #[utoipa::path(post, path = "/v1/releases/withdrawal", tag = "operator", responses((status = OK, description = "The withdrawal", body = Release)))]
 async fn withdraw_release(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
     let command = Command::WithdrawRelease { release, now_ms: coordinator.get_reversal_time_ms()? };
-    Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)))
+    Ok(Json(propose_for!(Release, coordinator.with_administrator(&administrator), command)))
 }
 
 impl Coordinator {
@@ -129,11 +133,11 @@ impl Coordinator {
 #[utoipa::path(put, path = "/v1/release-hold", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn set_release_hold(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<HoldRequest>,
 ) -> Result<StatusCode> {
     coordinator
-        .with_operator(&operator)
+        .with_administrator(&administrator)
         .propose_command(Command::SetReleaseHold { held: request.held })
         .await
         .map(|_| StatusCode::NO_CONTENT)

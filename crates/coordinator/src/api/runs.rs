@@ -8,7 +8,7 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, ReadCaller};
+use super::access::{AdministratorCaller, ReadCaller};
 use super::{CoordinatorState, Routes, clamp_page_size, convert_to_upper_bound};
 use crate::error::{Error, Result};
 use crate::state::propose_for;
@@ -30,7 +30,7 @@ pub fn create_routes() -> Routes {
 #[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn start_run(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<StartRunRequest>,
 ) -> Result<Json<Run>> {
     let StartRunRequest { request_id, parameters, finish_by_ms, finish_within_ms, experiment } = request;
@@ -44,7 +44,7 @@ async fn start_run(
         None => RunTrigger::Manual { request_id },
     };
     let command = Command::StartRun { trigger, spec, finish_by_ms, now_ms: get_now_ms() };
-    Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
+    Ok(Json(propose_for!(Run, coordinator.with_administrator(&administrator), command)))
 }
 
 /// List runs
@@ -54,7 +54,7 @@ async fn start_run(
 )]
 async fn list_runs(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Run>>> {
     coordinator
@@ -64,7 +64,11 @@ async fn list_runs(
 
 /// Get a run
 #[utoipa::path(get, path = "/v1/runs/{run}", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
-async fn get_run(State(coordinator): CoordinatorState, _: OperatorCaller, Path(run): Path<u64>) -> Result<Json<Run>> {
+async fn get_run(
+    State(coordinator): CoordinatorState,
+    _: AdministratorCaller,
+    Path(run): Path<u64>,
+) -> Result<Json<Run>> {
     let record = coordinator.read_ledger(|ledger| ledger.get_run(run))?;
     record.map(Json).ok_or_else(|| Error::from_missing_item(format!("run {run}")))
 }
@@ -94,11 +98,11 @@ async fn get_run_description(
 #[utoipa::path(post, path = "/v1/runs/{run}/cancel", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn cancel_run(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(run): Path<u64>,
 ) -> Result<Json<Run>> {
     let command = Command::FinishRun { run, status: RunStatus::Cancelled, detail: None, now_ms: get_now_ms() };
-    Ok(Json(propose_for!(Run, coordinator.with_operator(&operator), command)))
+    Ok(Json(propose_for!(Run, coordinator.with_administrator(&administrator), command)))
 }
 
 /// List rounds
@@ -108,11 +112,11 @@ async fn cancel_run(
 )]
 async fn list_rounds(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<PageQuery>,
 ) -> Result<Json<Vec<Round>>> {
     let (from, limit) = (page.from.unwrap_or(0), clamp_page_size(page.limit));
-    let queue = &coordinator.admission.operator_reads;
+    let queue = &coordinator.admission.administrator_reads;
     coordinator.read_history(queue, move |ledger| ledger.list_complete_rounds(from, limit)).await.map(Json)
 }
 
@@ -122,7 +126,7 @@ async fn list_rounds(
 #[utoipa::path(put, path = "/v1/schedule", tag = "operator", responses((status = OK, description = "The schedule", body = Schedule)))]
 async fn set_schedule(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<ScheduleRequest>,
 ) -> Result<Json<Schedule>> {
     let ScheduleRequest { start_time, finish_by_time, time_zone, parameters } = request;
@@ -131,15 +135,18 @@ async fn set_schedule(
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };
     schedule.validate_fields()?;
     let command = Command::SetSchedule { schedule: Some(schedule.clone()) };
-    coordinator.with_operator(&operator).propose_command(command).await?;
+    coordinator.with_administrator(&administrator).propose_command(command).await?;
     Ok(Json(schedule))
 }
 
 /// Remove the schedule
 #[utoipa::path(delete, path = "/v1/schedule", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
-async fn clear_schedule(State(coordinator): CoordinatorState, operator: OperatorCaller) -> Result<StatusCode> {
+async fn clear_schedule(
+    State(coordinator): CoordinatorState,
+    administrator: AdministratorCaller,
+) -> Result<StatusCode> {
     coordinator
-        .with_operator(&operator)
+        .with_administrator(&administrator)
         .propose_command(Command::SetSchedule { schedule: None })
         .await
         .map(|_| StatusCode::NO_CONTENT)

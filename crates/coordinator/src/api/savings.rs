@@ -8,7 +8,7 @@ use pessimist_protocol::wire::SitePageQuery;
 use pessimist_types::{QuantityTotals, SiteId};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, SiteCaller};
+use super::access::{AdministratorCaller, SiteCaller};
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::Result;
 
@@ -44,7 +44,7 @@ async fn share_savings(
 )]
 async fn list_savings(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<SitePageQuery>,
 ) -> Result<Json<Vec<SiteSavings>>> {
     Ok(Json(

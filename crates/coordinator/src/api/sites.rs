@@ -8,7 +8,7 @@ use pessimist_protocol::wire::{RegisterSitesRequest, SitePageQuery, SiteReport, 
 use pessimist_types::SiteId;
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::Result;
 use crate::state::propose_for;
@@ -29,7 +29,7 @@ pub fn create_routes() -> Routes {
 )]
 async fn list_sites(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Query(page): Query<SitePageQuery>,
 ) -> Result<Json<Vec<SiteReport>>> {
     let sites =
@@ -51,11 +51,14 @@ fn report_outdated_agent(mut report: SiteReport) -> SiteReport {
 #[utoipa::path(post, path = "/v1/sites", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn register_sites(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(request): Json<RegisterSitesRequest>,
 ) -> Result<StatusCode> {
     for sites in request.sites.chunks(REGISTRATION_BATCH_SIZE) {
-        coordinator.with_operator(&operator).propose_command(Command::RegisterSites { sites: sites.to_vec() }).await?;
+        coordinator
+            .with_administrator(&administrator)
+            .propose_command(Command::RegisterSites { sites: sites.to_vec() })
+            .await?;
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -66,13 +69,13 @@ async fn register_sites(
 #[utoipa::path(put, path = "/v1/sites/{site}/status", tag = "operator", responses((status = OK, description = "The site", body = Site)))]
 async fn set_site_status(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(site): Path<SiteId>,
     Json(request): Json<SiteStatusRequest>,
 ) -> Result<Json<Site>> {
     Ok(Json(propose_for!(
         Site,
-        coordinator.with_operator(&operator),
+        coordinator.with_administrator(&administrator),
         Command::SetSiteStatus { site, status: request.status }
     )))
 }

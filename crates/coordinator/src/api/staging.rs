@@ -9,7 +9,7 @@ use pessimist_protocol::wire::{NextReleaseRequest, TagRequest};
 use pessimist_types::Release;
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes};
 use crate::error::Result;
 use crate::state::{Coordinator, propose_for};
@@ -23,10 +23,10 @@ pub fn create_routes() -> Routes {
 
 async fn propose_change(
     coordinator: &Coordinator,
-    operator: &OperatorCaller,
+    administrator: &AdministratorCaller,
     command: StagingCommand,
 ) -> Result<StatusCode> {
-    coordinator.with_operator(operator).propose_command(Command::Staging(command)).await?;
+    coordinator.with_administrator(administrator).propose_command(Command::Staging(command)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -36,28 +36,31 @@ async fn propose_change(
 #[utoipa::path(post, path = "/v1/site-tags", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn tag_sites(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(TagRequest { sites, added, removed }): Json<TagRequest>,
 ) -> Result<StatusCode> {
-    propose_change(&coordinator, &operator, StagingCommand::TagSites { sites, added, removed }).await
+    propose_change(&coordinator, &administrator, StagingCommand::TagSites { sites, added, removed }).await
 }
 
 /// Send each later release to the pilots first
 #[utoipa::path(put, path = "/v1/staging-policy", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn set_staging_policy(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(policy): Json<StagingPolicy>,
 ) -> Result<StatusCode> {
-    propose_change(&coordinator, &operator, StagingCommand::SetPolicy(Some(policy))).await
+    propose_change(&coordinator, &administrator, StagingCommand::SetPolicy(Some(policy))).await
 }
 
 /// Send each later release to all sites at once
 ///
 /// It is refused while the pilots have a candidate.
 #[utoipa::path(delete, path = "/v1/staging-policy", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
-async fn clear_staging_policy(State(coordinator): CoordinatorState, operator: OperatorCaller) -> Result<StatusCode> {
-    propose_change(&coordinator, &operator, StagingCommand::SetPolicy(None)).await
+async fn clear_staging_policy(
+    State(coordinator): CoordinatorState,
+    administrator: AdministratorCaller,
+) -> Result<StatusCode> {
+    propose_change(&coordinator, &administrator, StagingCommand::SetPolicy(None)).await
 }
 
 /// Release the candidate to all sites
@@ -66,9 +69,9 @@ async fn clear_staging_policy(State(coordinator): CoordinatorState, operator: Op
 #[utoipa::path(post, path = "/v1/releases/promotion", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn promote_candidate(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(NextReleaseRequest { release }): Json<NextReleaseRequest>,
 ) -> Result<Json<Release>> {
     let command = Command::Staging(StagingCommand::Promote { release, now_ms: get_now_ms() });
-    Ok(Json(propose_for!(Release, coordinator.with_operator(&operator), command)))
+    Ok(Json(propose_for!(Release, coordinator.with_administrator(&administrator), command)))
 }

@@ -15,7 +15,7 @@ use pessimist_reference_check::TaskBundle;
 use pessimist_types::Hash;
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, ReadCaller};
+use super::access::{AdministratorCaller, ReadCaller};
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::ledger_reader::TaskLedger;
@@ -46,7 +46,7 @@ pub fn create_routes() -> Routes {
 )]
 async fn propose_task(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Query(ProposalQuery { approval }): Query<ProposalQuery>,
     Query(TaskQuery { task }): Query<TaskQuery>,
     archive: Bytes,
@@ -71,9 +71,9 @@ async fn propose_task(
     let (revision, bytes) = coordinator.validate_task(bundle).await?;
     if is_new {
         // Its answer must not be taken for that of the proposal.
-        let creator = OperatorCaller { name: operator.name.clone(), request_id: None, ..operator };
+        let creator = AdministratorCaller { name: administrator.name.clone(), request_id: None, ..administrator };
         let command = Command::Task(TaskCommand::Create { name });
-        coordinator.select_task(TaskId::FIRST).with_operator(&creator).propose_command(command).await?;
+        coordinator.select_task(TaskId::FIRST).with_administrator(&creator).propose_command(command).await?;
     }
     let (bundle, is_further) = (revision.bundle, coordinator.task != TaskId::FIRST);
     coordinator.commit_task(&revision, bytes).await?;
@@ -83,7 +83,7 @@ async fn propose_task(
         }
         _ => TaskCommand::Propose { bundle },
     };
-    coordinator.with_operator(&operator).propose_command(Command::Task(command)).await?;
+    coordinator.with_administrator(&administrator).propose_command(Command::Task(command)).await?;
     Ok(Json(revision))
 }
 
@@ -110,7 +110,7 @@ pub(super) fn list_task_summaries(ledger: &TaskLedger) -> StoreResult<Vec<TaskSu
         let state = view.get_state()?;
         summaries.push(TaskSummary {
             name: view.get_task_name()?,
-            roster_size: state.roster_size,
+            active_site_count: state.active_site_count,
             run: view.list_runs(None, 1)?.pop(),
             latest_version: state.latest_version,
             release: view.get_release()?,
@@ -128,14 +128,14 @@ pub(super) fn list_task_summaries(ledger: &TaskLedger) -> StoreResult<Vec<TaskSu
 #[utoipa::path(delete, path = "/v1/task-names/{name}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn remove_task(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(name): Path<String>,
 ) -> Result<StatusCode> {
-    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Remove { name })).await?;
+    coordinator.with_administrator(&administrator).propose_command(Command::Task(TaskCommand::Remove { name })).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// An operator's key alone must not run new code on the replicas.
+/// An administrator's key alone must not run new code on the replicas.
 async fn require_active_command(coordinator: &Coordinator, bundle: &TaskBundle) -> Result<()> {
     if let Some(active) = coordinator.read_ledger(|ledger| ledger.get_active_task())?
         && coordinator.load_bundle(&active).await?.has_same_command(bundle)
@@ -153,7 +153,7 @@ async fn require_active_command(coordinator: &Coordinator, bundle: &TaskBundle) 
 
 /// List the active and the proposed tasks
 #[utoipa::path(get, path = "/v1/tasks", tag = "operator", responses((status = OK, description = "The tasks", body = TaskList)))]
-async fn list_tasks(State(coordinator): CoordinatorState, _: OperatorCaller) -> Result<Json<TaskList>> {
+async fn list_tasks(State(coordinator): CoordinatorState, _: AdministratorCaller) -> Result<Json<TaskList>> {
     // A new cluster may not have imported its task yet.
     if let Err(error) = coordinator.require_active_task().await {
         tracing::debug!(%error, "no task is active");
@@ -185,7 +185,7 @@ async fn get_task(
 )]
 async fn download_task(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Path(bundle): Path<Hash>,
 ) -> Result<Bytes> {
     let bundle = coordinator.load_bundle(&coordinator.get_task_revision(bundle)?).await?;
@@ -196,10 +196,13 @@ async fn download_task(
 #[utoipa::path(delete, path = "/v1/tasks/{bundle}", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn discard_task(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Path(bundle): Path<Hash>,
 ) -> Result<StatusCode> {
-    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Discard { bundle })).await?;
+    coordinator
+        .with_administrator(&administrator)
+        .propose_command(Command::Task(TaskCommand::Discard { bundle }))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -209,10 +212,13 @@ async fn discard_task(
 #[utoipa::path(put, path = "/v1/active-task", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn activate_task(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(ActivateTaskRequest { bundle }): Json<ActivateTaskRequest>,
 ) -> Result<StatusCode> {
-    coordinator.with_operator(&operator).propose_command(Command::Task(TaskCommand::Activate { bundle })).await?;
+    coordinator
+        .with_administrator(&administrator)
+        .propose_command(Command::Task(TaskCommand::Activate { bundle }))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -220,7 +226,7 @@ async fn activate_task(
 #[utoipa::path(get, path = "/v1/next-task", tags = ["site", "operator"], responses((status = OK, description = "The active task", body = NextTask)))]
 async fn get_next_task(State(coordinator): CoordinatorState, caller: ReadCaller) -> Result<Json<NextTask>> {
     let revision = match caller {
-        ReadCaller::Operator => Some(coordinator.require_active_task().await?),
+        ReadCaller::Administrator => Some(coordinator.require_active_task().await?),
         // A failing import must not be repeated for every site.
         ReadCaller::Site(_) => coordinator.read_ledger(|ledger| ledger.get_active_task())?,
     };

@@ -8,7 +8,7 @@ use pessimist_protocol::wire::{PageQuery, SitePageQuery, TransferQuery, Transfer
 use pessimist_types::{SiteId, Upload};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, ReadCaller, SiteCaller};
+use super::access::{AdministratorCaller, ReadCaller, SiteCaller};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::blob::BlobKey;
@@ -126,12 +126,12 @@ async fn list_site_uploads(
 )]
 async fn list_round_uploads(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Path(round): Path<u64>,
     Query(page): Query<SitePageQuery>,
 ) -> Result<Json<Vec<Upload>>> {
     let limit = clamp_page_size(page.limit);
-    let queue = &coordinator.admission.operator_reads;
+    let queue = &coordinator.admission.administrator_reads;
     coordinator
         .read_history(queue, move |ledger| ledger.list_round_uploads(round, page.after.as_ref(), limit))
         .await

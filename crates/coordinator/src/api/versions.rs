@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
-use super::access::{OperatorCaller, ReadCaller, find_authorized_site};
+use super::access::{AdministratorCaller, ReadCaller, find_authorized_site};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
@@ -205,10 +205,10 @@ async fn get_compressed_upload_list(
 )]
 async fn get_evidence_list(
     State(coordinator): CoordinatorState,
-    _: OperatorCaller,
+    _: AdministratorCaller,
     Path(version): Path<u64>,
 ) -> Result<impl IntoResponse> {
-    let reply = run_queued_read(&coordinator, &ReadCaller::Operator, move |coordinator| {
+    let reply = run_queued_read(&coordinator, &ReadCaller::Administrator, move |coordinator| {
         let uploads = coordinator.read_history_blocking(|ledger| ledger.get_upload_list(version))?;
         let uploads = uploads.ok_or_else(|| Error::from_missing_item(format!("the evidence of version {version}")))?;
         let evidence: Vec<_> = uploads.iter().map(|upload| upload.evidence).collect();

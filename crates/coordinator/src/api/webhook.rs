@@ -9,7 +9,7 @@ use pessimist_protocol::webhook::parse_webhook_url;
 use pessimist_protocol::wire::WebhookRequest;
 use utoipa_axum::routes;
 
-use super::access::OperatorCaller;
+use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 
@@ -23,17 +23,17 @@ pub fn create_routes() -> Routes {
 #[utoipa::path(put, path = "/v1/webhook", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
 async fn set_webhook(
     State(coordinator): CoordinatorState,
-    operator: OperatorCaller,
+    administrator: AdministratorCaller,
     Json(WebhookRequest { url }): Json<WebhookRequest>,
 ) -> Result<StatusCode> {
     parse_webhook_url(&url).map_err(Error::from_invalid_input)?;
     let command = Command::Webhook(WebhookCommand::SetUrl { url: Some(url), now_ms: get_now_ms() });
-    coordinator.with_operator(&operator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+    coordinator.with_administrator(&administrator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 /// Remove the webhook and its undelivered notifications
 #[utoipa::path(delete, path = "/v1/webhook", tag = "operator", responses((status = NO_CONTENT, description = "Done")))]
-async fn clear_webhook(State(coordinator): CoordinatorState, operator: OperatorCaller) -> Result<StatusCode> {
+async fn clear_webhook(State(coordinator): CoordinatorState, administrator: AdministratorCaller) -> Result<StatusCode> {
     let command = Command::Webhook(WebhookCommand::SetUrl { url: None, now_ms: get_now_ms() });
-    coordinator.with_operator(&operator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
+    coordinator.with_administrator(&administrator).propose_command(command).await.map(|_| StatusCode::NO_CONTENT)
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use pessimist_consensus::{LedgerView, list_replaced_states, open_ledger_file};
 use pessimist_ledger::{
     ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState, LogPosition, Queries, ReadStore,
-    RecoveryCommand, RecoveryQueries, Restrictions, RosterEntry, Statement, StoreResult, decode_value,
+    RecoveryCommand, RecoveryQueries, RegistryEntry, Restrictions, Statement, StoreResult, decode_value,
 };
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, OpaqueBytes};
@@ -20,14 +20,14 @@ use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 /// Bounds a log entry.
-const ROSTER_PAGE_SIZE: usize = 1_000;
+const REGISTRY_PAGE_SIZE: usize = 1_000;
 
 /// What a site could have kept of a replaced state, with the entries of all sites.
 struct ReplacedChain {
     state: LedgerState,
     position: LogPosition,
     records: Vec<Vec<u8>>,
-    entries: Vec<RosterEntry>,
+    entries: Vec<RegistryEntry>,
     restrictions: Option<Restrictions>,
 }
 
@@ -43,7 +43,7 @@ impl ReplacedChain {
     }
 
     fn read_ledger(ledger: &LedgerView) -> anyhow::Result<Self> {
-        let (state, entries, mut records) = (ledger.get_state()?, ledger.list_roster_entries()?, Vec::new());
+        let (state, entries, mut records) = (ledger.get_state()?, ledger.list_registry_entries()?, Vec::new());
         while (records.len() as u64) < state.chain.records.count {
             records.extend(ledger.list_decision_records(records.len() as u64)?);
         }
@@ -103,7 +103,7 @@ impl Coordinator {
         if head.generation.epoch > chain.state.epoch || !self.read_ledger(|ledger| chain.is_current(ledger))? {
             return Ok(());
         }
-        let statement = Statement { head, records: head.records, roster: None };
+        let statement = Statement { head, records: head.records, registry: None };
         let records = chain.records.into_iter().map(OpaqueBytes).collect();
         match self.offer_records(&statement, records, Some(ChainRank::Disk(chain.position))).await {
             Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
@@ -117,11 +117,11 @@ impl Coordinator {
         if let Some(restrictions) = chain.restrictions {
             commands.push(RecoveryCommand::OfferRestrictions { restrictions, now_ms });
         }
-        // The head of an unfinished recovery does not describe its roster.
+        // The head of an unfinished recovery does not describe its site registry.
         if chain.state.restore.is_none() && !self.read_ledger(|ledger| ledger.has_decision(head.index, head.hash))? {
-            let mut pages = Vec::from_iter(chain.entries.chunks(ROSTER_PAGE_SIZE).map(<[_]>::to_vec));
+            let mut pages = Vec::from_iter(chain.entries.chunks(REGISTRY_PAGE_SIZE).map(<[_]>::to_vec));
             pages.resize(pages.len().max(1), Vec::new());
-            commands.extend(pages.into_iter().map(|entries| RecoveryCommand::OfferRoster { head, entries, now_ms }));
+            commands.extend(pages.into_iter().map(|entries| RecoveryCommand::OfferRegistry { head, entries, now_ms }));
         }
         for command in commands {
             self.propose_command(Command::Recovery(command)).await?;

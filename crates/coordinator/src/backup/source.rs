@@ -195,13 +195,13 @@ impl RecoverySource {
         epoch: u64,
         wait_ms: u64,
         is_complete: bool,
-        operator: String,
+        administrator: String,
     ) -> anyhow::Result<BackupSummary> {
         let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
         create_epoch(
             &self.ledger,
             epoch,
-            &self.create_start(epoch, wait_ms, is_complete)?.with_operator(operator, get_now_ms()),
+            &self.create_start(epoch, wait_ms, is_complete)?.with_administrator(administrator, get_now_ms()),
             &peers,
         )?;
         let directories: Vec<_> = replicas.iter().map(|(_, path)| path.join(BLOB_DIRECTORY)).collect();

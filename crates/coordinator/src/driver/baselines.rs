@@ -112,7 +112,7 @@ impl Driver {
             if check.is_fleet() != is_fleet_check(&manifest.check_id)
                 || !(check.is_fleet() || is_reproduced(manifest.score, score))
             {
-                // A simulator that has lost its data also gives other scores, so only an operator can accept them.
+                // A simulator that has lost its data also gives other scores, so only an administrator can accept them.
                 let activation = coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
                 if manifest.check_id == check_id
                     && check.is_command()
@@ -141,7 +141,7 @@ impl Driver {
     }
 
     /// Returns the released version if it can break a limit of the run's task. Its score could come from doing so.
-    /// After a change of the columns, the operator decides.
+    /// After a change of the columns, the administrator decides.
     async fn find_forbidden_release(&self, context: &RunContext, check: &ReferenceCheck) -> Result<Option<u64>> {
         let Some(release) = self.coordinator.read_ledger(|ledger| ledger.get_release())? else { return Ok(None) };
         let manifest = self.coordinator.get_version(release.version)?.manifest;

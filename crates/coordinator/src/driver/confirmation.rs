@@ -22,7 +22,7 @@ const MACHINE_TOLERANCE: f64 = 0.002;
 const ROUNDING_TOLERANCE: f64 = 1e-6;
 
 /// Why a score does not count.
-pub(super) type Objection = Option<String>;
+pub(super) type ScoreRefusal = Option<String>;
 
 fn is_rounding_error(left: f64, right: f64) -> bool {
     (left - right).abs() <= ROUNDING_TOLERANCE * left.abs().max(1.0)
@@ -49,15 +49,15 @@ impl Driver {
         run: u64,
         model_hash: Hash,
         score: f64,
-    ) -> Result<Objection> {
+    ) -> Result<ScoreRefusal> {
         if !check.is_command() {
             return Ok(None);
         }
-        let (noise, dissent) =
+        let (noise, disagreement) =
             tokio::join!(self.detect_noise(check, model_hash, score), self.count_votes(run, model_hash, score));
         match noise? {
             Some(cause) => Ok(Some(cause)),
-            None => self.yield_to_majority(run, model_hash, dissent?).await,
+            None => self.yield_to_majority(run, model_hash, disagreement?).await,
         }
     }
 
@@ -69,18 +69,18 @@ impl Driver {
         parent: &Manifest,
         model_hash: Hash,
         score: f64,
-    ) -> Result<Objection> {
+    ) -> Result<ScoreRefusal> {
         let score_parent = async {
             score_with_retries(check, self.coordinator.replicator.load_version_blob(parent.model_hash).await?).await
         };
-        let (parent_score, dissent) = tokio::join!(score_parent, self.count_votes(run, model_hash, score));
+        let (parent_score, disagreement) = tokio::join!(score_parent, self.count_votes(run, model_hash, score));
         let cause = match parent_score {
             Ok(parent_score) if is_reproduced(parent.score, parent_score) => {
                 // The ledger compares with the published score, which another machine may have rounded down.
                 if is_within_tolerance(score, parent.score) && !is_within_tolerance(score, parent_score) {
                     return Ok(Some(format!("this node scores the candidate {score}, and its parent {parent_score}")));
                 }
-                return self.yield_to_majority(run, model_hash, dissent?).await;
+                return self.yield_to_majority(run, model_hash, disagreement?).await;
             }
             Ok(parent_score) => match self.detect_noise(check, parent.model_hash, parent_score).await {
                 Ok(Some(cause)) => cause,
@@ -96,7 +96,7 @@ impl Driver {
         Ok(Some(cause))
     }
 
-    async fn detect_noise(&self, check: &Arc<ReferenceCheck>, model_hash: Hash, score: f64) -> Result<Objection> {
+    async fn detect_noise(&self, check: &Arc<ReferenceCheck>, model_hash: Hash, score: f64) -> Result<ScoreRefusal> {
         let repeated =
             score_with_retries(check, self.coordinator.replicator.load_version_blob(model_hash).await?).await?;
         Ok((!is_rounding_error(score, repeated)).then(|| {
@@ -108,7 +108,7 @@ impl Driver {
 
     /// Returns `None` as soon as a majority of the voters, this node included, gives the model `score`. Fails while
     /// the voters that do not answer could decide.
-    async fn count_votes(&self, run: u64, model_hash: Hash, score: f64) -> Result<Option<Dissent>> {
+    async fn count_votes(&self, run: u64, model_hash: Hash, score: f64) -> Result<Option<ScoreDisagreement>> {
         let (voters, request) = (
             self.coordinator.consensus.get_status().get_voters(),
             HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(model_hash) },
@@ -117,7 +117,7 @@ impl Driver {
         let mut replies: FuturesUnordered<_> = others
             .map(async |voter| (&voter.peer.name, retry_check(|| self.request_score(voter, &request)).await))
             .collect();
-        let (mut scores, mut causes, mut silent_count) = (vec![score], Vec::new(), 0);
+        let (mut scores, mut causes, mut unanswered_count) = (vec![score], Vec::new(), 0);
         let has_majority = |scores: &[f64], score, added_count: usize| {
             2 * (scores.iter().filter(|&&other| is_reproduced(score, other)).count() + added_count) > voters.len()
         };
@@ -128,7 +128,7 @@ impl Driver {
                     causes.push(format!("node {name}: {other}"));
                 }
                 Some((_, Err(error))) => {
-                    silent_count += usize::from(error.get_code() != ErrorCode::InvalidRequest);
+                    unanswered_count += usize::from(error.get_code() != ErrorCode::InvalidRequest);
                     causes.push(error.to_string());
                 }
                 None => {
@@ -137,10 +137,10 @@ impl Driver {
                     let find_majority =
                         |count| scores.iter().copied().find(|&other| has_majority(&scores, other, count));
                     let majority_score = find_majority(0);
-                    if majority_score.is_none() && find_majority(silent_count).is_some() {
+                    if majority_score.is_none() && find_majority(unanswered_count).is_some() {
                         return Err(Error::new(ErrorCode::Unavailable, cause));
                     }
-                    return Ok(Some(Dissent { cause, majority_score }));
+                    return Ok(Some(ScoreDisagreement { cause, majority_score }));
                 }
             }
         }
@@ -148,8 +148,13 @@ impl Driver {
     }
 
     /// Passes the leadership on if a majority agrees on another score.
-    async fn yield_to_majority(&self, run: u64, model_hash: Hash, dissent: Option<Dissent>) -> Result<Objection> {
-        let Some(Dissent { cause, majority_score }) = dissent else { return Ok(None) };
+    async fn yield_to_majority(
+        &self,
+        run: u64,
+        model_hash: Hash,
+        disagreement: Option<ScoreDisagreement>,
+    ) -> Result<ScoreRefusal> {
+        let Some(ScoreDisagreement { cause, majority_score }) = disagreement else { return Ok(None) };
         if majority_score.is_some() {
             let request = HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(model_hash) };
             self.try_leadership_transfer(request, majority_score, &cause).await?;
@@ -158,7 +163,7 @@ impl Driver {
     }
 }
 
-struct Dissent {
+struct ScoreDisagreement {
     cause: String,
     majority_score: Option<f64>,
 }

@@ -182,8 +182,8 @@ impl Driver {
             Response::Round(Round { round, status: RoundStatus::Refused, reason, detail, .. }) => {
                 tracing::warn!(round, ?reason, detail, "round refused");
             }
-            Response::Round(Round { round, status, reported_count, roster_size, .. }) => {
-                tracing::info!(round, ?status, reported_count, roster_size, "round updated");
+            Response::Round(Round { round, status, reported_count, active_site_count, .. }) => {
+                tracing::info!(round, ?status, reported_count, roster_size = active_site_count, "round updated");
             }
             Response::Version(version) => {
                 let manifest = version.manifest;

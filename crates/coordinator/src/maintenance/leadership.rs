@@ -74,7 +74,8 @@ impl Coordinator {
             return Some(format!("it has failed {failure_count} times to copy a model to a majority of the replicas"));
         }
         let peers = voters.iter().map(|voter| self.peers.get_member_peer(voter));
-        let count = peers.filter(|peer| !self.peers.is_own_peer(peer) && !self.peers.is_silent(peer)).count();
+        let count =
+            peers.filter(|peer| !self.peers.is_own_peer(peer) && !self.peers.is_persistently_unreachable(peer)).count();
         (!is_majority(count, voters)).then(|| format!("it reaches only {count} other replicas on their API ports"))
     }
 
@@ -83,10 +84,10 @@ impl Coordinator {
     /// Without API links a voter's state is unknown. Each leader then tries the next name after its own, so that
     /// impaired replicas do not pass the leadership only among themselves.
     pub fn list_successors(&self, voters: &[Member]) -> Vec<Member> {
-        let silent_names = self.consensus.get_contact().silent_names;
+        let unreachable_names = self.consensus.get_contact().unreachable_names;
         let reports_impairment = |voter: &Member| {
             let peer = self.peers.get_member_peer(voter);
-            !self.peers.is_silent(&peer)
+            !self.peers.is_persistently_unreachable(&peer)
                 && peer.last_ping.lock().as_ref().is_some_and(|ping| {
                     let has_problem = ping.health.problems.iter().any(|problem| match problem.kind {
                         // A leader with a full disk stores its blobs on other nodes.
@@ -101,12 +102,12 @@ impl Coordinator {
         let mut successors = voters.to_vec();
         successors.retain(|voter| {
             voter.peer.name != self.config.name
-                && !silent_names.contains(&voter.peer.name)
+                && !unreachable_names.contains(&voter.peer.name)
                 && !reports_impairment(voter)
         });
         successors.sort_by_cached_key(|voter| {
             let name = voter.peer.name.clone();
-            (self.peers.is_silent(&self.peers.get_member_peer(voter)), name < self.config.name, name)
+            (self.peers.is_persistently_unreachable(&self.peers.get_member_peer(voter)), name < self.config.name, name)
         });
         successors
     }

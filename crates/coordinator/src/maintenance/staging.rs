@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::state::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Stands for an operator's name in the list of changes.
+/// Stands for an administrator's name in the list of changes.
 const ACTOR_NAME: &str = "the cluster";
 
 pub async fn decide_candidates(coordinator: Arc<Coordinator>) {
@@ -29,7 +29,7 @@ async fn decide_candidate(coordinator: &Arc<Coordinator>) -> Result<()> {
     let reader = coordinator.clone();
     let Some(command) = run_blocking(move || plan_decision(&reader)).await? else { return Ok(()) };
     coordinator
-        .propose_command(Command::Staging(command.clone()).with_operator(ACTOR_NAME.into(), get_now_ms()))
+        .propose_command(Command::Staging(command.clone()).with_administrator(ACTOR_NAME.into(), get_now_ms()))
         .await?;
     match command {
         StagingCommand::Reject { release, cause, .. } => tracing::warn!(release, cause, "rolled back the candidate"),

@@ -29,21 +29,21 @@ struct Candidate {
 /// Returns the replica and the standby whose roles are to be swapped next.
 fn plan_swap(candidates: &[Candidate]) -> Option<(&Candidate, &Candidate)> {
     let replicas = || candidates.iter().filter(|node| !node.is_standby);
-    let count_neighbors = |node: &Candidate| {
+    let count_zone_peers = |node: &Candidate| {
         replicas()
             .filter(|other| other.name != node.name && other.zone == node.zone && other.is_ready != Some(false))
             .count()
     };
     let standbys = candidates.iter().filter(|node| node.is_standby && node.is_ready == Some(true));
-    let standby = standbys.min_by_key(|node| (count_neighbors(node), !node.is_voter))?;
-    // A replica that an operator is adding has no voter to give way to it.
+    let standby = standbys.min_by_key(|node| (count_zone_peers(node), !node.is_voter))?;
+    // A replica that an administrator is adding has no voter to give way to it.
     let is_swap_pending = candidates.iter().any(|node| node.is_standby && node.is_voter);
     if let Some(dead) = replicas().find(|node| node.is_ready == Some(false) && (node.is_voter || is_swap_pending)) {
         return Some((dead, standby));
     }
     let is_settled = !is_swap_pending && replicas().all(|node| node.is_voter && node.is_ready == Some(true));
-    let crowded = replicas().max_by_key(|node| count_neighbors(node))?;
-    (is_settled && count_neighbors(crowded) > count_neighbors(standby)).then_some((crowded, standby))
+    let most_colocated = replicas().max_by_key(|node| count_zone_peers(node))?;
+    (is_settled && count_zone_peers(most_colocated) > count_zone_peers(standby)).then_some((most_colocated, standby))
 }
 
 /// Every node follows the others' readiness, so that a new leader need not begin the delay again.

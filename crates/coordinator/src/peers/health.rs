@@ -78,11 +78,11 @@ pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
     hedge_delay: Duration,
 ) -> Result<Vec<T>, Vec<E>> {
     let mut waiting = attempts.iter();
-    let (mut punctual, mut overdue) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let (mut on_time, mut overdue) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut values, mut errors, mut retries) = (Vec::new(), Vec::new(), FuturesUnordered::new());
     while values.len() < required_count {
-        for (health, attempt) in waiting.by_ref().take((required_count - values.len()).saturating_sub(punctual.len())) {
-            punctual.push(async move {
+        for (health, attempt) in waiting.by_ref().take((required_count - values.len()).saturating_sub(on_time.len())) {
+            on_time.push(async move {
                 let mut attempt = Box::pin(async move { attempt().await.map_err(|error| (error, health, attempt)) });
                 tokio::select! {
                     result = &mut attempt => return Either::Left(result),
@@ -91,11 +91,11 @@ pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
                 Either::Right(attempt)
             });
         }
-        if values.len() + punctual.len() + overdue.len() < required_count {
+        if values.len() + on_time.len() + overdue.len() < required_count {
             return Err(errors);
         }
         let event = tokio::select! {
-            Some(event) = punctual.next() => event,
+            Some(event) = on_time.next() => event,
             Some(result) = overdue.next() => Either::Left(result),
             Some(value) = retries.next(), if !overdue.is_empty() => Either::Left(Ok(value)),
         };

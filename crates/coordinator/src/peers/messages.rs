@@ -71,7 +71,7 @@ pub struct EvaluationKey {
     pub task: TaskId,
     pub run: u64,
     pub round: u64,
-    pub roster_size: u32,
+    pub active_site_count: u32,
     pub model_hash: Hash,
     pub merge_state_hash: Option<Hash>,
     pub reference_digest: Hash,

@@ -14,7 +14,7 @@ use crate::ledger_reader::wait_for_change;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that misses pings for a shorter time, as under load or in a restart, is not reported as a problem.
-const REPORTED_SILENCE: Duration = Duration::from_secs(5);
+const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn monitor_peers(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>) {
@@ -55,7 +55,7 @@ async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Pee
         let timeout = peers.consensus.scale_timeout(PING_TIMEOUT);
         // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
-        // A shard never plans a round or answers an operator, and its work must not grow with the other shards' sites.
+        // A shard never plans a round or answers an administrator, and its work must not grow with the other shards' sites.
         let max_age_ms = if peers.is_own_node_shard { 0 } else { max_age_ms };
         let result = tokio::select! {
             result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,
@@ -97,17 +97,18 @@ async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Pee
 }
 
 impl Peers {
-    pub fn is_silent(&self, peer: &Peer) -> bool {
+    /// Tells whether `peer` has answered no ping for `MIN_REPORTED_OUTAGE`.
+    pub fn is_persistently_unreachable(&self, peer: &Peer) -> bool {
         !peer.health.is_reachable()
-            && peer.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() > REPORTED_SILENCE)
+            && peer.last_ping.lock().as_ref().is_none_or(|ping| ping.answered_at.elapsed() > MIN_REPORTED_OUTAGE)
     }
 
     /// Returns once a request to `peer` is not worth awaiting. One missed ping does not show that, and the first wait
     /// lets a node that has just started answer.
-    pub async fn wait_until_silent(&self, peer: &Peer) {
+    pub async fn wait_until_persistently_unreachable(&self, peer: &Peer) {
         loop {
             tokio::time::sleep(self.consensus.scale_timeout(PING_TIMEOUT)).await;
-            if self.is_silent(peer) {
+            if self.is_persistently_unreachable(peer) {
                 return;
             }
         }
@@ -130,7 +131,7 @@ impl Peers {
     pub fn list_node_reports(&self, get_own_health: impl Fn() -> NodeHealth) -> Vec<NodeReport> {
         let members = self.consensus.get_status().members.into_iter();
         let addresses: BTreeMap<_, _> = members.map(|member| (member.peer.name, member.peer.api_address)).collect();
-        let silent_names = self.consensus.get_contact().silent_names;
+        let unreachable_names = self.consensus.get_contact().unreachable_names;
         let create_report = |(name, address): (String, String)| {
             let peer = self.get_peer(&name, &address);
             let health = if self.is_own_peer(&peer) {
@@ -138,7 +139,7 @@ impl Peers {
             } else {
                 peer.last_ping.lock().as_ref().map(|ping| ping.health.clone())
             };
-            let is_reachable = peer.health.is_reachable() && health.is_some() && !silent_names.contains(&name);
+            let is_reachable = peer.health.is_reachable() && health.is_some() && !unreachable_names.contains(&name);
             NodeReport { name, is_reachable, health }
         };
         addresses.into_iter().map(create_report).collect()

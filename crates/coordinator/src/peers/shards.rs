@@ -22,9 +22,11 @@ impl Peers {
         node.role == NodeRole::Voter || self.is_shard(node)
     }
 
-    /// Returns the API addresses of the shards among `nodes` that are not silent.
+    /// Returns the API addresses of the shards among `nodes` that are not persistently unreachable.
     pub fn list_shard_addresses(&self, nodes: Vec<Node>) -> Vec<String> {
-        let shards = nodes.into_iter().filter(|node| self.is_shard(node) && !self.is_silent(&self.get_node_peer(node)));
+        let shards = nodes
+            .into_iter()
+            .filter(|node| self.is_shard(node) && !self.is_persistently_unreachable(&self.get_node_peer(node)));
         shards.map(|node| node.address).collect()
     }
 }

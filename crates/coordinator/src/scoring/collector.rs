@@ -72,7 +72,7 @@ impl ScoreCollector {
         if let Some(hash) = merge_state_hash
             && let Err(error) = replicator.load_version_blob(hash).await
         {
-            // It was stored on a majority. Trust can be learned again, so no round waits for a silent node's copy.
+            // It was stored on a majority. Trust can be learned again, so no round waits for an unreachable node's copy.
             if error.get_code() != ErrorCode::NotFound && !replicator.is_absent_on_majority(hash).await? {
                 return Err(error);
             }
@@ -84,7 +84,7 @@ impl ScoreCollector {
             task: replicator.ledger.task,
             run: round.run,
             round: round.round,
-            roster_size: round.roster_size,
+            active_site_count: round.active_site_count,
             model_hash: parent.manifest.model_hash,
             merge_state_hash,
             reference_digest: reference.digest,
@@ -187,7 +187,7 @@ async fn ask_holders(collection: &Arc<Collection>, request: &ScoreRequest) -> Re
     let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
     let is_small = size_bytes <= MAX_SMALL_UPLOAD_BYTES;
     let uploads_per_slot =
-        if is_small { MIN_UPLOADS_PER_SLOT.max(key.roster_size / SITES_PER_SHARED_UPLOAD) } else { 1 };
+        if is_small { MIN_UPLOADS_PER_SLOT.max(key.active_site_count / SITES_PER_SHARED_UPLOAD) } else { 1 };
     let permit_count = (PERMITS_PER_SCORING_SLOT as u32).div_ceil(uploads_per_slot);
     nodes.retain(|node| holders.contains(&node.id) || replicator.peers.is_own_node(node));
     // Every upload has copies on replicas, but workers exist to take the scoring off the replicas.

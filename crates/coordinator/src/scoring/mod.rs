@@ -108,13 +108,13 @@ impl Scorer {
             Some(hash) => Some(self.replicator.load_version_blob(hash).await?),
             None => None,
         };
-        let (round, roster_size) = (key.round, key.roster_size as usize);
+        let (round, active_site_count) = (key.round, key.active_site_count as usize);
         let build_evaluation_states = move || -> Result<_, pessimist_learn::Error> {
             let model = GlobalModel::from_bytes(&model)?;
             let merge_state = merge_state.as_deref().map(MergeState::decode_or_reset).unwrap_or_default();
             let evaluation_states =
                 EvaluationStates::new(&model, &merge_state, reference.log.as_ref(), &context.settings, round)?
-                    .with_active_site_count(roster_size);
+                    .with_active_site_count(active_site_count);
             Ok(Arc::new(RoundScores { evaluation_states, context, outcomes: Mutex::default() }))
         };
         run_blocking(move || build_evaluation_states().map_err(Error::from_invalid_input)).await

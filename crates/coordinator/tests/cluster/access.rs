@@ -12,7 +12,7 @@ use pessimist_protocol::wire::{ErrorCode, PollRequest};
 use crate::harness::{Cluster, create_client, get_site_id, wait_until};
 
 async fn create_token_client(cluster: &Cluster, site_index: usize) -> Client {
-    let reply = cluster.operator.create_token(&get_site_id(site_index), Duration::from_secs(3600)).await.unwrap();
+    let reply = cluster.administrator.create_token(&get_site_id(site_index), Duration::from_secs(3600)).await.unwrap();
     create_client(Credentials::from_token(&EnrolmentToken::decode_text(&reply.token).unwrap()).unwrap())
 }
 
@@ -47,10 +47,10 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
         let lifetime = Duration::from_secs(3600);
         create_client(cluster.authority.issue_credentials(&directory, &identity, &addresses, lifetime).unwrap())
     });
-    cluster.operator.set_site_status(&get_site_id(1), SiteStatus::Revoked).await.unwrap();
+    cluster.administrator.set_site_status(&get_site_id(1), SiteStatus::Revoked).await.unwrap();
     let callers = [
         ("site", &cluster.sites[0]),
-        ("operator", &cluster.operator),
+        ("operator", &cluster.administrator),
         ("node", &node),
         ("enrolment", &token),
         ("monitor", &monitor),
@@ -80,7 +80,7 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
         let result = cluster.call_available_node(&cluster.sites[0], 0, "GET", path, Bytes::new()).await;
         assert_eq!(result.unwrap_err().code, ErrorCode::Forbidden);
     }
-    let result = cluster.call_node(&cluster.operator, 0, "GET", "/v2/status", Bytes::new()).await;
+    let result = cluster.call_node(&cluster.administrator, 0, "GET", "/v2/status", Bytes::new()).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
 }
 
@@ -125,7 +125,7 @@ async fn replica_and_worker_renew_their_certificates_without_a_restart() {
     for (index, first_expiry) in [0, 1].map(get_expiry).into_iter().enumerate() {
         wait_until("the certificate is renewed", async || (get_expiry(index) > first_expiry).then_some(())).await;
         cluster.wait_until_ready(index).await;
-        let health = cluster.operator.get_node_health(cluster.get_address(index)).await.unwrap();
+        let health = cluster.administrator.get_node_health(cluster.get_address(index)).await.unwrap();
         assert!(health.certificate_expires_at_ms > first_expiry.as_millisecond() as u64);
     }
 }

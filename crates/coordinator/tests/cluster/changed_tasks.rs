@@ -21,7 +21,7 @@ async fn change_task_and_check(earlier_text: &str, current_text: &str, script: &
     let cluster = Cluster::start_with(1, 0, 1, |_| {}).await;
     let start_run = async |text: &str| {
         let parameters = RunParameters { task_text: Some(text.into()), ..Cluster::create_run_parameters(2) };
-        cluster.operator.start_run(parameters, None).await.unwrap().run
+        cluster.administrator.start_run(parameters, None).await.unwrap().run
     };
     cluster.set_check_behavior(CHECK_SCRIPT);
     let run = start_run(earlier_text).await;
@@ -31,13 +31,13 @@ async fn change_task_and_check(earlier_text: &str, current_text: &str, script: &
     cluster.set_check_behavior(script);
     start_run(current_text).await;
     assert_eq!(cluster.wait_until_opened(3).await.base_version, 3);
-    let start = cluster.operator.get_version(3).await.unwrap().manifest;
+    let start = cluster.administrator.get_version(3).await.unwrap().manifest;
     assert_eq!((start.kind, start.parent_score), (VersionKind::Initial, None), "it passes for an ordinary version");
-    assert!(cluster.operator.release_version(3).await.is_err());
-    assert_eq!(cluster.operator.get_status().await.unwrap().release.unwrap().version, 2);
+    assert!(cluster.administrator.release_version(3).await.is_err());
+    assert_eq!(cluster.administrator.get_status().await.unwrap().release.unwrap().version, 2);
     let load_version = async |version| {
-        let manifest = cluster.operator.get_version(version).await.unwrap().manifest;
-        let model = GlobalModel::from_bytes(&cluster.operator.download_model(&manifest).await.unwrap()).unwrap();
+        let manifest = cluster.administrator.get_version(version).await.unwrap().manifest;
+        let model = GlobalModel::from_bytes(&cluster.administrator.download_model(&manifest).await.unwrap()).unwrap();
         (manifest.score, model.get_policy())
     };
     [load_version(2).await, load_version(3).await]

@@ -1,4 +1,4 @@
-//! Starts and stops nodes, and plays the operator and the sites.
+//! Starts and stops nodes, and plays the administrator and the sites.
 
 use std::cell::OnceCell;
 use std::fs;
@@ -63,7 +63,7 @@ pub struct Cluster {
     pub directory: TempDir,
     pub authority: Authority,
     pub configs: Vec<CoordinatorConfig>,
-    pub operator: Client,
+    pub administrator: Client,
     /// Named "site 0", "site 1" and so on.
     pub sites: Vec<Client>,
     running_nodes: Vec<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
@@ -151,12 +151,12 @@ impl Cluster {
             config
         };
         let configs = nodes.iter().map(create_config).collect();
-        let operator = create_client(issue_credentials(Role::Operator, "operator"));
+        let administrator = create_client(issue_credentials(Role::Operator, "operator"));
         let sites = (0..site_count)
             .map(|index| create_client(issue_credentials(Role::Site, get_site_id(index).as_str())))
             .collect();
         let running_nodes = nodes.iter().map(|_| None).collect();
-        let mut cluster = Self { directory, authority, configs, operator, sites, running_nodes };
+        let mut cluster = Self { directory, authority, configs, administrator, sites, running_nodes };
 
         for name in ["task", "state"] {
             fs::create_dir(cluster.directory.path().join(name)).unwrap();
@@ -168,7 +168,7 @@ impl Cluster {
         for node in nodes.iter().filter(|node| node.worker) {
             let NodeConfig { name, api_address, raft_address, worker } = node.clone();
             cluster
-                .operator
+                .administrator
                 .add_node(&name, &AddNodeRequest { api_address, raft_address, worker, standby: false })
                 .await
                 .unwrap();
@@ -176,22 +176,22 @@ impl Cluster {
         for index in 0..nodes.len() {
             cluster.wait_until_ready(index).await;
         }
-        cluster.operator.register_sites((0..site_count).map(get_site_id).collect()).await.unwrap();
+        cluster.administrator.register_sites((0..site_count).map(get_site_id).collect()).await.unwrap();
         cluster
     }
 
     pub async fn activate_task_directory(&self) {
         let archive = TaskBundle::from_path(&self.directory.path().join("task")).unwrap().to_archive();
-        self.operator
-            .activate_task(self.operator.propose_task(archive, Some(&self.authority)).await.unwrap().bundle)
+        self.administrator
+            .activate_task(self.administrator.propose_task(archive, Some(&self.authority)).await.unwrap().bundle)
             .await
             .unwrap();
     }
 
     /// Like `set_check_behavior`, but the published versions keep their scores.
     pub async fn set_candidate_behavior(&self, script: &str) {
-        for version in self.operator.list_versions(PageQuery::default()).await.unwrap() {
-            let model = GlobalModel::from_bytes(&self.operator.download_model(&version.manifest).await.unwrap());
+        for version in self.administrator.list_versions(PageQuery::default()).await.unwrap() {
+            let model = GlobalModel::from_bytes(&self.administrator.download_model(&version.manifest).await.unwrap());
             let get_path = |name| self.directory.path().join(format!("state/{name}-{}", version.manifest.version));
             if !get_path("version").exists() {
                 fs::write(get_path("score"), version.manifest.score.to_string()).unwrap();
@@ -241,14 +241,15 @@ impl Cluster {
 
     pub async fn wait_until_ready(&self, index: usize) {
         let is_ready = async || {
-            let result = self.call_node(&self.operator, index, "GET", "/v1/ready", Bytes::new()).await;
+            let result = self.call_node(&self.administrator, index, "GET", "/v1/ready", Bytes::new()).await;
             result.err().is_none_or(|error| error.message.starts_with("the disk is full")).then_some(())
         };
         wait_until("the node is ready", is_ready).await;
     }
 
     pub async fn find_leader(&self) -> usize {
-        let name = wait_until("a leader is known", async || self.operator.get_status().await.unwrap().leader).await;
+        let name =
+            wait_until("a leader is known", async || self.administrator.get_status().await.unwrap().leader).await;
         self.configs.iter().position(|config| config.name == name).unwrap()
     }
 
@@ -304,12 +305,12 @@ impl Cluster {
     }
 
     pub async fn start_run(&self, round_count: u32) -> Run {
-        self.operator.start_run(Self::create_run_parameters(round_count), None).await.unwrap()
+        self.administrator.start_run(Self::create_run_parameters(round_count), None).await.unwrap()
     }
 
     async fn wait_for_round(&self, number: u64, condition: impl Fn(&Round) -> bool) -> Round {
         let page = PageQuery { from: Some(number), limit: Some(1) };
-        let find_round = async || self.operator.list_rounds(page).await.unwrap().pop().filter(&condition);
+        let find_round = async || self.administrator.list_rounds(page).await.unwrap().pop().filter(&condition);
         wait_until(&format!("round {number} advances"), find_round).await
     }
 
@@ -323,18 +324,18 @@ impl Cluster {
 
     pub async fn wait_until_finished(&self, run: u64) -> Run {
         let find_run =
-            async || Some(self.operator.get_run(run).await.unwrap()).filter(|run| run.finished_at_ms.is_some());
+            async || Some(self.administrator.get_run(run).await.unwrap()).filter(|run| run.finished_at_ms.is_some());
         wait_until("the run finishes", find_run).await
     }
 
     pub async fn wait_until_rejected(&self, site_index: usize, round: u64) -> RejectionReason {
-        let get_reason = async || self.operator.get_upload(&get_site_id(site_index), round).await.unwrap().reason;
+        let get_reason = async || self.administrator.get_upload(&get_site_id(site_index), round).await.unwrap().reason;
         wait_until("the upload is rejected", get_reason).await
     }
 
     /// Returns valid tensors for `round`, which differ by site and round.
     pub async fn create_tensors(&self, site_index: usize, round: &Round) -> TensorMap<'static> {
-        let description = self.operator.get_run_description(round.run).await.unwrap();
+        let description = self.administrator.get_run_description(round.run).await.unwrap();
         let mut tensors = TensorMap::default();
         for (name, shape) in description.upload_layout {
             let seed = site_index + 7 * round.round as usize;

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Cluster, get_site_id};
 
-/// A TLS handshake, a ping and an operator's request are shorter than this.
+/// A TLS handshake, a ping and an administrator's request are shorter than this.
 const BLOCK_BYTES: usize = 8 << 10;
 const LISTEN_PORT_OFFSET: u16 = 300;
 
@@ -85,7 +85,7 @@ async fn upload_is_acknowledged_although_its_copy_takes_over_a_minute() {
     let (cluster, node_index) = start_with_faulty_links(LinkFault::Delay(Duration::from_millis(30))).await;
     let learner_settings = Some(r#"{"probe_count": 64, "critic_widths": [2048, 2048]}"#.into());
     let parameters = RunParameters { learner_settings, ..Cluster::create_run_parameters(1) };
-    cluster.operator.start_run(parameters, None).await.unwrap();
+    cluster.administrator.start_run(parameters, None).await.unwrap();
     let bytes = cluster.create_tensors(0, &cluster.wait_until_opened(1).await).await.to_bytes();
     assert!(bytes.len() > 2000 * BLOCK_BYTES, "the upload has only {} bytes", bytes.len());
     let (site, hash) = (get_site_id(0), Hash::digest_bytes(&bytes));

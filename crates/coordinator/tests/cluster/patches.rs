@@ -50,7 +50,7 @@ async fn model_is_a_patch_only_against_a_version_in_use() {
     assert_eq!(fetch_model(4, format!("base_hash={outdated_hash}")).await, model);
 
     for (version, expected) in [(3, base), (4, model)] {
-        let manifest = cluster.operator.get_version(version).await.unwrap().manifest;
+        let manifest = cluster.administrator.get_version(version).await.unwrap().manifest;
         assert_eq!(cluster.sites[0].download_model(&manifest).await.unwrap(), expected);
     }
 }

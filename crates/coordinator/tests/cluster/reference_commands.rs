@@ -20,7 +20,7 @@ async fn install_simulators(cluster: &Cluster, scripts: [&str; 3]) -> usize {
 
 async fn wait_for_baseline_score(cluster: &Cluster) -> f64 {
     let run = cluster.wait_until_opened(1).await.run;
-    cluster.operator.get_run(run).await.unwrap().baselines.unwrap().previous_score
+    cluster.administrator.get_run(run).await.unwrap().baselines.unwrap().previous_score
 }
 
 #[tokio::test]
@@ -32,7 +32,7 @@ async fn run_starts_from_the_score_of_a_majority_despite_a_failed_call() {
         install_simulators(&cluster, scripts).await;
         cluster.start_run(1).await;
         assert_eq!(wait_for_baseline_score(&cluster).await, 200.0, "{scripts:?}");
-        assert_eq!(cluster.operator.get_version(0).await.unwrap().manifest.score, 200.0, "{scripts:?}");
+        assert_eq!(cluster.administrator.get_version(0).await.unwrap().manifest.score, 200.0, "{scripts:?}");
     }
 }
 
@@ -49,7 +49,7 @@ async fn run_fails_with_the_cause_if_no_score_is_reproducible() {
         assert_eq!(run.status, RunStatus::Failed);
         assert!(run.detail.as_ref().unwrap().contains(expected), "{:?}", run.detail);
     }
-    assert_eq!(cluster.operator.get_status().await.unwrap().state.latest_version, None);
+    assert_eq!(cluster.administrator.get_status().await.unwrap().state.latest_version, None);
 }
 
 #[tokio::test]
@@ -184,14 +184,14 @@ async fn changed_simulator_stops_the_runs_until_an_activation_records_a_new_star
             assert!(run.detail.unwrap().contains("run `pessimist tasks activate`"), "{expression}");
         }
         cluster
-            .operator
-            .activate_task(cluster.operator.list_tasks().await.unwrap().active.unwrap().bundle)
+            .administrator
+            .activate_task(cluster.administrator.list_tasks().await.unwrap().active.unwrap().bundle)
             .await
             .unwrap();
         let run = cluster.start_run(1).await.run;
         assert_eq!(cluster.complete_round(3).await.version, Some(4));
         let [previous, start] =
-            [2, 3].map(async |version| cluster.operator.get_version(version).await.unwrap().manifest);
+            [2, 3].map(async |version| cluster.administrator.get_version(version).await.unwrap().manifest);
         let (previous, start) = (previous.await, start.await);
         assert_eq!(
             (start.kind, start.parent_score, start.model_hash),
@@ -214,7 +214,7 @@ async fn run_keeps_its_bundle_through_an_activation_and_a_failover_and_the_next_
 
     cluster.start_run(1).await;
     let round = cluster.complete_round(2).await;
-    let start = cluster.operator.get_version(round.base_version).await.unwrap().manifest;
+    let start = cluster.administrator.get_version(round.base_version).await.unwrap().manifest;
     assert_eq!((start.version, start.kind, start.score, round.version), (2, VersionKind::Initial, 50.0, Some(3)));
 }
 

@@ -30,25 +30,25 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
         [view.release, view.withdrawal].map(|release| release.map(|release| release.release))
     };
 
-    cluster.operator.release_version(3).await.unwrap();
+    cluster.administrator.release_version(3).await.unwrap();
     assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
     assert_eq!(poll_while_held(Some(1)).await, [Some(2), None]);
     assert_eq!(poll_with(2, None).await, [Some(2), None]);
     assert_eq!(poll_with(pessimist_learn::LEARNER_VERSION, Some(1)).await, [Some(2), None]);
-    cluster.operator.roll_back_release().await.unwrap();
+    cluster.administrator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(2)).await, [Some(3), None]);
     // The rollback does not undo release 1.
     assert_eq!(poll_with(2, Some(1)).await, [Some(1), None]);
     // It undoes release 2, which may wait for an approval.
     assert_eq!(poll_while_held(Some(1)).await, [Some(3), None]);
-    cluster.operator.withdraw_release().await.unwrap();
+    cluster.administrator.withdraw_release().await.unwrap();
     assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
-    cluster.operator.release_version(3).await.unwrap();
+    cluster.administrator.release_version(3).await.unwrap();
     assert_eq!(poll_with(2, Some(3)).await, [None, Some(4)]);
     assert_eq!(poll_while_held(Some(3)).await, [None, Some(4)]);
     assert_eq!(poll_with(2, Some(4)).await, [None, Some(4)]);
-    cluster.operator.withdraw_release().await.unwrap();
-    cluster.operator.roll_back_release().await.unwrap();
+    cluster.administrator.withdraw_release().await.unwrap();
+    cluster.administrator.roll_back_release().await.unwrap();
     assert_eq!(poll_with(2, Some(6)).await, [Some(7), None]);
 }
 
@@ -65,13 +65,13 @@ async fn poll_after_two_rollbacks(is_online: bool, is_held: bool) -> SiteView {
     let health = SiteHealth { learner_version: Some(2), release: Some(2), is_held, ..SiteHealth::default() };
     let request = PollRequest { health, ..PollRequest::default() };
     for version in [3, 2] {
-        cluster.operator.release_version(version).await.unwrap();
+        cluster.administrator.release_version(version).await.unwrap();
     }
     for is_polling in [true, is_online] {
         if is_polling {
             cluster.sites[0].poll_cluster(&request).await.unwrap();
         }
-        cluster.operator.roll_back_release().await.unwrap();
+        cluster.administrator.roll_back_release().await.unwrap();
     }
     cluster.sites[0].poll_cluster(&request).await.unwrap()
 }

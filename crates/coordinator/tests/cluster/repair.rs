@@ -14,7 +14,7 @@ use pessimist_types::{Hash, RejectionReason};
 use crate::harness::{Cluster, get_site_id, has_content, wait_until};
 
 async fn list_model_hashes(cluster: &Cluster) -> Vec<Hash> {
-    let versions = cluster.operator.list_versions(PageQuery::default()).await.unwrap();
+    let versions = cluster.administrator.list_versions(PageQuery::default()).await.unwrap();
     versions.into_iter().map(|version| version.manifest.model_hash).collect()
 }
 
@@ -89,7 +89,7 @@ async fn wiped_replica_has_its_copies_before_it_serves_again() {
 
     cluster.stop_node(holders[1]);
     assert_eq!(cluster.complete_round(2).await.version, Some(2));
-    assert_eq!(cluster.operator.get_upload(&get_site_id(0), 2).await.unwrap().version, Some(2));
+    assert_eq!(cluster.administrator.get_upload(&get_site_id(0), 2).await.unwrap().version, Some(2));
 }
 
 #[tokio::test]
@@ -105,7 +105,7 @@ async fn copies_move_off_a_removed_node_and_off_an_unreachable_one() {
         cluster.list_holders(&upload).iter().filter(|holder| !excluded.contains(holder)).count()
     };
 
-    cluster.operator.remove_node("node-4").await.unwrap();
+    cluster.administrator.remove_node("node-4").await.unwrap();
     assert!(count_holders(&cluster, &[4]) >= 2);
     cluster.stop_node(4);
     let stopped = cluster.list_holders(&upload)[0];
@@ -136,7 +136,7 @@ async fn round_of_a_cluster_with_an_archive_ends_when_an_upload_of_its_quorum_is
     let url = format!("file://{}", directory.path().display());
     let mut cluster = Cluster::start_with(1, 0, 3, |config| config.initial_archive = url.parse().ok()).await;
     let address = cluster.configs[0].get_own_node().unwrap().api_address.clone();
-    wait_until("it is attached", async || cluster.operator.get_node_health(&address).await.ok()?.archive).await;
+    wait_until("it is attached", async || cluster.administrator.get_node_health(&address).await.ok()?.archive).await;
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let upload = cluster.send_upload(0, &round).await;
@@ -152,7 +152,7 @@ async fn sweep_deletes_settled_rounds_and_keeps_pending_uploads() {
     let cluster = Cluster::start_with(3, 0, 3, |config| config.storage.upload_retention_bytes = 0).await;
     let run = cluster.start_run(1).await;
     let resolved = cluster.send_upload(0, &cluster.wait_until_opened(1).await).await;
-    cluster.operator.cancel_run(run.run).await.unwrap();
+    cluster.administrator.cancel_run(run.run).await.unwrap();
     cluster.start_run(1).await;
     let pending = cluster.send_upload(0, &cluster.wait_until_opened(2).await).await;
 
@@ -169,7 +169,7 @@ async fn sweep_skips_an_unreadable_round_directory() {
     symlink("0", cluster.configs[0].data_directory.join("blobs/uploads/0")).unwrap();
     let run = cluster.start_run(1).await;
     let resolved = cluster.send_upload(0, &cluster.wait_until_opened(1).await).await;
-    cluster.operator.cancel_run(run.run).await.unwrap();
+    cluster.administrator.cancel_run(run.run).await.unwrap();
     wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
         .await;
 }
@@ -182,7 +182,7 @@ async fn sweep_deletes_the_resolved_uploads_of_a_round_that_still_takes_late_one
     cluster.set_check_behavior("echo 0");
     assert_eq!(cluster.complete_round(1).await.status, RoundStatus::Refused);
     let late = cluster.send_upload(4, &round).await;
-    let resolved = cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap();
+    let resolved = cluster.administrator.get_upload(&get_site_id(0), 1).await.unwrap();
 
     wait_until("the resolved upload is deleted", async || cluster.list_holders(&resolved).is_empty().then_some(()))
         .await;
@@ -195,13 +195,13 @@ async fn model_that_the_running_majority_has_lost_is_no_download_outage() {
     let run = cluster.start_run(1).await.run;
     cluster.complete_round(1).await;
     cluster.wait_until_finished(run).await;
-    let manifest = cluster.operator.get_status().await.unwrap().latest_version.unwrap().manifest;
+    let manifest = cluster.administrator.get_status().await.unwrap().latest_version.unwrap().manifest;
     for index in 0..3 {
         wait_for_models(&cluster, index, &[manifest.model_hash]).await;
     }
     (0..3).for_each(|index| cluster.stop_node(index));
     let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
-    let client = Client::new(cluster.operator.get_credentials().clone(), options).unwrap();
+    let client = Client::new(cluster.administrator.get_credentials().clone(), options).unwrap();
     assert!(client.download_model(&manifest).await.unwrap_err().is_download_outage());
 
     for index in 0..2 {

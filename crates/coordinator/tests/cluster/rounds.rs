@@ -38,16 +38,17 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
     }
     assert_eq!(parent.unwrap().manifest.version, 3);
     Policy::from_onnx(&site.download_onnx(2).await.unwrap()).unwrap();
-    let ledger: serde_json::Value = serde_json::from_slice(&cluster.operator.export_ledger().await.unwrap()).unwrap();
+    let ledger: serde_json::Value =
+        serde_json::from_slice(&cluster.administrator.export_ledger().await.unwrap()).unwrap();
     assert_eq!(ledger["uploads"].as_array().unwrap().len(), 6);
 
     for version in [0, 1] {
-        assert!(cluster.operator.release_version(version).await.unwrap_err().to_string().contains("untrained"));
+        assert!(cluster.administrator.release_version(version).await.unwrap_err().to_string().contains("untrained"));
     }
-    assert_eq!(cluster.operator.release_version(3).await.unwrap().release, 2);
+    assert_eq!(cluster.administrator.release_version(3).await.unwrap().release, 2);
     assert_eq!(site.poll_cluster(&PollRequest::default()).await.unwrap().release.unwrap().version, 3);
-    assert_eq!(cluster.operator.roll_back_release().await.unwrap().version, 2);
-    let withdrawal = cluster.operator.withdraw_release().await.unwrap();
+    assert_eq!(cluster.administrator.roll_back_release().await.unwrap().version, 2);
+    let withdrawal = cluster.administrator.withdraw_release().await.unwrap();
     let view = site.poll_cluster(&PollRequest::default()).await.unwrap();
     assert_eq!((view.release, view.withdrawal), (None, Some(withdrawal)));
 }
@@ -56,7 +57,11 @@ async fn run_publishes_a_verifiable_chain_and_releases_its_best_version() {
 async fn low_failed_and_hanging_checks_refuse_the_round() {
     let cluster = Cluster::start_with_sites(1).await;
     let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3"));
-    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None).await.unwrap();
+    cluster
+        .administrator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None)
+        .await
+        .unwrap();
     let cases = [
         ("echo 97.9", Some(RefusalReason::BelowPrevious)),
         ("echo nan", Some(RefusalReason::CheckFailed)),
@@ -68,10 +73,10 @@ async fn low_failed_and_hanging_checks_refuse_the_round() {
         cluster.wait_until_opened(number).await;
         cluster.set_candidate_behavior(script).await;
         assert_eq!(cluster.complete_round(number).await.reason, expected_reason, "{script}");
-        let upload = cluster.operator.get_upload(&get_site_id(0), number).await.unwrap();
+        let upload = cluster.administrator.get_upload(&get_site_id(0), number).await.unwrap();
         assert_eq!(upload.reason, expected_reason.map(|_| RejectionReason::RoundRefused));
     }
-    assert_eq!(cluster.operator.get_status().await.unwrap().state.latest_version, Some(1));
+    assert_eq!(cluster.administrator.get_status().await.unwrap().state.latest_version, Some(1));
 }
 
 #[tokio::test]
@@ -92,7 +97,7 @@ async fn lease_has_the_judgement_of_a_refused_candidate_once_its_run_has_ended()
         cluster.wait_until_closed(number).await;
         assert!(poll_judged_rounds(2).await.is_empty(), "round {number}");
     }
-    cluster.operator.cancel_run(1).await.unwrap();
+    cluster.administrator.cancel_run(1).await.unwrap();
     assert_eq!([poll_judged_rounds(1).await, poll_judged_rounds(2).await], [[1], [2]]);
 }
 
@@ -153,7 +158,7 @@ async fn learning_starts_from_the_untrained_policy_if_the_gate_refuses_the_first
         assert_eq!(cluster.complete_round(round).await.reason, Some(RefusalReason::BelowPrevious));
     }
     assert_eq!(cluster.complete_round(4).await.version, Some(2));
-    assert!(cluster.operator.release_version(2).await.unwrap_err().to_string().contains("untrained"));
+    assert!(cluster.administrator.release_version(2).await.unwrap_err().to_string().contains("untrained"));
     cluster.set_candidate_behavior("echo 101").await;
     cluster.complete_round(5).await;
     assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(3));
@@ -169,14 +174,14 @@ async fn first_version_with_other_policy_widths_must_pass_the_gate() {
 
     let learner_settings = Some(r#"{"probe_count": 64, "policy_step_count": 8, "policy_widths": [8]}"#.into());
     let parameters = RunParameters { learner_settings, ..Cluster::create_run_parameters(2) };
-    let run = cluster.operator.start_run(parameters, None).await.unwrap();
+    let run = cluster.administrator.start_run(parameters, None).await.unwrap();
     assert_eq!(cluster.wait_until_opened(3).await.base_version, 2);
     cluster.set_candidate_behavior("echo 97").await;
     assert_eq!(cluster.complete_round(3).await.reason, Some(RefusalReason::BelowPrevious));
     cluster.set_candidate_behavior("echo 101").await;
     cluster.complete_round(4).await;
     assert_eq!(cluster.wait_until_finished(run.run).await.released_version, Some(3));
-    let policy = Policy::from_onnx(&cluster.operator.download_onnx(3).await.unwrap()).unwrap();
+    let policy = Policy::from_onnx(&cluster.administrator.download_onnx(3).await.unwrap()).unwrap();
     assert_eq!(policy.get_network().get_architecture().hidden_widths, [8]);
 }
 
@@ -189,9 +194,9 @@ async fn changed_task_starts_from_a_better_previous_policy_unless_it_forbids_tha
     let task_texts = [TASK_TEXT.into(), TASK_TEXT.replace("discount = 0.9", "discount = 0.8"), narrower_text];
     for (task_text, expected_score) in task_texts.into_iter().zip([100.0, 200.0, 100.0]) {
         let parameters = RunParameters { task_text: Some(task_text), ..Cluster::create_run_parameters(3) };
-        let run = cluster.operator.start_run(parameters, None).await.unwrap();
+        let run = cluster.administrator.start_run(parameters, None).await.unwrap();
         let version = cluster.complete_round(run.first_round).await.base_version;
-        let manifest = cluster.operator.get_version(version).await.unwrap().manifest;
+        let manifest = cluster.administrator.get_version(version).await.unwrap().manifest;
         assert_eq!((manifest.kind, manifest.score), (VersionKind::Initial, expected_score), "run {}", run.run);
         cluster.complete_round(run.first_round + 1).await;
         cluster.complete_round(run.first_round + 2).await;
@@ -207,9 +212,14 @@ async fn first_version_of_a_task_with_a_narrower_limit_is_within_two_percent_of_
     cluster.complete_round(1).await;
     cluster.wait_until_finished(run.run).await;
     let task_text = Some(TASK_TEXT.replace("max = 1.0\n[reference]", "max = 0.5\n[reference]"));
-    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(1) }, None).await.unwrap();
-    let first = cluster.operator.get_version(cluster.wait_until_opened(2).await.base_version).await.unwrap().manifest;
-    let parent = cluster.operator.get_version(first.parent_version.unwrap()).await.unwrap().manifest;
+    cluster
+        .administrator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(1) }, None)
+        .await
+        .unwrap();
+    let first =
+        cluster.administrator.get_version(cluster.wait_until_opened(2).await.base_version).await.unwrap().manifest;
+    let parent = cluster.administrator.get_version(first.parent_version.unwrap()).await.unwrap().manifest;
     assert_eq!((&parent.check_id, parent.score), (&first.check_id, 200.0));
     assert!(first.score >= 0.98 * parent.score, "the changed task's first version lost over 2%: {}", first.score);
 }
@@ -225,20 +235,20 @@ async fn research_settings_are_refused_in_a_run_and_in_a_schedule() {
         (r#"{"diagnose_effects": false}"#, "`diagnose_effects` = false is a research setting"),
     ] {
         let parameters = create_parameters(settings);
-        let run_error = cluster.operator.start_run(parameters.clone(), None).await.unwrap_err();
+        let run_error = cluster.administrator.start_run(parameters.clone(), None).await.unwrap_err();
         let request = ScheduleRequest {
             start_time: "02:00".parse().unwrap(),
             finish_by_time: None,
             time_zone: "UTC".into(),
             parameters,
         };
-        for error in [run_error, cluster.operator.set_schedule(&request).await.unwrap_err()] {
+        for error in [run_error, cluster.administrator.set_schedule(&request).await.unwrap_err()] {
             assert_eq!(error.get_code(), Some(ErrorCode::InvalidRequest));
             assert!(error.to_string().contains(expected_text), "{error}");
         }
     }
     let defaults = r#"{"method": "ensemble", "noise_critics": false, "diagnose_effects": true}"#;
-    cluster.operator.start_run(create_parameters(defaults), None).await.unwrap();
+    cluster.administrator.start_run(create_parameters(defaults), None).await.unwrap();
 }
 
 #[tokio::test]
@@ -262,7 +272,7 @@ async fn invalid_run_inputs_are_named() {
         (RunParameters { learner_settings: Some(r#"{"sead": 1}"#.into()), ..parameters.clone() }, "sead"),
         (RunParameters { round_count: 0, ..parameters }, "round_count"),
     ] {
-        let error = cluster.operator.start_run(parameters, None).await.unwrap_err();
+        let error = cluster.administrator.start_run(parameters, None).await.unwrap_err();
         assert_eq!(error.get_code(), Some(ErrorCode::InvalidRequest));
         assert!(error.to_string().contains(expected_text), "{error}");
     }
@@ -277,7 +287,11 @@ async fn invalid_run_inputs_are_named() {
 async fn fleet_check_needs_no_files_and_survives_absent_sites_false_evaluators_and_a_failover() {
     let mut cluster = Cluster::start_with_sites(5).await;
     let task_text = TASK_TEXT.split("[reference]").next().map(String::from);
-    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None).await.unwrap();
+    cluster
+        .administrator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(5) }, None)
+        .await
+        .unwrap();
     for (number, false_value) in (1..).zip([0.0, 1e15, -1e15, 1e-38, f32::MAX]) {
         let round = cluster.wait_until_opened(number).await;
         for site_index in 0..3 {
@@ -295,7 +309,7 @@ async fn fleet_check_needs_no_files_and_survives_absent_sites_false_evaluators_a
         let round = cluster.wait_until_closed(number).await;
         assert!(round.candidate_score.is_some(), "{round:?}");
     }
-    let manifest = cluster.operator.get_version(1).await.unwrap().manifest;
+    let manifest = cluster.administrator.get_version(1).await.unwrap().manifest;
     assert_eq!((manifest.is_untrained, manifest.score, manifest.parent_score), (true, -1.0, Some(-1.0)));
 }
 
@@ -303,11 +317,15 @@ async fn fleet_check_needs_no_files_and_survives_absent_sites_false_evaluators_a
 async fn fleet_check_refuses_a_lower_score_that_only_the_median_site_causes() {
     let cluster = Cluster::start_with(1, 0, 5, |_| {}).await;
     let task_text = TASK_TEXT.split("[reference]").next().map(String::from);
-    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(3) }, None).await.unwrap();
+    cluster
+        .administrator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(3) }, None)
+        .await
+        .unwrap();
     cluster.complete_round(1).await;
     cluster.complete_round(2).await;
     let round = cluster.wait_until_opened(3).await;
-    let policy = Policy::from_onnx(&cluster.operator.download_onnx(round.base_version).await.unwrap()).unwrap();
+    let policy = Policy::from_onnx(&cluster.administrator.download_onnx(round.base_version).await.unwrap()).unwrap();
     let action = policy.compute_actions(&Matrix::create_zeros(1, 1))[(0, 0)];
     // The gains are 0.5 for any policy, 0.3 only for the parent's action, and 0.
     for (site_index, [gradient, curvature, min_offset, max_offset]) in
@@ -337,7 +355,7 @@ async fn fleet_check_refuses_a_lower_score_that_only_the_median_site_causes() {
 async fn wait_for_hanging_check(cluster: &Cluster) -> usize {
     wait_until("the leader runs the check", async || {
         let leader = cluster.find_leader().await;
-        let phase = cluster.operator.get_node_health(cluster.get_address(leader)).await.ok()?.driver_phase;
+        let phase = cluster.administrator.get_node_health(cluster.get_address(leader)).await.ok()?.driver_phase;
         let is_hanging = cluster.directory.path().join("state/hanging").exists();
         (is_hanging && matches!(phase, Some(DriverPhase::Merging | DriverPhase::Checking))).then_some(leader)
     })
@@ -353,7 +371,7 @@ async fn run_ends_at_its_finish_time_during_a_check() {
     cluster.set_check_behavior(HANGING_CHECK);
     let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3600"));
     let parameters = RunParameters { task_text, ..Cluster::create_run_parameters(2) };
-    let run = cluster.operator.start_run(parameters, Some(get_now_ms() + 10_000)).await.unwrap();
+    let run = cluster.administrator.start_run(parameters, Some(get_now_ms() + 10_000)).await.unwrap();
     assert_eq!(cluster.wait_until_finished(run.run).await.status, RunStatus::DeadlineReached);
 }
 
@@ -369,7 +387,7 @@ async fn new_leader_repeats_the_merge_of_a_sealed_round() {
 
     assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
     for upload in uploads {
-        let outcome = cluster.operator.get_upload(&upload.receipt.site, 1).await.unwrap();
+        let outcome = cluster.administrator.get_upload(&upload.receipt.site, 1).await.unwrap();
         assert_eq!((outcome.receipt, outcome.status), (upload.receipt, UploadStatus::Merged));
     }
     assert_eq!(cluster.complete_round(2).await.version, Some(2));
@@ -380,7 +398,7 @@ async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_pol
     let cluster = Cluster::start_with_sites(1).await;
     let task_text = Some(format!("{TASK_TEXT}timeout_seconds = 3600"));
     let run = cluster
-        .operator
+        .administrator
         .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None)
         .await
         .unwrap();
@@ -388,18 +406,22 @@ async fn cancelling_a_run_abandons_its_merge_and_a_changed_task_starts_a_new_pol
     cluster.set_check_behavior(HANGING_CHECK);
     cluster.send_upload(0, &round).await;
     wait_for_hanging_check(&cluster).await;
-    assert_eq!(cluster.operator.cancel_run(run.run).await.unwrap().status, RunStatus::Cancelled);
+    assert_eq!(cluster.administrator.cancel_run(run.run).await.unwrap().status, RunStatus::Cancelled);
     assert_eq!(
-        cluster.operator.get_upload(&get_site_id(0), 1).await.unwrap().reason,
+        cluster.administrator.get_upload(&get_site_id(0), 1).await.unwrap().reason,
         Some(RejectionReason::RunFinished)
     );
 
     // This script keeps the word that the old check waits on, so only the cancellation can end that check.
     cluster.set_check_behavior("echo 5 # hanging");
     let task_text = Some(format!("{TASK_TEXT}[[observations]]\nname = 'speed'\nmin = -1.0\nmax = 1.0"));
-    cluster.operator.start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None).await.unwrap();
+    cluster
+        .administrator
+        .start_run(RunParameters { task_text, ..Cluster::create_run_parameters(2) }, None)
+        .await
+        .unwrap();
     let mut old_task_round = cluster.wait_until_opened(2).await;
-    assert_eq!(cluster.operator.get_version(1).await.unwrap().manifest.kind, VersionKind::Initial);
+    assert_eq!(cluster.administrator.get_version(1).await.unwrap().manifest.kind, VersionKind::Initial);
     old_task_round.run = run.run;
     assert_eq!(cluster.send_upload(0, &old_task_round).await.reason, Some(RejectionReason::WrongTask));
 }
@@ -420,8 +442,10 @@ async fn long_poll_reports_liveness_returns_on_a_new_round_and_never_goes_back()
 
     for node_index in 0..3 {
         wait_until("every node knows the heartbeat", async || {
-            let body =
-                cluster.call_node(&cluster.operator, node_index, "GET", "/v1/sites", Default::default()).await.ok()?;
+            let body = cluster
+                .call_node(&cluster.administrator, node_index, "GET", "/v1/sites", Default::default())
+                .await
+                .ok()?;
             let reports: serde_json::Value = serde_json::from_slice(&body).unwrap();
             assert!(reports[1]["seen_at_ms"].is_null());
             reports[0]["seen_at_ms"].as_u64()

@@ -29,9 +29,9 @@ async fn start_cluster(shard_count: usize, site_count: usize) -> Cluster {
 }
 
 #[tokio::test]
-async fn sites_and_their_uploads_move_to_the_shards_and_operators_do_not() {
+async fn sites_and_their_uploads_move_to_the_shards_and_administrators_do_not() {
     let cluster = start_cluster(2, 160).await;
-    let status = cluster.call_node(&cluster.operator, REPLICA_COUNT, "GET", "/v1/status", Bytes::new()).await;
+    let status = cluster.call_node(&cluster.administrator, REPLICA_COUNT, "GET", "/v1/status", Bytes::new()).await;
     assert_eq!(status.unwrap_err().code, ErrorCode::Unavailable);
 
     cluster.start_run(1).await;
@@ -50,7 +50,7 @@ async fn sites_and_their_uploads_move_to_the_shards_and_operators_do_not() {
 #[tokio::test]
 async fn site_of_a_large_fleet_multiplexes_its_requests_and_leaves_a_stopped_node() {
     let mut cluster = start_cluster(1, 1).await;
-    cluster.operator.register_sites((0..1000).map(get_site_id).collect()).await.unwrap();
+    cluster.administrator.register_sites((0..1000).map(get_site_id).collect()).await.unwrap();
     cluster.start_run(1).await;
     let round = cluster.wait_until_opened(1).await;
     let (site, request) = (cluster.sites[0].pin_address(cluster.get_address(REPLICA_COUNT)), PollRequest::default());

@@ -22,7 +22,7 @@ async fn send_upload_to(cluster: &Cluster, node_index: usize, site_index: usize,
 }
 
 async fn get_status(cluster: &Cluster, upload: &Upload) -> UploadStatus {
-    cluster.operator.get_upload(&upload.receipt.site, upload.receipt.round).await.unwrap().status
+    cluster.administrator.get_upload(&upload.receipt.site, upload.receipt.round).await.unwrap().status
 }
 
 /// Restarts the replicas, which discards the scores in their memory, and calls `edit_disks` while all nodes are down.
@@ -92,7 +92,7 @@ async fn archive_gives_up_no_upload_of_a_worker_because_an_unrelated_replica_is_
     let mut cluster =
         Cluster::start_with(REPLICA_COUNT, 1, 3, |config| config.initial_archive.clone_from(&archive)).await;
     let address = cluster.get_address(0).to_owned();
-    wait_until("it is attached", async || cluster.operator.get_node_health(&address).await.ok()?.archive).await;
+    wait_until("it is attached", async || cluster.administrator.get_node_health(&address).await.ok()?.archive).await;
     cluster.start_run(1).await;
     let upload = reach_quorum_with_unreachable_upload(&mut cluster).await;
     cluster.stop_node(REPLICA_COUNT - 1);
@@ -105,7 +105,7 @@ async fn archive_gives_up_no_upload_of_a_worker_because_an_unrelated_replica_is_
 async fn run_ends_at_its_finish_time_while_a_holder_is_unreachable() {
     let mut cluster = Cluster::start_with(REPLICA_COUNT, 1, 3, |_| {}).await;
     let finish_by_ms = Some(get_now_ms() + 45_000);
-    let run = cluster.operator.start_run(Cluster::create_run_parameters(1), finish_by_ms).await.unwrap();
+    let run = cluster.administrator.start_run(Cluster::create_run_parameters(1), finish_by_ms).await.unwrap();
     reach_quorum_with_unreachable_upload(&mut cluster).await;
     assert_eq!(cluster.wait_until_finished(run.run).await.status, RunStatus::DeadlineReached);
     assert_eq!(cluster.wait_until_rejected(0, 1).await, RejectionReason::RunFinished);
@@ -140,11 +140,11 @@ async fn uploads_move_off_a_worker_before_an_admission_replaces_it() {
         worker: true,
     };
     let is_replaced = async || {
-        let nodes = cluster.operator.get_status().await.unwrap().nodes;
+        let nodes = cluster.administrator.get_status().await.unwrap().nodes;
         nodes.iter().all(|member| member.address != node.api_address).then_some(())
     };
     tokio::select! {
-        result = cluster.operator.add_node(&node.name, &request) => panic!("no node runs there, but got {result:?}"),
+        result = cluster.administrator.add_node(&node.name, &request) => panic!("no node runs there, but got {result:?}"),
         () = wait_until("the worker is replaced", is_replaced) => {}
     }
     let holders = cluster.list_holders(&upload);

@@ -112,7 +112,7 @@ async fn agent_of_the_first_release_is_reported_as_outdated() {
         let health = SiteHealth { agent_version: version.into(), ..SiteHealth::default() };
         site.poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
     }
-    let reports = cluster.operator.list_sites().await.unwrap();
+    let reports = cluster.administrator.list_sites().await.unwrap();
     let problems: Vec<_> = reports.into_iter().map(|report| report.health.unwrap().problem).collect();
     assert!(matches!(&problems[..], [Some(problem), None] if problem.starts_with("must upgrade")), "{problems:?}");
 }
@@ -122,7 +122,7 @@ async fn malformed_upload_keeps_its_reason_after_the_run_ends() {
     let cluster = Cluster::start_with_sites(1).await;
     let run = cluster.start_run(1).await;
     cluster.wait_until_opened(1).await;
-    cluster.operator.cancel_run(run.run).await.unwrap();
+    cluster.administrator.cancel_run(run.run).await.unwrap();
     let upload = put_upload(&cluster, 0, 0, &format_upload_path(0, 1, b"text"), b"text").await.unwrap();
     assert_eq!(upload.reason, Some(RejectionReason::Malformed));
 }
@@ -142,7 +142,7 @@ async fn upload_that_overflows_in_scoring_is_rejected_and_does_not_count_toward_
 
     cluster.send_upload(2, &round).await;
     assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
-    assert_eq!(cluster.operator.get_upload(&get_site_id(1), 1).await.unwrap().version, Some(1));
+    assert_eq!(cluster.administrator.get_upload(&get_site_id(1), 1).await.unwrap().version, Some(1));
 }
 
 #[tokio::test]
@@ -199,7 +199,7 @@ async fn upload_avoids_a_full_disk_and_is_not_acknowledged_without_enough_copies
         let result = put_upload(&cluster, node_index, 1, &format_upload_path(1, 1, &bytes), &bytes).await;
         assert_eq!(result.unwrap_err().code, ErrorCode::DiskFull);
     }
-    assert_eq!(cluster.operator.list_round_uploads(1).await.unwrap().len(), 1);
+    assert_eq!(cluster.administrator.list_round_uploads(1).await.unwrap().len(), 1);
 }
 
 #[tokio::test]
@@ -214,6 +214,6 @@ async fn workers_take_store_and_score_uploads() {
         assert!(cluster.list_holders(&upload.unwrap()).contains(&node_index));
     }
     assert_eq!(cluster.wait_until_closed(1).await.status, RoundStatus::Published);
-    let metrics = cluster.call_node(&cluster.operator, 2, "GET", "/metrics", Bytes::new()).await.unwrap();
+    let metrics = cluster.call_node(&cluster.administrator, 2, "GET", "/metrics", Bytes::new()).await.unwrap();
     assert!(String::from_utf8_lossy(&metrics).contains("pessimist_scoring_seconds_count 1\n"));
 }

@@ -145,12 +145,12 @@ impl Ledger<'_> {
         let select_better =
             |left: ScoredVersion, right: ScoredVersion| if right.score > left.score { right } else { left };
         run.best = run.best.map(|best| require_score(best.version)).transpose()?;
-        let incumbent = require_score(best)?;
-        let best = run.best.into_iter().chain([previous]).fold(incumbent, select_better);
+        let current_best = require_score(best)?;
+        let best = run.best.into_iter().chain([previous]).fold(current_best, select_better);
         run.released_baseline = released;
         baselines.previous_score = previous.score;
         baselines.best_score = best.score;
-        if best.score > incumbent.score + MAX_MINORITY_SHIFT {
+        if best.score > current_best.score + MAX_MINORITY_SHIFT {
             self.state.best_version = Some(best.version);
         }
         Ok(())
@@ -195,8 +195,8 @@ fn check_unpaired_score(
 fn find_best_loss(run: &Run, score: f64) -> Option<f64> {
     let Some(best) = run.best else { return Some(0.0) };
     let loss = (run.best_loss + best.score - score).max(0.0);
-    let beats_release = run.released_baseline.is_none_or(|released| score >= released.score);
-    (score >= best.score || (loss < MAX_MINORITY_SHIFT && beats_release)).then_some(loss)
+    let reaches_release_score = run.released_baseline.is_none_or(|released| score >= released.score);
+    (score >= best.score || (loss < MAX_MINORITY_SHIFT && reaches_release_score)).then_some(loss)
 }
 
 /// Only a comparison with the candidate allows for false evaluators. So the run's best version leads the released one by

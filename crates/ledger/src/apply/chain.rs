@@ -6,11 +6,11 @@ use pessimist_types::Hash;
 
 use super::{Ledger, Outcome};
 use crate::tables::{
-    CHAIN_HASHES, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, REPLACED_ROWS, ROSTER, SCHEDULE, SITES, STATE,
+    CHAIN_HASHES, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, REGISTRY, REPLACED_ROWS, SCHEDULE, SITES, STATE,
     UNRECORDED_ROWS, is_decision_key, list_decision_rows,
 };
 use crate::{
-    ChainHead, DecisionRecord, Entry, Generation, LedgerState, Order, RECORD_PAGE_BYTES, ReadStore, RosterEntry, Row,
+    ChainHead, DecisionRecord, Entry, Generation, LedgerState, Order, RECORD_PAGE_BYTES, ReadStore, RegistryEntry, Row,
     Site, SiteStatus, Store, StoreResult, TaskId, TaskView, encode_value,
 };
 
@@ -79,14 +79,14 @@ impl<'a> RecordingStore<'a> {
             }
         }
         let chain = &mut state.chain;
-        if rows.is_empty() && chain.roster_index <= chain.index && chain.records.count > 0 {
+        if rows.is_empty() && chain.registry_index <= chain.index && chain.records.count > 0 {
             return Ok(());
         }
         chain.index += 1;
         let generation = GENERATIONS.list_before(store, None, 1)?.pop().unwrap_or_default();
         if std::mem::replace(&mut chain.generation, generation) != generation {
-            // A recovery takes roster entries only from statements of the latest generation.
-            chain.roster_index = chain.index;
+            // A recovery takes registry entries only from statements of the latest generation.
+            chain.registry_index = chain.index;
         }
         if chain.records.count == 0 {
             for rows in list_checkpoint_pages(store)? {
@@ -156,8 +156,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Updates the roster if the status or the key of `site` has changed.
-    pub(super) fn record_roster_entry(&mut self, site: &Site) -> Outcome<()> {
+    /// Updates the site registry if the status or the key of `site` has changed.
+    pub(super) fn record_registry_entry(&mut self, site: &Site) -> Outcome<()> {
         if !self.has_version_5_rules() {
             return Ok(());
         }
@@ -165,22 +165,22 @@ impl Ledger<'_> {
             Some(_) => (Generation { epoch: self.state.epoch, rotation: 0 }, 0),
             None => (self.state.chain.generation, self.state.chain.index + 1),
         };
-        self.save_roster_entry(site, position)
+        self.save_registry_entry(site, position)
     }
 
-    /// Gives a ledger from before version 5 its roster. `index` is that of the checkpoint, or 0 for an earlier backup.
-    pub(super) fn create_roster(&mut self, index: u64) -> Outcome<()> {
+    /// Gives a ledger from before version 5 its site registry. `index` is that of the checkpoint, or 0 for an earlier backup.
+    pub(super) fn create_registry(&mut self, index: u64) -> Outcome<()> {
         if self.state.chain == ChainHead::default() {
             for site in SITES.list_all(self.store)? {
-                self.save_roster_entry(&site, (Generation::default(), index))?;
+                self.save_registry_entry(&site, (Generation::default(), index))?;
             }
         }
         Ok(())
     }
 
-    fn save_roster_entry(&mut self, site: &Site, position: (Generation, u64)) -> Outcome<()> {
-        let key = RosterEntry::compute_key(&site.id);
-        let entry = RosterEntry {
+    fn save_registry_entry(&mut self, site: &Site, position: (Generation, u64)) -> Outcome<()> {
+        let key = RegistryEntry::compute_key(&site.id);
+        let entry = RegistryEntry {
             site: site.id.clone(),
             task: self.store.task,
             status: site.status,
@@ -188,14 +188,14 @@ impl Ledger<'_> {
             position,
             hold: None,
         };
-        let (chain, earlier) = (&mut self.state.chain, ROSTER.get_record(self.store, &key)?);
+        let (chain, earlier) = (&mut self.state.chain, REGISTRY.get_record(self.store, &key)?);
         let digest =
-            earlier.iter().chain([&entry]).fold(chain.roster_digest, |digest, entry| entry.toggle_in_digest(digest));
-        if digest != chain.roster_digest && site.status != SiteStatus::Invited {
+            earlier.iter().chain([&entry]).fold(chain.registry_digest, |digest, entry| entry.toggle_in_digest(digest));
+        if digest != chain.registry_digest && site.status != SiteStatus::Invited {
             chain.enrolled_count += u32::from(entry.status.receives_releases());
             chain.enrolled_count -= u32::from(earlier.is_some_and(|earlier| earlier.status.receives_releases()));
-            (chain.roster_digest, chain.roster_index) = (digest, chain.index + 1);
-            ROSTER.put_record(self.store, &key, &entry)?;
+            (chain.registry_digest, chain.registry_index) = (digest, chain.index + 1);
+            REGISTRY.put_record(self.store, &key, &entry)?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Records which operator made each change, in the same entry as the change.
+//! Records which administrator made each change, in the same entry as the change.
 
 use super::{Ledger, Outcome};
 use crate::tables::CHANGES;
@@ -7,7 +7,7 @@ use crate::{
 };
 
 impl Ledger<'_> {
-    pub(super) fn apply_change(&mut self, operator: String, request: Command, now_ms: u64) -> Outcome<Response> {
+    pub(super) fn apply_change(&mut self, administrator: String, request: Command, now_ms: u64) -> Outcome<Response> {
         let site = match &request {
             Command::InviteSite { site, .. } | Command::SetSiteStatus { site, .. } => Some(site.clone()),
             _ => None,
@@ -24,14 +24,16 @@ impl Ledger<'_> {
         let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_))
             || matches!(kind, ChangeKind::ConfigureReleases | ChangeKind::TagSites)
         {
-            last_change.as_ref().is_none_or(|last| (&last.operator, &last.description) != (&operator, &description))
+            last_change
+                .as_ref()
+                .is_none_or(|last| (&last.operator, &last.description) != (&administrator, &description))
         } else {
             kind == ChangeKind::SetWebhook || read_affected_records(self)? != previous_records
         };
         if is_new {
             let change = Change {
                 change: last_change.map_or(1, |last| last.change + 1),
-                operator,
+                operator: administrator,
                 changed_at_ms: now_ms,
                 kind,
                 description,

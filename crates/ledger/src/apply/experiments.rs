@@ -57,7 +57,7 @@ impl Ledger<'_> {
             round: None,
             parent_score: None,
             best_score: None,
-            roster_size: 0,
+            active_site_count: 0,
             experiment,
             source_version: Some(source),
             ..get_existing_version(self.store, source)?.manifest

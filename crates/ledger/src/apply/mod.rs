@@ -1,7 +1,7 @@
 //! The state transition function. Every promise is a check here, so a faulty or deposed driver cannot break one.
 //!
 //! Each handler finishes its checks before its first write, which is why a refused command changes nothing. Only
-//! the refusal of an `OperatorRequest` is recorded.
+//! the refusal of an `AdministratorRequest` is recorded.
 
 mod candidates;
 mod chain;
@@ -122,10 +122,16 @@ impl Ledger<'_> {
 
     /// Refuses what a stopped or recovering cluster must not decide.
     fn check_permitted(&self, command: &Command) -> Outcome<()> {
-        use Command::{ByOperator, OperatorRequest, Recovery, SetReplicas, SetSchedule, Task, UpdateHolders, Upgrade};
+        use Command::{
+            AdministratorRequest, ByAdministrator, Recovery, SetReplicas, SetSchedule, Task, UpdateHolders, Upgrade,
+        };
         match (command, &self.state.lost_decision) {
             (
-                SetReplicas { .. } | UpdateHolders { .. } | Upgrade { .. } | ByOperator { .. } | OperatorRequest(_),
+                SetReplicas { .. }
+                | UpdateHolders { .. }
+                | Upgrade { .. }
+                | ByAdministrator { .. }
+                | AdministratorRequest(_),
                 _,
             ) => Ok(()),
             (Command::ForTask { .. }, _) => Ok(()),
@@ -215,8 +221,10 @@ impl Ledger<'_> {
                 return self.record_missed_start(local_time, detail, now_ms).map(Response::Run);
             }
             Command::RevokeIdentity { identity } => self.revoke_identity(identity)?,
-            Command::ByOperator { operator, command, now_ms } => return self.apply_change(operator, *command, now_ms),
-            Command::OperatorRequest(request) => return self.apply_request(request),
+            Command::ByAdministrator { administrator, command, now_ms } => {
+                return self.apply_change(administrator, *command, now_ms);
+            }
+            Command::AdministratorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}
             Command::RetiredStartEpoch
             | Command::RetiredReportHistory

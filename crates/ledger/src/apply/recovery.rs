@@ -19,15 +19,15 @@ use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::records::{SITE_HOLDS, compute_progress};
 use crate::tables::{
-    ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, RELEASES,
-    REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_ROSTER, REVOKED_IDENTITIES, ROSTER, ROUNDS, RUNS,
+    ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, REGISTRY,
+    RELEASES, REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_REGISTRY, REVOKED_IDENTITIES, ROUNDS, RUNS,
     TASK_RECOVERY, UNRECORDED_ROWS, UPLOAD_LISTS, WITHHELD_RELEASE, get_blob_table, is_decision_key,
     is_restriction_key,
 };
 use crate::{
     Blob, BlobKind, ChainHead, ChainRank, CommandError, DecisionQueries, DecisionRecord, EPOCH_STRIDE, Generation,
     HoldReason, LedgerState, LogPosition, MAX_EPOCH, Manifest, Queries, ReadStore, Recovery, RecoveryCommand,
-    RecoveryQueries, Restore, Restrictions, RosterEntry, Round, Row, Run, RunStatus, Site, SiteStatus, SourceKind,
+    RecoveryQueries, RegistryEntry, Restore, Restrictions, Round, Row, Run, RunStatus, Site, SiteStatus, SourceKind,
     Store, Subject, TaskId, TaskProgress, TaskQueries, TaskRecovery, VersionKind, decode_value, encode_value,
 };
 
@@ -58,7 +58,7 @@ impl Ledger<'_> {
             }
             RecoveryCommand::Reopen { head, now_ms } => self.reopen_recovery(head, now_ms),
             RecoveryCommand::OfferRecords { records, rank, now_ms } => self.offer_records(records, rank, now_ms),
-            RecoveryCommand::OfferRoster { head, entries, now_ms } => self.offer_roster(head, entries, now_ms),
+            RecoveryCommand::OfferRegistry { head, entries, now_ms } => self.offer_registry(head, entries, now_ms),
             RecoveryCommand::OfferSignedTexts { texts, now_ms } => self.offer_signed_texts(texts, now_ms),
             RecoveryCommand::OfferRestrictions { restrictions, now_ms } => {
                 self.offer_restrictions(restrictions, now_ms)
@@ -89,7 +89,7 @@ impl Ledger<'_> {
         require!(epoch > self.state.epoch, Outdated, "epoch {epoch} is not greater than epoch {}", self.state.epoch);
         require!(epoch <= MAX_EPOCH, InvalidArgument, "epoch {epoch} is greater than {MAX_EPOCH}");
         self.run_in_each_task(|ledger| ledger.interrupt_task(now_ms))?;
-        self.create_roster(0)?;
+        self.create_registry(0)?;
         REPORTS.take_all(self.store)?;
         // An unfinished recovery passes on what it has learned.
         let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
@@ -279,7 +279,7 @@ impl Ledger<'_> {
         self.update_task_recovery(|recovery| {
             recovery.lost_judgement = lost_judgement.or(recovery.lost_judgement.take())
         })?;
-        // An operator's withdrawal during this recovery has a higher number than every record.
+        // An administrator's withdrawal during this recovery has a higher number than every record.
         let last_release = self.store.list_releases(None, 1)?.pop().unwrap_or_default();
         self.state.last_release = self.state.last_release.max(last_release.release);
         if self.state.latest_version != latest_version {
@@ -377,8 +377,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    fn offer_roster(&mut self, head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64) -> Outcome<()> {
-        let create_row = |RosterEntry { site, task, hold, .. }: &RosterEntry| {
+    fn offer_registry(&mut self, head: ChainHead, entries: Vec<RegistryEntry>, now_ms: u64) -> Outcome<()> {
+        let create_row = |RegistryEntry { site, task, hold, .. }: &RegistryEntry| {
             (task.qualify_key(&SITE_HOLDS.encode_key(site)).into_owned(), hold.map(|hold| encode_value(&(site, hold))))
         };
         self.abandon_rows(head.generation, entries.iter().map(create_row).collect())?;
@@ -394,10 +394,10 @@ impl Ledger<'_> {
         })
     }
 
-    pub(super) fn stage_entries(&mut self, generation: Generation, entries: Vec<RosterEntry>) -> Outcome<()> {
+    pub(super) fn stage_entries(&mut self, generation: Generation, entries: Vec<RegistryEntry>) -> Outcome<()> {
         for entry in entries {
             let key = (generation, entry.site.clone());
-            if RETURNED_ROSTER
+            if RETURNED_REGISTRY
                 .get_record(self.store, &key)?
                 .is_none_or(|(_, known)| known.get_rank() < entry.get_rank())
             {
@@ -405,7 +405,7 @@ impl Ledger<'_> {
                 if self.can_claim_site(entry.task, &entry.site)? {
                     self.run_in_task(entry.task, |ledger| ledger.claim_site(&entry.site))?;
                 }
-                RETURNED_ROSTER.put_record(self.store, &key, &(generation, entry))?;
+                RETURNED_REGISTRY.put_record(self.store, &key, &(generation, entry))?;
             }
         }
         Ok(())
@@ -413,8 +413,10 @@ impl Ledger<'_> {
 
     /// Revokes the site if `lost`, which was signed in `generation`, has revoked or replaced its current key. Repeats a
     /// later suspension too.
-    pub(super) fn repeat_revocation(&mut self, generation: Generation, lost: &RosterEntry) -> Outcome<()> {
-        let Some(known) = ROSTER.get_record(self.store, &RosterEntry::compute_key(&lost.site))? else { return Ok(()) };
+    pub(super) fn repeat_revocation(&mut self, generation: Generation, lost: &RegistryEntry) -> Outcome<()> {
+        let Some(known) = REGISTRY.get_record(self.store, &RegistryEntry::compute_key(&lost.site))? else {
+            return Ok(());
+        };
         let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
             // Only another key ends a revocation.
             true => lost.status == SiteStatus::Revoked,
@@ -477,7 +479,7 @@ impl Ledger<'_> {
                 ledger.cancel_last_run(now_ms)
             })?;
         }
-        for entry in progress.roster {
+        for entry in progress.registry {
             let task = if self.can_claim_site(entry.task, &entry.site)? {
                 entry.task
             } else {
@@ -485,7 +487,7 @@ impl Ledger<'_> {
             };
             self.run_in_task(task, |ledger| ledger.recover_site(entry))?;
         }
-        for (generation, entry) in RETURNED_ROSTER.take_all(self.store)? {
+        for (generation, entry) in RETURNED_REGISTRY.take_all(self.store)? {
             self.repeat_revocation(generation, &entry)?;
         }
         self.run_in_each_task(|ledger| ledger.continue_versions(now_ms))?;
@@ -499,7 +501,10 @@ impl Ledger<'_> {
     }
 
     /// If two histories have enrolled the name under different tasks, it stays in this ledger's task, and is revoked.
-    fn recover_site(&mut self, RosterEntry { site: id, task, status, certificate, .. }: RosterEntry) -> Outcome<()> {
+    fn recover_site(
+        &mut self,
+        RegistryEntry { site: id, task, status, certificate, .. }: RegistryEntry,
+    ) -> Outcome<()> {
         self.claim_site(&id)?;
         let status = if task == self.store.task { status } else { SiteStatus::Revoked };
         let site = self.store.get_site(&id)?.unwrap_or_else(|| create_site(id));
@@ -534,7 +539,7 @@ impl Ledger<'_> {
             round: None,
             parent_score: None,
             best_score: None,
-            roster_size: 0,
+            active_site_count: 0,
             ..best
         };
         self.append_version(manifest, &[], now_ms)?;

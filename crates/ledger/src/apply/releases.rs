@@ -1,4 +1,4 @@
-//! The release rule, and the operator's releases, rollbacks and withdrawals.
+//! The release rule, and the administrator's releases, rollbacks and withdrawals.
 
 use pessimist_types::{Hash, Release};
 
@@ -148,7 +148,7 @@ impl Ledger<'_> {
         Ok(Release { is_withdrawal: true, ..release })
     }
 
-    /// Returns the result of an earlier attempt of an operator's command, or checks that `number` can be released now.
+    /// Returns the result of an earlier attempt of an administrator's command, or checks that `number` can be released now.
     pub(super) fn find_repeated_release(
         &self,
         number: u64,

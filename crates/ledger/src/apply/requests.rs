@@ -1,15 +1,15 @@
-//! An operator's request takes effect at most once, only on the state that its sender saw, and only while its sender
+//! An administrator's request takes effect at most once, only on the state that its sender saw, and only while its sender
 //! is authorized. The check is part of the entry, so it holds however long the request or its proposal was delayed.
 
 use super::{Failure, Ledger, Outcome, require};
 use crate::tables::{ANSWERED_REQUESTS, REVISIONS, SEQUENCE, SUBJECT_SEQUENCES};
-use crate::{Command, CommandError, LedgerState, OperatorRequest, Queries, Response, StoreResult, Subject};
+use crate::{AdministratorRequest, Command, CommandError, LedgerState, Queries, Response, StoreResult, Subject};
 
 impl Ledger<'_> {
-    pub(super) fn apply_request(&mut self, request: OperatorRequest) -> Outcome<Response> {
-        let OperatorRequest { operator, id, revision, command, now_ms } = request;
-        if self.store.is_operator_revoked(&operator)? {
-            return Err(CommandError::OperatorRevoked(operator).into());
+    pub(super) fn apply_request(&mut self, request: AdministratorRequest) -> Outcome<Response> {
+        let AdministratorRequest { administrator, id, revision, command, now_ms } = request;
+        if self.store.is_administrator_revoked(&administrator)? {
+            return Err(CommandError::AdministratorRevoked(administrator).into());
         }
         require!(revision.epoch == self.state.epoch, Outdated, "the cluster was restored after the request was made");
         let current = self.store.get_request_revision()?;
@@ -28,7 +28,7 @@ impl Ledger<'_> {
         // A release number that is taken changes nothing: the command returns that release, or is refused for good.
         let is_settled = command.get_release_number().is_some_and(|number| number <= self.state.last_release);
         let Some(subject) = subject.filter(|_| !is_settled) else {
-            return self.apply_change(operator, *command, now_ms);
+            return self.apply_change(administrator, *command, now_ms);
         };
         // A cancellation names its run, so it cannot undo the start of a later one.
         if changed_at > revision.sequence && !matches!(*command, Command::FinishRun { .. }) {
@@ -38,7 +38,7 @@ impl Ledger<'_> {
         }
 
         let previous_state = self.state.clone();
-        let (sequence, response) = match self.apply_change(operator, *command, now_ms) {
+        let (sequence, response) = match self.apply_change(administrator, *command, now_ms) {
             Ok(response) => {
                 let sequence = self.record_subject_change(&subject)?;
                 (sequence, if is_node_request { Response::Accepted(sequence) } else { response })

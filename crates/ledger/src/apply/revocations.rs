@@ -1,4 +1,4 @@
-//! Revoked operators, monitors and nodes. A site's revocation is its roster entry.
+//! Revoked administrators, monitors and nodes. A site's revocation is its registry entry.
 
 use super::{Ledger, Outcome, require};
 use crate::tables::{REVOCATIONS, REVOKED_IDENTITIES};
@@ -12,13 +12,15 @@ impl Ledger<'_> {
             REVOKED_IDENTITIES.put_record(self.store, &identity, &identity)?;
             self.state.revocation_count += 1;
         }
-        self.invalidate_revoked_operators_tokens()
+        self.invalidate_revoked_administrators_tokens()
     }
 
-    pub(super) fn invalidate_revoked_operators_tokens(&mut self) -> Outcome<()> {
+    pub(super) fn invalidate_revoked_administrators_tokens(&mut self) -> Outcome<()> {
         let identities = if self.has_version_4_rules() { self.store.list_revoked_identities()? } else { Vec::new() };
-        let mut operators = identities.iter().filter_map(|identity| identity.strip_prefix("operator "));
-        operators.try_for_each(|operator| self.run_in_each_task(|ledger| ledger.invalidate_operator_tokens(operator)))
+        let mut administrators = identities.iter().filter_map(|identity| identity.strip_prefix("operator "));
+        administrators.try_for_each(|administrator| {
+            self.run_in_each_task(|ledger| ledger.invalidate_administrator_tokens(administrator))
+        })
     }
 
     /// Moves the identities of the list before version 5 into their table.

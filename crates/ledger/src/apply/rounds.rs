@@ -54,8 +54,8 @@ impl Ledger<'_> {
             status: RoundStatus::Open,
             base_version,
             base_hash: get_existing_version(self.store, base_version)?.hash,
-            roster_size: self.state.roster_size,
-            quorum_size: compute_quorum_size(self.state.roster_size),
+            active_site_count: self.state.active_site_count,
+            quorum_size: compute_quorum_size(self.state.active_site_count),
             reported_count: 0,
             step_scale: run.step_scale,
             opened_at_ms: now_ms,
@@ -172,7 +172,7 @@ impl Ledger<'_> {
         if self.has_version_3_rules() {
             let mut missing_sites = DEPARTED_SITES.list_all(self.store)?;
             missing_sites.iter().try_for_each(|site| DEPARTED_SITES.delete_record(self.store, site))?;
-            if reported_sites.len() + missing_sites.len() < round.roster_size as usize {
+            if reported_sites.len() + missing_sites.len() < round.active_site_count as usize {
                 let sites = SITES.list_all(self.store)?.into_iter();
                 let counted_sites =
                     sites.filter(|site| site.status == SiteStatus::Active && site.first_round <= round.round);

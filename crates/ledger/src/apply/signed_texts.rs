@@ -6,8 +6,8 @@ use serde::Deserialize;
 
 use super::{Ledger, Outcome};
 use crate::signing::Keyring;
-use crate::tables::{RELEASES, RETAINED_SUSPENSIONS, REVOKED_IDENTITIES, ROSTER};
-use crate::{Generation, Queries, Revocation, RosterEntry, SiteStatus, Version, encode_value};
+use crate::tables::{REGISTRY, RELEASES, RETAINED_SUSPENSIONS, REVOKED_IDENTITIES};
+use crate::{Generation, Queries, RegistryEntry, Revocation, SiteStatus, Version, encode_value};
 
 #[derive(Deserialize)]
 struct SignedList {
@@ -60,7 +60,7 @@ impl Ledger<'_> {
                     rows.push((REVOKED_IDENTITIES.encode_key(&identity), Some(encode_value(&identity))));
                 }
                 Revocation::SiteKey { site, key_hash, .. } => {
-                    let known = ROSTER.get_record(self.store, &RosterEntry::compute_key(&site))?;
+                    let known = REGISTRY.get_record(self.store, &RegistryEntry::compute_key(&site))?;
                     let Some(known) = known.filter(|known| key_hash.is_some() && known.get_key_hash() == key_hash)
                     else {
                         continue;
@@ -69,7 +69,7 @@ impl Ledger<'_> {
                     if known.status == SiteStatus::Suspended {
                         RETAINED_SUSPENSIONS.put_record(self.store, &site, &())?;
                     }
-                    let entry = RosterEntry { status: SiteStatus::Revoked, ..known };
+                    let entry = RegistryEntry { status: SiteStatus::Revoked, ..known };
                     match self.state.restore {
                         Some(_) => self.stage_entries(generation, vec![entry])?,
                         None => self.repeat_revocation(generation, &entry)?,

@@ -19,7 +19,7 @@ impl Ledger<'_> {
         if hold.sequence > self.store.get_site_hold(site)?.sequence {
             SITE_HOLDS.put_record(self.store, site, &hold)?;
             if hold.is_held && self.state.restore.is_none() {
-                self.state.chain.roster_index = self.state.chain.index + 1;
+                self.state.chain.registry_index = self.state.chain.index + 1;
             }
         }
         Ok(())

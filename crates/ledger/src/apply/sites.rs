@@ -62,12 +62,12 @@ impl Ledger<'_> {
     }
 
     /// Removes the unused tokens that `operator` has issued. Each would let its holder replace a site's key.
-    pub(super) fn invalidate_operator_tokens(&mut self, operator: &str) -> Outcome<()> {
+    pub(super) fn invalidate_administrator_tokens(&mut self, administrator: &str) -> Outcome<()> {
         let changes = self.store.list_changes(None, usize::MAX)?;
         for site in SITES.list_all(self.store)?.into_iter().filter(|site| site.token.is_some()) {
             let mut invitations = changes.iter().filter(|change| change.kind == ChangeKind::InviteSite);
             let last_invitation = invitations.find(|change| change.site.as_ref() == Some(&site.id));
-            if last_invitation.is_some_and(|change| change.operator == operator) {
+            if last_invitation.is_some_and(|change| change.operator == administrator) {
                 SITES.put_record(self.store, &site.id.clone(), &Site { token: None, ..site })?;
             }
         }
@@ -116,7 +116,7 @@ impl Ledger<'_> {
         site.certificate = Some(certificate);
         site.previous_key_hash = Some(presented_key_hash);
         SITES.put_record(self.store, id, &site)?;
-        self.record_roster_entry(&site)?;
+        self.record_registry_entry(&site)?;
         Ok(site)
     }
 
@@ -141,25 +141,25 @@ impl Ledger<'_> {
         self.save_site(site, status)
     }
 
-    /// Saves `site` with a new status, and updates `roster_size` and the site's pending uploads to match.
+    /// Saves `site` with a new status, and updates `active_site_count` and the site's pending uploads to match.
     pub(super) fn save_site(&mut self, mut site: Site, status: SiteStatus) -> Outcome<Site> {
         if site.status == SiteStatus::Revoked {
             RETAINED_SUSPENSIONS.delete_record(self.store, &site.id)?;
         }
         let was_active = std::mem::replace(&mut site.status, status) == SiteStatus::Active;
         if status == SiteStatus::Active && !was_active {
-            self.state.roster_size += 1;
+            self.state.active_site_count += 1;
             site.first_round = self.state.last_round + 1;
         }
         SITES.put_record(self.store, &site.id, &site)?;
         if was_active && let Some(reason) = find_status_rejection(status) {
-            self.state.roster_size -= 1;
+            self.state.active_site_count -= 1;
             if self.has_version_3_rules() && self.state.active_round.is_some_and(|round| site.first_round <= round) {
                 DEPARTED_SITES.put_record(self.store, &site.id, &site.id)?;
             }
             self.reject_site_uploads(&site.id, reason)?;
         }
-        self.record_roster_entry(&site)?;
+        self.record_registry_entry(&site)?;
         self.load_site(&site.id)
     }
 }

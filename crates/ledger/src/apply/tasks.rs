@@ -1,4 +1,4 @@
-//! The rules for tasks. Runs and the schedule use the active one, which only an operator or a release replaces.
+//! The rules for tasks. Runs and the schedule use the active one, which only an administrator or a release replaces.
 
 use pessimist_types::Hash;
 
@@ -138,7 +138,7 @@ impl Ledger<'_> {
         Ok(conflict)
     }
 
-    /// Activates the task of a version that is being released, so that the next run continues it. An operator's choice
+    /// Activates the task of a version that is being released, so that the next run continues it. An administrator's choice
     /// since the start of that version's run stays.
     pub(super) fn activate_released_task(&mut self, version: u64) -> Outcome<()> {
         let Some((bundle, run)) = self.find_version_bundle(version)? else { return Ok(()) };

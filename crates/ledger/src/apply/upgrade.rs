@@ -30,10 +30,10 @@ impl Ledger<'_> {
         check_supported(version)?;
         self.state.version = version;
         self.reject_interrupted_uploads()?;
-        self.invalidate_revoked_operators_tokens()?;
+        self.invalidate_revoked_administrators_tokens()?;
         if previous.ledger < 5 && self.has_version_5_rules() {
             self.migrate_revocations()?;
-            self.create_roster(1)?;
+            self.create_registry(1)?;
         }
         self.run_in_each_task(|ledger| {
             if let Some(run) = ledger.state.active_run.filter(|_| previous.learner.is_some()) {

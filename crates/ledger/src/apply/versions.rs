@@ -148,7 +148,7 @@ impl Ledger<'_> {
             round: Some(round.round),
             parent_score: Some(baselines.previous_score),
             best_score: Some(baselines.best_score),
-            roster_size: round.roster_size,
+            active_site_count: round.active_site_count,
             is_untrained: !is_trained,
             ..create_manifest(VersionKind::Merged, &run, &model, check_id, score)
         };

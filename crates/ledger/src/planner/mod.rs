@@ -165,7 +165,7 @@ impl Planner {
         }
         let now_ms = input.now_ms;
         let Some(round) = state.active_round else {
-            if state.roster_size == 0 {
+            if state.active_site_count == 0 {
                 return Ok(Action::Wait { until_ms: None });
             }
             return Ok(Action::Propose(Command::OpenRound { run: run.run, round: state.last_round + 1, now_ms }));
@@ -176,7 +176,7 @@ impl Planner {
         let is_sealed = round.status == RoundStatus::Sealed;
         if !round.has_quorum() {
             let timeout_at_ms = self.clock.opened_at_ms.saturating_add(run.timing.quorum_timeout_ms);
-            let is_reachable = !is_sealed && state.roster_size >= round.quorum_size;
+            let is_reachable = !is_sealed && state.active_site_count >= round.quorum_size;
             return Ok(if is_reachable && now_ms < timeout_at_ms {
                 Action::Wait { until_ms: Some(timeout_at_ms) }
             } else {
@@ -187,12 +187,12 @@ impl Planner {
             return Ok(Action::Merge { round: round.round });
         }
         let (seal_at_ms, expiry_ms) = self.clock.seal_plan;
-        if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < round.roster_size {
+        if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < round.active_site_count {
             return Ok(Action::Wait { until_ms: Some(seal_at_ms.min(expiry_ms)) });
         }
         let seal_at_ms =
             stragglers::compute_seal_time(store, &round, run, self.find_finish_time(run), &self.clock, input)?;
-        self.clock.seal_plan = (seal_at_ms, now_ms + u64::from(round.roster_size / SCANNED_SITES_PER_MS));
+        self.clock.seal_plan = (seal_at_ms, now_ms + u64::from(round.active_site_count / SCANNED_SITES_PER_MS));
         Ok(if now_ms < seal_at_ms {
             Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }
         } else {
@@ -216,12 +216,14 @@ impl Planner {
 }
 
 fn refuse_without_quorum(round: &Round, now_ms: u64) -> Command {
-    let Round { reported_count, roster_size, quorum_size, .. } = round;
+    let Round { reported_count, active_site_count, quorum_size, .. } = round;
     Command::RefuseRound {
         round: round.round,
         expected_status: round.status,
         reason: RefusalReason::NoQuorum,
-        detail: Some(format!("{reported_count} of {roster_size} sites reported, but the quorum is {quorum_size}")),
+        detail: Some(format!(
+            "{reported_count} of {active_site_count} sites reported, but the quorum is {quorum_size}"
+        )),
         candidate_score: None,
         rejected: Vec::new(),
         now_ms,
@@ -267,7 +269,7 @@ fn find_unrecorded_start(
     last_start: Option<ScheduledStart>,
     now_ms: u64,
 ) -> StoreResult<Option<(ScheduledStart, String)>> {
-    // Before ledger version 5, an epoch was the Unix time of its restore, which lost the records of earlier nights.
+    // Before ledger version 5, an epoch was the Unix time of its restore, which lost the records of earlier runs.
     let earliest_ms = now_ms.saturating_sub(MISSED_START_HORIZON_MS).max(store.get_state()?.epoch.saturating_mul(1000));
     let find_previous = |start: &ScheduledStart| {
         let previous = schedule.find_last_start(start.start_at_ms.checked_sub(1)?).ok()?;

@@ -127,8 +127,8 @@ pub(super) fn compute_seal_time(
         }
         let activity = input.activity.get(&site.id);
         let seen_at_ms = activity.map_or(input.now_ms, |activity| activity.seen_at_ms.min(input.now_ms));
-        let silent_ms = input.now_ms - seen_at_ms;
-        if silent_ms >= timing.liveness_timeout_ms {
+        let heartbeat_age_ms = input.now_ms - seen_at_ms;
+        if heartbeat_age_ms >= timing.liveness_timeout_ms {
             continue;
         }
         let expiry_ms = to_round_time(seen_at_ms.saturating_add(timing.liveness_timeout_ms));
@@ -142,7 +142,7 @@ pub(super) fn compute_seal_time(
         };
         let is_merge_due =
             2 * round.index_in_run >= *round_count && site.statistics.last_merged_version <= Some(first_base_version);
-        let remaining_ms = progress.remaining_ms.unwrap_or(0).max(silent_ms);
+        let remaining_ms = progress.remaining_ms.unwrap_or(0).max(heartbeat_age_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Such work would go stale even if every round ran to its cap.
         if cycle_ms / ROUNDS_PER_CYCLE > cap_ms {
@@ -170,7 +170,7 @@ pub(super) fn compute_seal_time(
     }
 
     let is_early = u64::from(round.index_in_run) < u64::from(*round_count) * UNPACED_ROUND_PERCENT / 100;
-    if is_early && first_cycles.len() as u32 <= (round.roster_size * UNPACED_SITE_PERCENT).div_ceil(100) {
+    if is_early && first_cycles.len() as u32 <= (round.active_site_count * UNPACED_SITE_PERCENT).div_ceil(100) {
         first_cycles.clear();
     }
     // The merge is part of the round, so it uses up to a third of the grace.
@@ -188,7 +188,7 @@ pub(super) fn compute_seal_time(
         };
         (wait_end_ms.min(straggler.expiry_ms), straggler.is_merge_due)
     });
-    let outlier_count = (round.roster_size / SITES_PER_OUTLIER) as usize;
+    let outlier_count = (round.active_site_count / SITES_PER_OUTLIER) as usize;
     let seal_ms = seal_ms.max(find_longest_wait(waits.collect(), outlier_count));
     let first_cycle_ms = find_longest_wait(first_cycles, outlier_count);
     Ok(clock.opened_at_ms.saturating_add(seal_ms.max(first_cycle_ms / 2).min(cap_ms)))

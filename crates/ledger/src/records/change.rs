@@ -41,16 +41,16 @@ pub enum ChangeKind {
     SetWebhook,
 }
 
-/// One change by an operator. A request that changed nothing, such as a retry, has no record.
+/// One change by an administrator. A request that changed nothing, such as a retry, has no record.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Change {
     /// Counts from 1.
     pub change: u64,
-    /// The name in the operator's certificate. A restore uses a node's, so it has the login name and the node.
+    /// The name in the administrator's certificate. A restore uses a node's, so it has the login name and the node.
     pub operator: String,
     pub changed_at_ms: u64,
     pub kind: ChangeKind,
-    /// Completes a sentence that begins with the operator, such as `withdrew version 4`.
+    /// Completes a sentence that begins with the administrator, such as `withdrew version 4`.
     pub description: String,
     /// The run that was started or cancelled.
     pub run: Option<u64>,
@@ -65,7 +65,7 @@ impl Change {
     }
 }
 
-/// A point in the history of what operators can change. Its text is `EPOCH.SEQUENCE`.
+/// A point in the history of what administrators can change. Its text is `EPOCH.SEQUENCE`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
     /// A restore takes `sequence` back, and raises this.

@@ -31,7 +31,8 @@ pub struct LedgerState {
     /// The merge state that belongs to the latest version.
     pub merge_state: Option<Hash>,
     /// The number of active sites.
-    pub roster_size: u32,
+    #[serde(rename = "roster_size")]
+    pub active_site_count: u32,
     /// While true, a finished run releases nothing.
     pub release_held: bool,
     /// When a round number or a version number was last allocated.
@@ -82,7 +83,7 @@ impl LedgerState {
 
     /// Returns this state with those fields of `local` that are no decisions, and that the chain therefore omits.
     pub(crate) fn with_local_fields(&self, local: &Self) -> Self {
-        let Self { epoch, last_round, active_round, merge_state, roster_size, last_allocated_at_ms, .. } = *local;
+        let Self { epoch, last_round, active_round, merge_state, active_site_count, last_allocated_at_ms, .. } = *local;
         let Self { version, revocation_count, chain, production_merge_state, .. } = *local;
         let (restore, lost_decision) = (local.restore.clone(), local.lost_decision.clone());
         Self {
@@ -92,7 +93,7 @@ impl LedgerState {
             active_round,
             merge_state,
             production_merge_state,
-            roster_size,
+            active_site_count,
             last_allocated_at_ms,
             version,
             revocation_count,

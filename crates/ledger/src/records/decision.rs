@@ -5,21 +5,21 @@
 //! what one of them stores does not depend on how many there are:
 //!
 //! - Every site keeps every [`DecisionRecord`], which holds the rows that concern the whole fleet.
-//! - Each [`RosterEntry`] is kept by its own site and by `WITNESS_COUNT` others. The head has a digest of all entries.
+//! - Each [`RegistryEntry`] is kept by its own site and by `WITNESS_COUNT` others. The head has a digest of all entries.
 
 use pessimist_types::{Hash, SiteHold, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, ROSTER};
+use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, REGISTRY};
 use crate::{
     Generation, Queries, ReadStore, SiteCertificate, SiteLeaseQueries, SiteStatus, StoreResult, TaskId, TaskQueries,
     encode_value,
 };
 
-/// If half of the sites are silent at random, a recovery loses a revocation with probability 2^-16.
+/// If half of the sites are unreachable at random, a recovery loses a revocation with probability 2^-16.
 pub const WITNESS_COUNT: usize = 16;
-/// Bounds a site's entries in a roster that has mostly revoked sites, which keep nothing.
+/// Bounds a site's entries in a site registry that has mostly revoked sites, which keep nothing.
 const MAX_WITNESSED_COUNT: usize = 4 * WITNESS_COUNT;
 /// A page of records, and a record of the first checkpoint, ends after this size. That takes 10 s at 50 kbit/s.
 pub const RECORD_PAGE_BYTES: usize = 48 << 10;
@@ -37,10 +37,12 @@ pub struct ChainHead {
     /// Covers the previous decision's hash, and the other fields.
     pub hash: Hash,
     pub records: RecordMark,
-    /// The last decision after which the sites need their roster entries again.
-    pub roster_index: u64,
-    /// The exclusive or of the hashes of all roster entries.
-    pub roster_digest: Hash,
+    /// The last decision after which the sites need their registry entries again.
+    #[serde(rename = "roster_index")]
+    pub registry_index: u64,
+    /// The exclusive or of the hashes of all registry entries.
+    #[serde(rename = "roster_digest")]
+    pub registry_digest: Hash,
     /// The number of active and suspended sites.
     pub enrolled_count: u32,
 }
@@ -70,7 +72,7 @@ impl DecisionRecord {
 
 /// The last decision on a site's status or key.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct RosterEntry {
+pub struct RegistryEntry {
     pub site: SiteId,
     pub task: TaskId,
     pub status: SiteStatus,
@@ -81,7 +83,7 @@ pub struct RosterEntry {
     pub hold: Option<SiteHold>,
 }
 
-impl RosterEntry {
+impl RegistryEntry {
     pub(crate) fn compute_key(site: &SiteId) -> Hash {
         Hash::digest_bytes(site.as_str().as_bytes())
     }
@@ -95,7 +97,7 @@ impl RosterEntry {
         (self.position, self.status == SiteStatus::Revoked)
     }
 
-    /// Adds this entry to a `ChainHead::roster_digest`, or removes it. A renewal does not change the result.
+    /// Adds this entry to a `ChainHead::registry_digest`, or removes it. A renewal does not change the result.
     pub(crate) fn toggle_in_digest(&self, digest: Hash) -> Hash {
         let hash = Hash::digest_bytes(&encode_value(&(&self.site, self.status, self.get_key_hash()))[1..]);
         Hash(std::array::from_fn(|index| digest.0[index] ^ hash.0[index]))
@@ -109,7 +111,8 @@ pub struct Statement {
     /// The records that the site has with this statement. They are fewer than the head's while it catches up.
     pub records: RecordMark,
     /// The entries that the site keeps. They are omitted while it has the current ones.
-    pub roster: Option<Vec<RosterEntry>>,
+    #[serde(rename = "roster")]
+    pub registry: Option<Vec<RegistryEntry>>,
 }
 
 /// A signed decision that the ledger lacks, although no recovery explains that.
@@ -162,23 +165,23 @@ pub trait DecisionQueries: ReadStore {
 
     /// Lists the entry of `site`, and those that follow it on the ring of the sites' hashes, up to the
     /// `WITNESS_COUNT`th enrolled one. The hash separates sites with similar names, which often fail together.
-    fn list_witnessed_entries(&self, site: &SiteId) -> StoreResult<Vec<RosterEntry>> {
-        let key = RosterEntry::compute_key(site);
-        let mut entries = ROSTER.list_from(self, &key, MAX_WITNESSED_COUNT)?;
-        let wrapped_entries = ROSTER.list_after(self, None, MAX_WITNESSED_COUNT - entries.len())?;
-        entries.extend(wrapped_entries.into_iter().take_while(|entry| RosterEntry::compute_key(&entry.site) < key));
+    fn list_witnessed_entries(&self, site: &SiteId) -> StoreResult<Vec<RegistryEntry>> {
+        let key = RegistryEntry::compute_key(site);
+        let mut entries = REGISTRY.list_from(self, &key, MAX_WITNESSED_COUNT)?;
+        let wrapped_entries = REGISTRY.list_after(self, None, MAX_WITNESSED_COUNT - entries.len())?;
+        entries.extend(wrapped_entries.into_iter().take_while(|entry| RegistryEntry::compute_key(&entry.site) < key));
         let mut enrolled_indexes = (0..entries.len()).filter(|&index| entries[index].status.receives_releases());
         let last_index = enrolled_indexes.nth(WITNESS_COUNT);
         entries.truncate(last_index.map_or(usize::MAX, |index| index + 1));
         add_holds(self, entries)
     }
 
-    fn list_roster_entries(&self) -> StoreResult<Vec<RosterEntry>> {
-        add_holds(self, ROSTER.list_all(self)?)
+    fn list_registry_entries(&self) -> StoreResult<Vec<RegistryEntry>> {
+        add_holds(self, REGISTRY.list_all(self)?)
     }
 }
 
-fn add_holds(store: &(impl ReadStore + ?Sized), mut entries: Vec<RosterEntry>) -> StoreResult<Vec<RosterEntry>> {
+fn add_holds(store: &(impl ReadStore + ?Sized), mut entries: Vec<RegistryEntry>) -> StoreResult<Vec<RegistryEntry>> {
     for entry in &mut entries {
         entry.hold = Some(store.select_task(entry.task).get_site_hold(&entry.site)?).filter(|hold| hold.is_held);
     }

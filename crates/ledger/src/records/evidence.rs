@@ -1,4 +1,4 @@
-//! How a merge treated each site. Sites audit the upload lists, so the evidence is stored apart, for operators.
+//! How a merge treated each site. Sites audit the upload lists, so the evidence is stored apart, for administrators.
 
 use pessimist_types::{Hash, SiteId};
 use serde::Serialize;

@@ -7,10 +7,10 @@ use pessimist_types::{Hash, Judgement, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::{RECOVERY, REPORTS, RETURNED_ROSTER, ROSTER, RUNS, UNRECORDED_ROWS, is_restriction_key};
+use crate::tables::{RECOVERY, REGISTRY, REPORTS, RETURNED_REGISTRY, RUNS, UNRECORDED_ROWS, is_restriction_key};
 use crate::{
     Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
-    RosterEntry, Row, RunStatus, StoreResult, TaskId, TaskQueries,
+    RegistryEntry, Row, RunStatus, StoreResult, TaskId, TaskQueries,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
@@ -61,8 +61,8 @@ pub enum RecoveryCommand {
     /// Offers consecutive records of a chain.
     OfferRecords { records: Vec<Vec<u8>>, rank: ChainRank, now_ms: u64 },
     /// Offers the contents of a verified `Statement`.
-    OfferRoster { head: ChainHead, entries: Vec<RosterEntry>, now_ms: u64 },
-    /// Offers what an operator has decided during an earlier recovery, which may never have ended.
+    OfferRegistry { head: ChainHead, entries: Vec<RegistryEntry>, now_ms: u64 },
+    /// Offers what an administrator has decided during an earlier recovery, which may never have ended.
     OfferRestrictions { restrictions: Restrictions, now_ms: u64 },
     /// Offers manifests in ascending order, and then lists of revocations, that release 0.2.0 or 0.3.0 has signed.
     OfferSignedTexts { texts: Vec<String>, now_ms: u64 },
@@ -85,7 +85,7 @@ pub enum RecoveryCommand {
 pub struct Restrictions {
     pub generation: Generation,
     pub rows: Vec<Row>,
-    pub entries: Vec<RosterEntry>,
+    pub entries: Vec<RegistryEntry>,
 }
 
 /// A recovery in progress.
@@ -158,27 +158,27 @@ pub struct RecoveryProgress {
     pub awaited_sites: Vec<SiteId>,
     /// Over half of the enrolled sites of each task have reported, so an earlier cluster can close no further round.
     pub has_majority: bool,
-    /// The recovered roster is that of the latest head. Otherwise the recovery may not know every site.
-    pub is_roster_complete: bool,
+    /// The recovered site registry is that of the latest head. Otherwise the recovery may not know every site.
+    pub is_registry_complete: bool,
     /// A number after the recovered ones may be in use, although every site has reported.
     pub has_lost_numbers: bool,
     /// A site has seen a round that no record implies, as one of a run after a backup of release 0.3.0.
     pub has_lost_rounds: bool,
-    /// The silent sites have nothing that the ledger lacks.
+    /// The unreachable sites have nothing that the ledger lacks.
     pub is_source_complete: bool,
     pub wait_ms: u64,
-    pub(crate) roster: Vec<RosterEntry>,
+    pub(crate) registry: Vec<RegistryEntry>,
     pub(crate) tasks: BTreeMap<TaskId, TaskProgress>,
 }
 
 impl RecoveryProgress {
     /// Tells whether no further site can add anything.
     pub fn has_all_sites(&self) -> bool {
-        self.has_majority && (self.is_source_complete || self.awaited_sites.is_empty() && self.is_roster_complete)
+        self.has_majority && (self.is_source_complete || self.awaited_sites.is_empty() && self.is_registry_complete)
     }
 
     pub(crate) fn count_sites(&self) -> u32 {
-        self.roster.len() as u32
+        self.registry.len() as u32
     }
 
     /// Describes what the recovery waits for, if anything.
@@ -186,7 +186,7 @@ impl RecoveryProgress {
         let cause = match self.awaited_sites.first() {
             _ if self.has_all_sites() => return None,
             Some(site) => format!("{} sites have not reported, including {site}", self.awaited_sites.len()),
-            None if self.roster.is_empty() => "no site has reported".into(),
+            None if self.registry.is_empty() => "no site has reported".into(),
             None => "no site has returned the last decision on some other site".into(),
         };
         Some(match self.has_majority {
@@ -231,9 +231,9 @@ pub trait RecoveryQueries: ReadStore {
     }
 
     /// Returns what the statements of the latest generation have told the recovery in progress about `site`.
-    fn find_returned_entry(&self, site: &SiteId) -> StoreResult<Option<RosterEntry>> {
+    fn find_returned_entry(&self, site: &SiteId) -> StoreResult<Option<RegistryEntry>> {
         let generation = RECOVERY.get_record(self, &())?.unwrap_or_default().best_head.generation;
-        Ok(RETURNED_ROSTER.get_record(self, &(generation, site.clone()))?.map(|(_, entry)| entry))
+        Ok(RETURNED_REGISTRY.get_record(self, &(generation, site.clone()))?.map(|(_, entry)| entry))
     }
 
     fn has_returned_key(&self, site: &SiteId, key_hash: Hash) -> StoreResult<bool> {
@@ -246,7 +246,7 @@ pub trait RecoveryQueries: ReadStore {
     }
 
     /// Returns the restrictions of the recovery in progress, with those of `entries` that it has changed.
-    fn select_restrictions(&self, mut entries: Vec<RosterEntry>) -> StoreResult<Option<Restrictions>> {
+    fn select_restrictions(&self, mut entries: Vec<RegistryEntry>) -> StoreResult<Option<Restrictions>> {
         let generation = Generation { epoch: self.get_state()?.epoch, rotation: 0 };
         let keys =
             UNRECORDED_ROWS.list_all(self)?.into_iter().map(|(key, _)| key).filter(|key| is_restriction_key(key));
@@ -265,15 +265,16 @@ pub trait RecoveryQueries: ReadStore {
 
 impl<S: ReadStore + ?Sized> RecoveryQueries for S {}
 
-/// Returns the ledger's roster, updated from the statements of `generation`. Earlier ones may be forged.
-fn merge_roster(store: &(impl ReadStore + ?Sized), generation: Generation) -> StoreResult<Vec<RosterEntry>> {
-    let mut roster = BTreeMap::from_iter(ROSTER.list_all(store)?.into_iter().map(|entry| (entry.site.clone(), entry)));
-    for (_, entry) in RETURNED_ROSTER.list_all(store)?.into_iter().filter(|(signed, _)| *signed == generation) {
-        if roster.get(&entry.site).is_none_or(|known| known.get_rank() < entry.get_rank()) {
-            roster.insert(entry.site.clone(), entry);
+/// Returns the ledger's site registry, updated from the statements of `generation`. Earlier ones may be forged.
+fn merge_registry(store: &(impl ReadStore + ?Sized), generation: Generation) -> StoreResult<Vec<RegistryEntry>> {
+    let mut registry =
+        BTreeMap::from_iter(REGISTRY.list_all(store)?.into_iter().map(|entry| (entry.site.clone(), entry)));
+    for (_, entry) in RETURNED_REGISTRY.list_all(store)?.into_iter().filter(|(signed, _)| *signed == generation) {
+        if registry.get(&entry.site).is_none_or(|known| known.get_rank() < entry.get_rank()) {
+            registry.insert(entry.site.clone(), entry);
         }
     }
-    Ok(roster.into_values().collect())
+    Ok(registry.into_values().collect())
 }
 
 pub(crate) fn compute_progress(
@@ -282,9 +283,9 @@ pub(crate) fn compute_progress(
 ) -> StoreResult<RecoveryProgress> {
     let Recovery { wait_ms, best_head, has_fork, is_complete, .. } =
         RECOVERY.get_record(store, &())?.unwrap_or_default();
-    let roster = merge_roster(store, best_head.generation)?;
+    let registry = merge_registry(store, best_head.generation)?;
     let (mut tasks, mut task_states) = (BTreeMap::new(), BTreeMap::new());
-    for task in BTreeSet::from_iter(store.list_task_ids()?.into_iter().chain(roster.iter().map(|entry| entry.task))) {
+    for task in BTreeSet::from_iter(store.list_task_ids()?.into_iter().chain(registry.iter().map(|entry| entry.task))) {
         let view = store.select_task(task);
         let task_state = view.get_state()?;
         // The opening of a round is no decision, so an active run may have opened one more than it has closed.
@@ -301,7 +302,7 @@ pub(crate) fn compute_progress(
 
     let mut has_lost_numbers = has_fork || best_head.records != state.chain.records;
     let (mut awaited_sites, mut reported_count, mut has_lost_rounds) = (Vec::new(), 0, false);
-    for entry in roster.iter().filter(|entry| entry.status.receives_releases()) {
+    for entry in registry.iter().filter(|entry| entry.status.receives_releases()) {
         let (task, state) = (tasks.entry(entry.task).or_default(), &task_states[&entry.task]);
         task.known_count += 1;
         let mut own_reports = reports.get(&entry.site).into_iter().flatten();
@@ -316,12 +317,12 @@ pub(crate) fn compute_progress(
             None => awaited_sites.push(entry.site.clone()),
         }
     }
-    let digest = roster.iter().fold(Hash::default(), |digest, entry| entry.toggle_in_digest(digest));
-    let is_roster_complete = digest == best_head.roster_digest;
+    let digest = registry.iter().fold(Hash::default(), |digest, entry| entry.toggle_in_digest(digest));
+    let is_registry_complete = digest == best_head.registry_digest;
     let known_count = reported_count + awaited_sites.len();
     let enrolled_count =
-        if is_roster_complete { known_count } else { known_count.max(best_head.enrolled_count as usize) };
-    // Each site that the roster lacks may belong to any task.
+        if is_registry_complete { known_count } else { known_count.max(best_head.enrolled_count as usize) };
+    // Each site that the site registry lacks may belong to any task.
     let has_task_majority = |task: &TaskProgress| {
         task.known_count == 0 || 2 * task.reported_count > task.known_count + enrolled_count - known_count
     };
@@ -329,12 +330,12 @@ pub(crate) fn compute_progress(
     Ok(RecoveryProgress {
         awaited_sites,
         has_majority,
-        is_roster_complete,
+        is_registry_complete,
         has_lost_numbers,
         has_lost_rounds,
         is_source_complete: is_complete && !has_lost_numbers && !has_lost_rounds,
         wait_ms,
-        roster,
+        registry,
         tasks,
     })
 }

@@ -41,7 +41,8 @@ pub struct Round {
     pub base_version: u64,
     /// The hash of that version's manifest.
     pub base_hash: Hash,
-    pub roster_size: u32,
+    #[serde(rename = "roster_size")]
+    pub active_site_count: u32,
     pub quorum_size: u32,
     /// The number of distinct sites with an eligible upload. Uploads that the merge rejected do not count.
     pub reported_count: u32,

@@ -13,7 +13,7 @@ pub struct RunSpec {
     /// The text of task.toml.
     pub task_text: String,
     pub task_hash: Hash,
-    /// The operator's overrides of the learner's settings, as JSON text. The ledger does not read them.
+    /// The administrator's overrides of the learner's settings, as JSON text. The ledger does not read them.
     pub learner_settings: String,
     /// Describes the shape of the models that the run trains. Only a change of `task_hash` starts a new policy.
     pub model_signature: String,
@@ -176,7 +176,7 @@ pub struct Run {
     /// The run published nothing because its candidates were worse, and the released policy is for its task.
     #[serde(default, with = "since_format_3")]
     pub has_kept_release: bool,
-    /// Only runs before ledger version 5 set it. Their later rounds were gated on the judges' differences alone.
+    /// Only runs before ledger version 5 set it. Their later rounds were gated on the evaluators' differences alone.
     #[serde(default, with = "since_format_3")]
     pub has_false_evaluators: bool,
     /// The fleet check's loss of `best` against the run's highest-scoring version, which is earlier.

@@ -49,7 +49,7 @@ pub enum StagingCommand {
     /// Returns the pilots to what the other sites have, and holds releases. Returns `Release`.
     Reject {
         release: u64,
-        /// Absent in an operator's rollback.
+        /// Absent in an administrator's rollback.
         cause: Option<String>,
         now_ms: u64,
     },
@@ -108,7 +108,7 @@ pub trait StagingQueries: ReadStore {
     }
 
     /// Returns the candidate if the pilots may use it. A recovery can restore a tag that was removed, so the candidate
-    /// then waits for the operator.
+    /// then waits for the administrator.
     fn get_active_candidate(&self) -> StoreResult<Option<Release>> {
         let Some(candidate) = self.get_candidate()? else { return Ok(None) };
         Ok((self.get_state()?.restore.is_none() && !self.is_withheld(&candidate)?).then_some(candidate))

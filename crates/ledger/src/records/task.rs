@@ -44,7 +44,7 @@ impl TaskRevision {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct TaskActivation {
     pub bundle: Hash,
-    /// The last run that had started when an operator last chose the task.
+    /// The last run that had started when an administrator last chose the task.
     pub last_run: u64,
 }
 
@@ -86,7 +86,7 @@ impl TaskCommand {
         matches!(self, Self::Propose { .. } | Self::Discard { .. } | Self::Activate { .. }).then_some(Subject::Task)
     }
 
-    /// Returns the `kind` and the `description` of the operator's `Change`, if the command needs one.
+    /// Returns the `kind` and the `description` of the administrator's `Change`, if the command needs one.
     pub(crate) fn describe_change(&self) -> Option<(ChangeKind, String)> {
         match self {
             Self::Propose { bundle } => Some((ChangeKind::ProposeTask, format!("proposed task {bundle:.12}"))),

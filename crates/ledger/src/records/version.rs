@@ -37,7 +37,8 @@ pub struct Manifest {
     /// The scores that the gate compared `score` with.
     pub parent_score: Option<f64>,
     pub best_score: Option<f64>,
-    pub roster_size: u32,
+    #[serde(rename = "roster_size")]
+    pub active_site_count: u32,
     pub upload_count: u32,
     /// The hash of the stored JSON array of `MergedUpload`, which is sorted by site.
     pub upload_list_hash: Hash,

@@ -147,7 +147,7 @@ fn recovery_continues_while_the_gap_is_within_that_of_the_runs_first_version() {
 }
 
 #[test]
-fn night_without_a_better_candidate_keeps_the_release_and_succeeds() {
+fn run_without_a_better_candidate_keeps_the_release_and_succeeds() {
     let mut ledger = Harness::with_sites(1);
     start_fleet_run(&mut ledger, "task", 1);
     let mut without_release = ledger.clone();
@@ -211,9 +211,9 @@ fn recovery_continues_after_the_check_is_replaced_during_a_run() {
 }
 
 #[test]
-fn night_of_mostly_failed_checks_fails_despite_a_refusal_by_the_gate() {
+fn run_of_mostly_failed_checks_fails_despite_a_refusal_by_the_gate() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[110.0]);
+    ledger.complete_run(&[110.0]);
     ledger.start_run("task", 3);
     for score in [50.0, f64::NAN, f64::NAN] {
         assert!(run_fleet_round(&mut ledger, score, &[100.0, 110.0]).is_some());
@@ -225,7 +225,7 @@ fn night_of_mostly_failed_checks_fails_despite_a_refusal_by_the_gate() {
 #[test]
 fn run_keeps_its_best_version_when_the_check_is_replaced() {
     let mut ledger = create_version_4_ledger();
-    ledger.run_night(&[110.0]);
+    ledger.complete_run(&[110.0]);
     ledger.start_run("task", 3);
     for score in [109.9, 108.0] {
         assert_eq!(run_fleet_round(&mut ledger, score, &[100.0, 110.0]), None);
@@ -276,7 +276,7 @@ fn fleet_candidate_without_finite_compared_scores_is_invalid() {
 fn fleet_check_compares_a_task_with_new_columns_with_the_logged_operation() {
     for (score, expected_version) in [(-1.01, 1), (-0.99, 3)] {
         let mut ledger = Harness::with_sites(1);
-        ledger.run_night(&[101.0]);
+        ledger.complete_run(&[101.0]);
         start_fleet_run(&mut ledger, "task with a new sensor", 1);
         assert_eq!(run_fleet_round(&mut ledger, score, &[-1.0, f64::NAN, -1.0]), None);
         ledger.finish_run(RunStatus::Completed);

@@ -1,4 +1,4 @@
-//! The record of the operators' changes.
+//! The record of the administrators' changes.
 
 use pessimist_ledger::*;
 
@@ -10,11 +10,13 @@ fn list_sentences(ledger: &Harness) -> Vec<String> {
 }
 
 #[test]
-fn revocation_of_an_operator_removes_only_the_tokens_that_it_issued_last() {
+fn revocation_of_an_administrator_removes_only_the_tokens_that_it_issued_last() {
     let mut ledger = Harness::with_sites(3);
-    for (site, operator) in [(0, "kept"), (0, "revoked"), (1, "revoked"), (1, "kept"), (2, "kept")] {
-        let token = EnrolmentToken { hash: hash_text(&format!("{site} {operator}")), expires_at_ms: u64::MAX };
-        ledger.apply_valid(Command::InviteSite { site: get_site_id(site), token }.with_operator(operator.into(), 1));
+    for (site, administrator) in [(0, "kept"), (0, "revoked"), (1, "revoked"), (1, "kept"), (2, "kept")] {
+        let token = EnrolmentToken { hash: hash_text(&format!("{site} {administrator}")), expires_at_ms: u64::MAX };
+        ledger.apply_valid(
+            Command::InviteSite { site: get_site_id(site), token }.with_administrator(administrator.into(), 1),
+        );
     }
     for identity in ["monitor kept", "operator revoked"] {
         ledger.apply_valid(Command::RevokeIdentity { identity: identity.into() });
@@ -24,9 +26,9 @@ fn revocation_of_an_operator_removes_only_the_tokens_that_it_issued_last() {
 }
 
 #[test]
-fn only_the_operator_whose_request_had_an_effect_is_named() {
+fn only_the_administrator_whose_request_had_an_effect_is_named() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[101.0, 102.0]);
+    ledger.complete_run(&[101.0, 102.0]);
     let site = get_site_id(0);
     for command in [
         Command::ReleaseVersion { release: 2, version: 1, now_ms: 0 },
@@ -43,10 +45,10 @@ fn only_the_operator_whose_request_had_an_effect_is_named() {
         Command::RevokeIdentity { identity: "monitor old".into() },
         Command::SetSchedule { schedule: None },
     ] {
-        ledger.apply_valid(command.clone().with_operator("first".into(), 1));
-        ledger.apply_valid(command.with_operator("second".into(), 2));
+        ledger.apply_valid(command.clone().with_administrator("first".into(), 1));
+        ledger.apply_valid(command.with_administrator("second".into(), 2));
     }
-    ledger.apply_invalid(Command::WithdrawRelease { release: 9, now_ms: 0 }.with_operator("second".into(), 2));
+    ledger.apply_invalid(Command::WithdrawRelease { release: 9, now_ms: 0 }.with_administrator("second".into(), 2));
     let expected = [
         "first released version 1",
         "first rolled back to release 1",

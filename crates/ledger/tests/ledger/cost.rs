@@ -48,7 +48,7 @@ fn create_history(site_count: usize, round_count: usize) -> Harness<CountingStor
 }
 
 #[test]
-fn upload_costs_the_same_for_any_roster() {
+fn upload_costs_the_same_for_any_site_count() {
     let [small, large] = [10, 1000].map(|site_count| {
         let mut ledger = create_history(site_count, 1);
         ledger.record_uploads([0]);

@@ -274,7 +274,7 @@ impl<S: Store> Harness<S> {
     }
 
     /// Runs one round for each score, with site 0.
-    pub fn run_night(&mut self, scores: &[f64]) {
+    pub fn complete_run(&mut self, scores: &[f64]) {
         self.start_run("task", scores.len() as u32);
         self.open_round();
         scores.iter().for_each(|&score| self.complete_round([0], score));

@@ -47,7 +47,7 @@ fn move_rounds(ledger: &mut Harness) -> StoreWithFiles {
 }
 
 /// Runs five rounds, in which some sites are late and some are missing. The last site stops after the second.
-fn run_uneven_night(ledger: &mut Harness, site_count: usize) {
+fn complete_uneven_run(ledger: &mut Harness, site_count: usize) {
     ledger.start_run("task", 5);
     ledger.open_round();
     ledger.complete_round(1..site_count, 101.0);
@@ -90,7 +90,7 @@ fn queries_give_the_same_answers_after_the_move() {
     // A round's uploads take several blocks, and more than one page of the export.
     const SITE_COUNT: usize = 1100;
     let mut ledger = Harness::with_sites(SITE_COUNT);
-    run_uneven_night(&mut ledger, SITE_COUNT);
+    complete_uneven_run(&mut ledger, SITE_COUNT);
     let expected = read_answers(&ledger.store);
     let store = move_rounds(&mut ledger);
     assert_eq!(store.files.len(), 4);
@@ -108,7 +108,7 @@ fn rounds_of_earlier_formats_move_after_the_upgrade() {
         if version > 1 {
             ledger.apply_valid(create_upgrade(version));
         }
-        run_uneven_night(&mut ledger, 8);
+        complete_uneven_run(&mut ledger, 8);
         assert!(move_rounds(&mut ledger).files.is_empty());
         let (previous, now_ms) = (ledger.get_state().version, ledger.now_ms);
         let version = ClusterVersion { ledger: FORMAT_VERSION, ..previous };
@@ -120,11 +120,11 @@ fn rounds_of_earlier_formats_move_after_the_upgrade() {
 }
 
 #[test]
-fn moved_night_takes_no_more_of_the_ledger_with_more_sites() {
+fn moved_run_takes_no_more_of_the_ledger_with_more_sites() {
     let measure_growth = |site_count| {
         let mut ledger = Harness::with_sites(site_count);
         let sizes = [(); 3].map(|()| {
-            run_uneven_night(&mut ledger, site_count);
+            complete_uneven_run(&mut ledger, site_count);
             move_rounds(&mut ledger);
             count_bytes(&ledger.store)
         });
@@ -137,7 +137,7 @@ fn moved_night_takes_no_more_of_the_ledger_with_more_sites() {
 #[test]
 fn missing_or_damaged_file_is_an_error_and_no_other_answer() {
     let mut ledger = Harness::with_sites(8);
-    run_uneven_night(&mut ledger, 8);
+    complete_uneven_run(&mut ledger, 8);
     let expected = read_answers(&ledger.store);
     let mut store = move_rounds(&mut ledger);
     let (site, file) = (get_site_id(7), store.list_history_files().unwrap()[0]);

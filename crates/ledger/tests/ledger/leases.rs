@@ -67,7 +67,7 @@ fn judgements_of_the_last_tasks_are_kept_in_the_order_of_their_runs() {
 #[test]
 fn lease_names_an_old_stored_release_until_it_is_withdrawn() {
     let mut ledger = Harness::with_sites(1);
-    (0..6).for_each(|index| ledger.run_night(&[101.0 + f64::from(index)]));
+    (0..6).for_each(|index| ledger.complete_run(&[101.0 + f64::from(index)]));
     let first = ledger.store.list_releases(None, usize::MAX).unwrap().pop().unwrap();
     let is_named = |ledger: &Harness, stored: &[Release]| create_lease(ledger, stored).versions.contains(&first.hash);
     assert!(is_named(&ledger, &[first]) && !is_named(&ledger, &[]));

@@ -64,7 +64,7 @@ fn round_seals_at_once_when_all_sites_have_reported() {
 }
 
 #[test]
-fn unknown_site_gets_the_minimum_grace_and_a_silent_one_gets_none() {
+fn unknown_site_gets_the_minimum_grace_and_an_unreachable_one_gets_none() {
     assert_eq!(measure_seal_time(|_| None), QUORUM_MS + 200);
     assert_eq!(measure_seal_time(|_| describe_work(4, 0, 11_000)(0)), QUORUM_MS);
 }
@@ -132,7 +132,7 @@ fn large_fleet_waits_for_its_slowest_site_only_until_a_run_has_merged_it_once() 
 }
 
 #[test]
-fn round_without_a_quorum_is_refused_at_the_timeout_or_once_the_roster_is_too_small() {
+fn round_without_a_quorum_is_refused_at_the_timeout_or_once_too_few_sites_are_active() {
     let mut ledger = Harness::with_open_round(10);
     let mut small_ledger = ledger.clone();
     (5..10).for_each(|site| small_ledger.set_site_status(site, SiteStatus::Suspended));
@@ -156,8 +156,8 @@ fn clock_skew_between_leaders_does_not_change_the_timing() {
 fn late_site_skips_the_round_that_merges_its_upload() {
     let mut ledger = Harness::with_open_round(5);
     ledger.complete_round(0..3, 100.0);
-    let [punctual, late] = [0, 4].map(|site| ledger.record_upload(site, 1).receipt);
-    assert_eq!([&punctual, &late].map(|receipt| should_train(&ledger.get_last_round(), Some(receipt))), [true, false]);
+    let [on_time, late] = [0, 4].map(|site| ledger.record_upload(site, 1).receipt);
+    assert_eq!([&on_time, &late].map(|receipt| should_train(&ledger.get_last_round(), Some(receipt))), [true, false]);
     ledger.complete_round(0..3, 100.0);
     assert!(should_train(&ledger.get_last_round(), Some(&late)));
 }

@@ -129,13 +129,13 @@ fn check_invariants(store: &MemoryStore) {
     assert!(unlisted.is_empty());
 
     let sites = store.list_sites(None, usize::MAX).unwrap();
-    assert_eq!(sites.iter().filter(|site| site.status == SiteStatus::Active).count(), state.roster_size as usize);
+    assert_eq!(sites.iter().filter(|site| site.status == SiteStatus::Active).count(), state.active_site_count as usize);
     let resolved_count: u64 =
         sites.iter().map(|site| site.statistics.merged_count + site.statistics.rejected_count).sum();
     assert_eq!(resolved_count as usize + pending.len() + interrupted.len(), uploads.len());
     for round in store.list_rounds(0, usize::MAX).unwrap() {
         let missing_count = round.missing_sites.as_ref().map(|sites| sites.len() as u32);
-        assert!(missing_count.is_none_or(|count| count + round.reported_count == round.roster_size), "{round:?}");
+        assert!(missing_count.is_none_or(|count| count + round.reported_count == round.active_site_count), "{round:?}");
     }
     if let Some(round) = state.active_round.and_then(|round| store.get_round(round).unwrap()) {
         assert_eq!(

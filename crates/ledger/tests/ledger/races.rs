@@ -82,7 +82,7 @@ fn delayed_update_cannot_undo_a_later_one_of_the_same_subject() {
     assert!(ledger.get_state().release_held);
     let suspension = Command::SetSiteStatus { site: get_site_id(0), status: SiteStatus::Suspended };
     ledger.apply_valid(create_update(Subject::Site(get_site_id(0)), 0, suspension));
-    assert_eq!(ledger.get_state().roster_size, 0);
+    assert_eq!(ledger.get_state().active_site_count, 0);
 }
 
 #[test]
@@ -305,7 +305,7 @@ fn site_that_joins_during_a_round_does_not_count_towards_its_quorum() {
 
     ledger.complete_round([2], 101.0);
     let round = ledger.get_last_round();
-    assert_eq!((round.roster_size, round.quorum_size, round.reported_count), (6, 4, 1));
+    assert_eq!((round.active_site_count, round.quorum_size, round.reported_count), (6, 4, 1));
 }
 
 #[test]

@@ -19,7 +19,7 @@ struct SiteCopy {
     key_hash: Hash,
     head: ChainHead,
     records: Vec<Vec<u8>>,
-    entries: Vec<RosterEntry>,
+    entries: Vec<RegistryEntry>,
     history: SiteHistory,
 }
 
@@ -93,7 +93,7 @@ impl Harness {
         for copy in copies {
             self.offer_records(copy).unwrap();
             let SiteCopy { site, key_hash, head, entries, history, .. } = copy.clone();
-            self.apply_recovery(RecoveryCommand::OfferRoster { head, entries, now_ms: self.now_ms });
+            self.apply_recovery(RecoveryCommand::OfferRegistry { head, entries, now_ms: self.now_ms });
             let latest =
                 history.version.filter(|_| has_models).and_then(|version| self.store.get_version(version).unwrap());
             if let Some(Version { manifest, .. }) = latest {
@@ -116,7 +116,7 @@ impl Harness {
         ledger
     }
 
-    fn run_fleet_night(&mut self, scores: &[f64]) {
+    fn complete_fleet_run(&mut self, scores: &[f64]) {
         let sites = self.store.list_sites(None, usize::MAX).unwrap();
         let indexes = Vec::from_iter((0..sites.len()).filter(|&index| sites[index].status == SiteStatus::Active));
         self.now_ms += 1000;
@@ -169,7 +169,7 @@ impl Harness {
 fn create_backup() -> Harness {
     let mut ledger = Harness::with_sites(0);
     (0..3).for_each(|index| ledger.enrol_site(index, &format!("key {index}")));
-    ledger.run_fleet_night(&[101.0, 102.0]);
+    ledger.complete_fleet_run(&[101.0, 102.0]);
     ledger
 }
 
@@ -182,7 +182,7 @@ fn create_schedule(task_text: &str) -> Schedule {
 fn every_kind_of_decision_returns_and_numbers_continue() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0, 104.0]);
+    lost.complete_fleet_run(&[103.0, 104.0]);
     lost.enrol_site(3, "key 3");
     lost.enrol_site(1, "new key");
     lost.set_site_status(0, SiteStatus::Revoked);
@@ -199,9 +199,9 @@ fn every_kind_of_decision_returns_and_numbers_continue() {
     let list_sites =
         |ledger| [0, 1, 2, 3].map(|index| get_site(ledger, index)).map(|site| (site.status, site.certificate));
     assert_eq!(list_sites(&ledger), list_sites(&lost));
-    assert_eq!((ledger.get_state().hold_reason, ledger.get_state().roster_size), (Some(HoldReason::Restore), 2));
+    assert_eq!((ledger.get_state().hold_reason, ledger.get_state().active_site_count), (Some(HoldReason::Restore), 2));
     assert!(ledger.store.is_release_withheld().unwrap());
-    ledger.run_fleet_night(&[105.0]);
+    ledger.complete_fleet_run(&[105.0]);
     assert_eq!((ledger.get_state().latest_version, ledger.get_state().last_round), (Some(5), 5));
 }
 
@@ -215,7 +215,7 @@ fn round_that_was_open_is_cancelled_and_its_number_stays_used() {
     for backup in [&backup, &lost] {
         let mut ledger = backup.recover_with(1, &poll_sites(&lost, 0..3));
         assert_eq!((ledger.get_last_run().run, ledger.get_last_run().status), (2, RunStatus::Cancelled));
-        ledger.run_fleet_night(&[104.0]);
+        ledger.complete_fleet_run(&[104.0]);
         assert_eq!((ledger.get_state().latest_version, ledger.get_state().last_round), (Some(4), 5));
     }
 }
@@ -265,7 +265,7 @@ fn recovery_needs_a_majority_and_then_waits_for_the_others() {
 fn numbers_skip_to_the_epoch_whenever_a_site_may_have_seen_more() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let copies = poll_sites(&lost, 0..3);
     let mut unstored = poll_sites(&backup, 0..3);
     unstored[0].history = copies[0].history;
@@ -275,7 +275,7 @@ fn numbers_skip_to_the_epoch_whenever_a_site_may_have_seen_more() {
         ledger.finish_recovery(false);
         let Manifest { version, kind, .. } = ledger.list_versions().pop().unwrap().manifest;
         assert_eq!((version, kind), (3 * EPOCH_STRIDE, VersionKind::Restored));
-        ledger.run_fleet_night(&[104.0]);
+        ledger.complete_fleet_run(&[104.0]);
         ledger.release_version(2);
         let LedgerState { latest_version, last_round, last_release, .. } = ledger.get_state();
         assert_eq!([latest_version.unwrap(), last_round, last_release], [3 * EPOCH_STRIDE + 1; 3]);
@@ -293,7 +293,7 @@ fn each_forced_recovery_skips_the_numbers_of_the_earlier_ones_whatever_its_backu
         ledger.finish_recovery(true);
         let first_version = ledger.get_state().next_version;
         assert!(first_version > highest.0 && withdrawal.release > highest.1);
-        ledger.run_fleet_night(&[103.0, 104.0]);
+        ledger.complete_fleet_run(&[103.0, 104.0]);
         highest = (ledger.get_state().next_version, ledger.withdraw_release().release);
     }
 }
@@ -302,13 +302,13 @@ fn each_forced_recovery_skips_the_numbers_of_the_earlier_ones_whatever_its_backu
 fn later_epoch_wins_over_a_longer_backup_which_adds_only_restrictions() {
     let older = create_backup();
     let mut newer = older.clone();
-    newer.run_fleet_night(&[103.0, 104.0, 105.0, 106.0]);
+    newer.complete_fleet_run(&[103.0, 104.0, 105.0, 106.0]);
     newer.apply_valid(Command::RevokeIdentity { identity: "operator gone".into() });
     newer.apply_valid(Command::SetSchedule { schedule: Some(create_schedule("abandoned")) });
     newer.withdraw_release();
     // No site has seen those decisions, so the first recovery uses their numbers again.
     let mut first = older.recover_with(1, &poll_sites(&older, 0..3));
-    first.run_fleet_night(&[110.0]);
+    first.complete_fleet_run(&[110.0]);
     first.set_site_status(2, SiteStatus::Revoked);
 
     // One site has the first recovery's chain.
@@ -327,7 +327,7 @@ fn rotation_outranks_a_longer_chain_under_the_replaced_key_in_any_order() {
     let backup = create_backup();
     let (mut rotated, mut forged) = (backup.clone(), backup.clone());
     rotated.apply_recovery(RecoveryCommand::RecordGeneration(Generation { epoch: 0, rotation: 1 }));
-    forged.run_fleet_night(&[103.0, 104.0]);
+    forged.complete_fleet_run(&[103.0, 104.0]);
     forged.withdraw_release();
     forged.enrol_site(3, "thief");
     forged.set_site_status(1, SiteStatus::Revoked);
@@ -338,7 +338,10 @@ fn rotation_outranks_a_longer_chain_under_the_replaced_key_in_any_order() {
         let ledger = backup.recover_with(1, &copies);
         assert_eq!((&ledger.list_versions()[..3], ledger.list_versions().len()), (&backup.list_versions()[..], 4));
         assert_eq!(ledger.list_releases(), backup.list_releases());
-        assert_eq!((ledger.get_state().roster_size, ledger.store.list_revoked_identities().unwrap()), (3, Vec::new()));
+        assert_eq!(
+            (ledger.get_state().active_site_count, ledger.store.list_revoked_identities().unwrap()),
+            (3, Vec::new())
+        );
     }
 }
 
@@ -346,7 +349,7 @@ fn rotation_outranks_a_longer_chain_under_the_replaced_key_in_any_order() {
 fn late_site_returns_only_revocations_and_withdrawals_and_later_releases_stand() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     lost.roll_back_release();
     lost.set_site_status(1, SiteStatus::Revoked);
     lost.enrol_site(3, "key 3");
@@ -362,7 +365,7 @@ fn late_site_returns_only_revocations_and_withdrawals_and_later_releases_stand()
         assert_eq!((ledger.list_versions(), &ledger.list_releases()), (versions, &releases));
         assert_eq!(ledger.get_released_version(), has_later_release.then_some(1));
         assert_eq!(list_undone_releases(&releases).last(), Some(&[1, 2]));
-        assert_eq!((get_site(&ledger, 1).status, ledger.get_state().roster_size), (SiteStatus::Revoked, 2));
+        assert_eq!((get_site(&ledger, 1).status, ledger.get_state().active_site_count), (SiteStatus::Revoked, 2));
         assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
     }
 }
@@ -383,11 +386,11 @@ fn late_revocation_spares_a_later_enrolment_but_not_a_suspension() {
 fn returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     lost.release_version(2);
     lost.release_version(3);
     lost.roll_back_release();
-    lost.run_fleet_night(&[104.0]);
+    lost.complete_fleet_run(&[104.0]);
     let ledger = backup.recover_with(1, &poll_sites(&lost, 0..3));
     assert_eq!(list_undone_releases(&ledger.list_releases()), [[4, 4], [2, 2]]);
 }
@@ -396,7 +399,7 @@ fn returned_rollback_undoes_every_release_of_a_version_whose_model_is_lost() {
 fn withdrawal_during_a_recovery_follows_every_returned_release_and_enters_the_chain() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let mut first = backup.start_recovery(1);
     let withdrawal = first.withdraw_release();
     first.return_copies(&poll_sites(&lost, 0..3), true);
@@ -418,7 +421,7 @@ fn backup_before_any_enrolment_waits_for_the_sites_that_the_chain_names() {
     assert_eq!(ledger.store.assess_recovery().unwrap().unwrap().awaited_sites, [1, 2].map(get_site_id));
     ledger.return_copies(&poll_sites(&lost, 1..3), true);
     ledger.finish_recovery(false);
-    assert_eq!((ledger.list_versions(), ledger.get_state().roster_size), (lost.list_versions(), 3));
+    assert_eq!((ledger.list_versions(), ledger.get_state().active_site_count), (lost.list_versions(), 3));
 }
 
 #[test]
@@ -433,11 +436,11 @@ fn checkpoint_continues_a_backup_of_every_earlier_version_but_not_another_cluste
         upgrade_ledger(&mut backup, number);
         backup.apply_valid(Command::SetSchedule { schedule: Some(create_schedule("task")) });
         let mut other = backup.clone();
-        backup.run_fleet_night(&[101.0]);
-        other.run_fleet_night(&[102.0]);
+        backup.complete_fleet_run(&[101.0]);
+        other.complete_fleet_run(&[102.0]);
         let mut lost = backup.clone();
         // The checkpoint then needs several records.
-        lost.run_fleet_night(&[103.0; 100]);
+        lost.complete_fleet_run(&[103.0; 100]);
         lost.set_site_status(2, SiteStatus::Revoked);
         lost.apply_valid(Command::SetSchedule { schedule: None });
         upgrade_ledger(&mut lost, FORMAT_VERSION);
@@ -449,7 +452,7 @@ fn checkpoint_continues_a_backup_of_every_earlier_version_but_not_another_cluste
         ledger.return_copies(&poll_sites(&lost, 0..2), true);
         ledger.finish_recovery(false);
         assert_eq!((ledger.list_versions(), ledger.list_releases()), (lost.list_versions(), lost.list_releases()));
-        assert_eq!((ledger.store.get_schedule().unwrap(), ledger.get_state().roster_size), (None, 2));
+        assert_eq!((ledger.store.get_schedule().unwrap(), ledger.get_state().active_site_count), (None, 2));
     }
 }
 
@@ -459,11 +462,11 @@ fn what_a_site_keeps_does_not_grow_with_the_fleet_and_half_of_the_sites_return_e
         let mut lost = Harness::with_sites(0);
         let backup = lost.clone();
         (0..site_count).for_each(|index| lost.enrol_site(index, &format!("key {index}")));
-        lost.run_fleet_night(&[101.0]);
+        lost.complete_fleet_run(&[101.0]);
         (0..site_count / 10).for_each(|index| lost.set_site_status(index, SiteStatus::Revoked));
         let copies = poll_sites(&lost, site_count / 2..site_count);
         let ledger = backup.recover_with(1, &copies);
-        assert_eq!(ledger.get_state().chain.roster_digest, lost.get_state().chain.roster_digest);
+        assert_eq!(ledger.get_state().chain.registry_digest, lost.get_state().chain.registry_digest);
         assert!(copies.iter().all(|copy| copy.entries.len() <= 2 * WITNESS_COUNT));
         copies[0].records.concat().len()
     });
@@ -482,7 +485,7 @@ fn recovery_counts_the_sites_that_no_report_names() {
     let mut ledger = backup.start_recovery(1);
     ledger.return_copies(&copies, true);
     let progress = ledger.store.assess_recovery().unwrap().unwrap();
-    assert!(progress.awaited_sites.len() < copies.len() && !progress.has_majority && !progress.is_roster_complete);
+    assert!(progress.awaited_sites.len() < copies.len() && !progress.has_majority && !progress.is_registry_complete);
 }
 
 #[test]
@@ -502,7 +505,7 @@ fn ledger_that_lacks_a_decision_accepts_only_a_recovery() {
         generation,
         index,
     }));
-    ledger.assert_outdated(ledger.create_start(create_spec("task", 1)).with_operator("operator".into(), 0));
+    ledger.assert_outdated(ledger.create_start(create_spec("task", 1)).with_administrator("operator".into(), 0));
     let ledger = ledger.recover_with(1, &poll_sites(&lost, 0..3));
     assert_eq!((ledger.get_state().lost_decision, ledger.list_releases()), (None, lost.list_releases()));
 }
@@ -565,7 +568,7 @@ fn site_that_no_report_named_makes_a_finished_recovery_skip_its_numbers() {
     let backup = create_backup();
     let mut lost = backup.clone();
     lost.enrol_site(3, "key 3");
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let mut ledger = backup.recover_with(1, &poll_sites(&backup, 0..3));
     assert_eq!(ledger.get_state().next_version, 3);
     ledger.return_copies(&poll_sites(&lost, [3]), false);
@@ -576,9 +579,9 @@ fn site_that_no_report_named_makes_a_finished_recovery_skip_its_numbers() {
 #[test]
 fn recovery_continues_from_the_best_model_that_survives() {
     let mut backup = create_backup();
-    backup.run_fleet_night(&[110.0, 109.0]);
+    backup.complete_fleet_run(&[110.0, 109.0]);
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[111.0]);
+    lost.complete_fleet_run(&[111.0]);
     let mut ledger = backup.start_recovery(1);
     ledger.return_copies(&poll_sites(&lost, 0..3), false);
     ledger.finish_recovery(false);
@@ -592,7 +595,7 @@ fn recovery_compares_no_scores_of_different_checks_or_fleet_rounds() {
         // The later rounds score version 1 anew, and versions 2 and 3 as -0.9 and -0.901.
         for (new_score, expected_versions) in [(-0.95, [2, 3]), (-0.899, [1, 3])] {
             let mut backup = Harness { check_id: first_check, ..Harness::with_sites(1) };
-            backup.run_night(&[101.0]);
+            backup.complete_run(&[101.0]);
             backup.check_id = "fleet";
             backup.start_run("task", 2);
             for score in [-0.9, -0.901] {

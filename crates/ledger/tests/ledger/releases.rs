@@ -5,8 +5,8 @@ use pessimist_types::Release;
 
 use crate::harness::*;
 
-/// Runs a night of one round, whose candidate `edit_submission` changes.
-fn run_edited_night(
+/// Runs a run of one round, whose candidate `edit_submission` changes.
+fn complete_edited_run(
     ledger: &mut Harness,
     task_text: &str,
     score: f64,
@@ -37,7 +37,7 @@ fn roll_back_release(ledger: &mut Harness) -> Option<u64> {
 #[test]
 fn run_releases_its_best_version_unless_it_is_cancelled_or_held() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[101.0, 103.0, 102.0]);
+    ledger.complete_run(&[101.0, 103.0, 102.0]);
     assert_eq!(ledger.get_released_version(), Some(2));
 
     ledger.start_run("task", 2);
@@ -45,31 +45,31 @@ fn run_releases_its_best_version_unless_it_is_cancelled_or_held() {
     ledger.complete_round([0], 104.0);
     ledger.finish_run(RunStatus::Cancelled);
     ledger.apply_valid(Command::SetReleaseHold { held: true });
-    ledger.run_night(&[105.0]);
+    ledger.complete_run(&[105.0]);
     assert_eq!(ledger.get_released_version(), Some(2));
 
     ledger.apply_valid(Command::SetReleaseHold { held: false });
-    ledger.run_night(&[106.0]);
+    ledger.complete_run(&[106.0]);
     assert_eq!(ledger.get_released_version(), Some(6));
 }
 
 #[test]
 fn run_keeps_a_released_policy_that_scores_higher_on_the_same_task() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[110.0]);
-    ledger.run_night(&[109.0, 109.9]);
+    ledger.complete_run(&[110.0]);
+    ledger.complete_run(&[109.0, 109.9]);
     assert_eq!((ledger.get_released_version(), ledger.get_last_run().released_version), (Some(1), None));
-    ledger.run_night(&[110.0]);
+    ledger.complete_run(&[110.0]);
     assert_eq!(ledger.get_released_version(), Some(4));
 }
 
 #[test]
 fn rollback_is_a_new_release_and_its_delayed_retry_changes_nothing() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[101.0, 102.0]);
+    ledger.complete_run(&[101.0, 102.0]);
     let rollback = Command::ReleaseVersion { release: 2, version: 1, now_ms: 0 };
     ledger.apply_valid(rollback.clone());
-    ledger.run_night(&[103.0]);
+    ledger.complete_run(&[103.0]);
     ledger.apply_valid(rollback);
 
     let releases = ledger.store.list_releases(None, 10).unwrap();
@@ -86,7 +86,7 @@ fn rollback_is_a_new_release_and_its_delayed_retry_changes_nothing() {
 #[test]
 fn untrained_version_is_released_by_no_command() {
     let mut ledger = Harness::with_sites(1);
-    let run = run_edited_night(&mut ledger, "task", 100.0, |submission| submission.is_trained = false);
+    let run = complete_edited_run(&mut ledger, "task", 100.0, |submission| submission.is_trained = false);
     assert_eq!((run.published_count, run.release_outcome), (1, Some(ReleaseOutcome::Untrained)));
     assert!(run.describe_failure().unwrap().contains("no trained policy"));
 
@@ -102,7 +102,7 @@ fn untrained_version_is_released_by_no_command() {
 
 #[test]
 fn run_without_a_version_names_its_last_refusal() {
-    let run = run_edited_night(&mut Harness::with_sites(1), "task", 0.0, |submission| {
+    let run = complete_edited_run(&mut Harness::with_sites(1), "task", 0.0, |submission| {
         submission.score = Err("no simulator".into())
     });
     assert_eq!(
@@ -114,14 +114,14 @@ fn run_without_a_version_names_its_last_refusal() {
 #[test]
 fn changed_task_replaces_the_release_only_after_a_comparison() {
     let mut original = Harness::with_sites(1);
-    original.run_night(&[110.0]);
+    original.complete_run(&[110.0]);
     for (released_score, expected_outcome, expected_version) in [
         (None, ReleaseOutcome::NotCompared, 1),
         (Some(102.0), ReleaseOutcome::NotBetter, 1),
         (Some(100.0), ReleaseOutcome::Released, 3),
     ] {
         let mut ledger = original.clone();
-        let run = run_edited_night(&mut ledger, "other task", 101.0, |submission| {
+        let run = complete_edited_run(&mut ledger, "other task", 101.0, |submission| {
             submission.compared_scores =
                 Vec::from_iter(released_score.map(|score| ScoredVersion { version: 1, score }));
         });
@@ -136,7 +136,7 @@ fn changed_task_replaces_the_release_only_after_a_comparison() {
 #[test]
 fn score_from_a_faulty_check_does_not_outlive_its_run() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[900.0, 901.0]);
+    ledger.complete_run(&[900.0, 901.0]);
     ledger.apply_valid(create_release(&ledger, 1));
     ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
     let baselines =
@@ -156,8 +156,8 @@ fn score_from_a_faulty_check_does_not_outlive_its_run() {
 #[test]
 fn rollback_returns_to_each_earlier_release_except_untrained_ones() {
     let mut ledger = Harness::with_version_1(1);
-    ledger.run_night(&[101.0]);
-    ledger.run_night(&[102.0; 7]);
+    ledger.complete_run(&[101.0]);
+    ledger.complete_run(&[102.0; 7]);
     for version in [2, 0, 8, 5] {
         ledger.apply_valid(create_release(&ledger, version));
     }
@@ -171,13 +171,13 @@ fn rollback_returns_to_each_earlier_release_except_untrained_ones() {
 fn rollback_skips_what_a_rollback_of_version_1_undid() {
     for (is_version_1, expected) in [(true, vec![2, 1]), (false, vec![2, 3, 2, 1])] {
         let mut ledger = if is_version_1 { Harness::with_version_1(1) } else { Harness::with_sites(1) };
-        [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+        [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.complete_run(&[score]));
         // Under version 1 this is how a rollback was stored. Under later versions it is a release that can be undone.
         ledger.apply_valid(create_release(&ledger, 2));
         if is_version_1 {
             ledger.apply_valid(crate::upgrade::create_upgrade(FORMAT_VERSION));
         }
-        ledger.run_night(&[104.0]);
+        ledger.complete_run(&[104.0]);
         let versions: Vec<_> = expected.iter().map(|_| roll_back_release(&mut ledger).unwrap()).collect();
         assert_eq!(versions, expected);
         assert_eq!(ledger.store.list_rollback_targets(1).unwrap(), []);
@@ -187,17 +187,17 @@ fn rollback_skips_what_a_rollback_of_version_1_undid() {
 #[test]
 fn withdrawal_holds_releases_and_a_later_rollback_returns_to_it() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[101.0]);
+    ledger.complete_run(&[101.0]);
     ledger.apply_valid(Command::WithdrawRelease { release: 2, now_ms: 0 });
     assert_eq!(roll_back_release(&mut ledger.clone()), Some(1));
-    ledger.run_night(&[102.0]);
+    ledger.complete_run(&[102.0]);
     assert_eq!(
         (ledger.get_released_version(), ledger.get_last_run().release_outcome),
         (None, Some(ReleaseOutcome::Held))
     );
 
     ledger.apply_valid(Command::SetReleaseHold { held: false });
-    ledger.run_night(&[103.0]);
+    ledger.complete_run(&[103.0]);
     assert_eq!((ledger.get_released_version(), ledger.store.get_withdrawal().unwrap()), (Some(3), None));
     assert_eq!(roll_back_release(&mut ledger), None);
     assert_eq!(ledger.store.get_withdrawal().unwrap().unwrap().release, 4);
@@ -206,15 +206,15 @@ fn withdrawal_holds_releases_and_a_later_rollback_returns_to_it() {
 #[test]
 fn offset_in_the_score_widens_the_gate_but_releases_no_worse_policy() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[1e6 + 10.0, 1e6 - 500.0]);
-    ledger.run_night(&[1e6 + 9.0]);
+    ledger.complete_run(&[1e6 + 10.0, 1e6 - 500.0]);
+    ledger.complete_run(&[1e6 + 9.0]);
     assert_eq!((ledger.get_state().latest_version, ledger.get_released_version()), (Some(3), Some(1)));
 }
 
 #[test]
 fn release_stays_undone_until_its_version_is_released_again() {
     let mut ledger = Harness::with_sites(1);
-    [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+    [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.complete_run(&[score]));
     for (command, expected) in [
         (Command::RollBackRelease { release: 4, target: 2, now_ms: 0 }, [false, false, true]),
         (Command::RollBackRelease { release: 5, target: 1, now_ms: 0 }, [false, true, true]),
@@ -232,7 +232,7 @@ fn release_stays_undone_until_its_version_is_released_again() {
 #[test]
 fn rollback_undoes_every_release_of_the_version_that_it_takes_back() {
     let mut ledger = Harness::with_sites(1);
-    [101.0, 102.0].into_iter().for_each(|score| ledger.run_night(&[score]));
+    [101.0, 102.0].into_iter().for_each(|score| ledger.complete_run(&[score]));
     ledger.apply_valid(Command::ReleaseVersion { release: 3, version: 1, now_ms: 0 });
     let list_ranges = |ledger: &Harness| list_undone_releases(&ledger.store.list_releases(None, usize::MAX).unwrap());
     assert_eq!(roll_back_release(&mut ledger), Some(2));

@@ -1,18 +1,18 @@
-//! Operators' requests that are duplicated or delayed.
+//! Administrators' requests that are duplicated or delayed.
 
 use pessimist_ledger::*;
 
 use crate::harness::*;
 
 /// Returns a request that is based on the present revision.
-fn create_request(ledger: &Harness, command: Command) -> OperatorRequest {
+fn create_request(ledger: &Harness, command: Command) -> AdministratorRequest {
     let revision = ledger.store.get_request_revision().unwrap();
     let id = Some(hash_text(&format!("{revision} {command:?}")));
-    OperatorRequest { operator: "first".into(), id, revision, command: Box::new(command), now_ms: 0 }
+    AdministratorRequest { administrator: "first".into(), id, revision, command: Box::new(command), now_ms: 0 }
 }
 
-fn apply_request(ledger: &mut Harness, request: &OperatorRequest) -> Result<Response, CommandError> {
-    ledger.apply_command(Command::OperatorRequest(request.clone()))
+fn apply_request(ledger: &mut Harness, request: &AdministratorRequest) -> Result<Response, CommandError> {
+    ledger.apply_command(Command::AdministratorRequest(request.clone()))
 }
 
 fn apply_new_request(ledger: &mut Harness, command: Command) -> Result<Response, CommandError> {
@@ -21,7 +21,7 @@ fn apply_new_request(ledger: &mut Harness, command: Command) -> Result<Response,
 
 fn create_released_ledger() -> Harness {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[101.0, 102.0]);
+    ledger.complete_run(&[101.0, 102.0]);
     ledger
 }
 
@@ -93,7 +93,7 @@ fn delayed_request_is_refused_after_a_later_change_of_its_subject() {
         apply_new_request(&mut ledger, later).unwrap();
         let contents = read_contents(&ledger);
         assert!(matches!(apply_request(&mut ledger, &delayed), Err(CommandError::Outdated(_))), "{first:?}");
-        let result = apply_request(&mut ledger, &OperatorRequest { id: None, ..delayed });
+        let result = apply_request(&mut ledger, &AdministratorRequest { id: None, ..delayed });
         assert_eq!(result, Err(CommandError::ConcurrentUpdate), "{first:?}");
         assert!(read_contents(&ledger) == contents, "{first:?}");
     }
@@ -167,8 +167,8 @@ fn restore_and_its_end_outdate_requests() {
         ledger = ledger.start_recovery(epoch);
         let resumption = create_request(&ledger, create_hold(false));
         ledger.finish_recovery(true);
-        ledger.assert_outdated(Command::OperatorRequest(suspension));
-        ledger.assert_outdated(Command::OperatorRequest(resumption));
+        ledger.assert_outdated(Command::AdministratorRequest(suspension));
+        ledger.assert_outdated(Command::AdministratorRequest(resumption));
     }
 }
 
@@ -183,11 +183,11 @@ fn proposal_from_before_the_upgrade_cannot_undo_a_request() {
 }
 
 #[test]
-fn request_is_refused_once_its_operator_is_revoked() {
+fn request_is_refused_once_its_administrator_is_revoked() {
     let mut ledger = create_released_ledger();
     let request = create_request(&ledger, Command::RevokeIdentity { identity: "operator second".into() });
     ledger.apply_valid(Command::RevokeIdentity { identity: "operator first".into() });
-    assert_eq!(apply_request(&mut ledger, &request), Err(CommandError::OperatorRevoked("first".into())));
+    assert_eq!(apply_request(&mut ledger, &request), Err(CommandError::AdministratorRevoked("first".into())));
     assert_eq!(ledger.store.list_revoked_identities().unwrap(), ["operator first"]);
 }
 
@@ -211,8 +211,8 @@ fn delayed_tag_cannot_undo_a_removal_that_named_another_task() {
         let mut ledger = Harness::with_sites(1);
         ledger.apply_valid(Command::Task(TaskCommand::Create { name: "chiller".into() }));
         let [delayed, later] = [true, false].map(|is_added| create_request(&ledger, change_tag(is_added)));
-        ledger.apply_valid(Command::OperatorRequest(later).with_task(later_task));
-        ledger.apply_invalid(Command::OperatorRequest(delayed).with_task(delayed_task));
+        ledger.apply_valid(Command::AdministratorRequest(later).with_task(later_task));
+        ledger.apply_invalid(Command::AdministratorRequest(delayed).with_task(delayed_task));
         assert!(ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().tags.is_empty());
     }
 }

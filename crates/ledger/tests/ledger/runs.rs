@@ -67,7 +67,7 @@ fn step_shrinks_to_a_floor_grows_back_and_resets_each_run() {
 #[test]
 fn each_run_is_gated_by_fresh_scores() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[110.0, 109.0]);
+    ledger.complete_run(&[110.0, 109.0]);
     ledger.apply_valid(ledger.create_start(create_spec("task", 1)));
     ledger.assert_outdated(ledger.create_open());
 
@@ -93,7 +93,7 @@ fn retried_start_returns_the_same_run_even_after_it_finished() {
 #[test]
 fn changed_task_starts_a_new_policy_and_rejects_sites_on_the_old_one() {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[500.0]);
+    ledger.complete_run(&[500.0]);
     let old = ledger.store.get_latest_version().unwrap().unwrap();
     ledger.start_run("task with a new sensor", 5);
     let initial = ledger.store.get_latest_version().unwrap().unwrap();

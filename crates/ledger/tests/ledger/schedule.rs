@@ -45,13 +45,13 @@ fn list_starts(schedule: Schedule) -> Vec<u64> {
 }
 
 #[test]
-fn night_starts_once_when_its_local_time_is_skipped() {
+fn run_starts_once_when_its_local_time_is_skipped() {
     let expected = ["2027-03-27T01:30Z", "2027-03-28T01:30Z", "2027-03-29T00:30Z"].map(parse_instant);
     assert_eq!(list_starts(create_schedule("03:30", "2027-03-26T12:00Z")), expected);
 }
 
 #[test]
-fn night_starts_once_when_its_local_time_is_repeated() {
+fn run_starts_once_when_its_local_time_is_repeated() {
     let expected = ["2027-10-30T00:30Z", "2027-10-31T00:30Z", "2027-11-01T01:30Z"].map(parse_instant);
     assert_eq!(list_starts(create_schedule("03:30", "2027-10-29T12:00Z")), expected);
 }
@@ -227,7 +227,7 @@ fn invalid_schedule_names_the_field() {
 }
 
 #[test]
-fn recovery_repeats_no_night_whose_records_the_sites_return() {
+fn recovery_repeats_no_run_whose_records_the_sites_return() {
     for has_run in [false, true] {
         let mut ledger = create_ledger(create_schedule("22:00", "2027-01-08T12:00Z"));
         let mut lost = ledger.clone();
@@ -236,7 +236,7 @@ fn recovery_repeats_no_night_whose_records_the_sites_return() {
         if has_run {
             start_due_run(&mut lost);
         }
-        lost.run_night(&[101.0]);
+        lost.complete_run(&[101.0]);
         let now_ms = parse_instant("2027-01-09T01:00Z");
         ledger.now_ms = now_ms;
         ledger = ledger.start_recovery(1);

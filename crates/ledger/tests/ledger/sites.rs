@@ -48,7 +48,7 @@ fn token_enrols_one_key_even_if_the_invitation_is_applied_again() {
     ledger.apply_valid(create_invitation("token"));
     assert_eq!(ledger.apply_invalid(create_enrolment("token", "b", 0)), CommandError::TokenInvalid);
     ledger.apply_valid(create_enrolment("token", "a", 2000));
-    assert_eq!((list_accepted_keys(&ledger), ledger.get_state().roster_size), (vec!["a"], 1));
+    assert_eq!((list_accepted_keys(&ledger), ledger.get_state().active_site_count), (vec!["a"], 1));
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn expired_or_replaced_token_is_refused() {
     assert_eq!(ledger.apply_invalid(create_enrolment("first", "a", 1001)), CommandError::TokenExpired);
     ledger.apply_valid(create_invitation("second"));
     assert_eq!(ledger.apply_invalid(create_enrolment("first", "a", 0)), CommandError::TokenInvalid);
-    assert_eq!(ledger.get_state().roster_size, 0);
+    assert_eq!(ledger.get_state().active_site_count, 0);
 }
 
 #[test]
@@ -87,13 +87,13 @@ fn revoked_site_returns_only_with_a_new_token_and_its_old_key_stays_invalid() {
 }
 
 #[test]
-fn suspended_site_leaves_the_roster_until_it_is_resumed() {
+fn suspended_site_is_not_counted_as_active_until_it_is_resumed() {
     let mut ledger = Harness::with_open_round(5);
     ledger.record_uploads([0]);
     ledger.set_site_status(0, SiteStatus::Suspended);
     assert_eq!(ledger.get_last_round().reported_count, 0);
     ledger.complete_round(1..4, 100.0);
-    assert_eq!(ledger.get_last_round().roster_size, 4);
+    assert_eq!(ledger.get_last_round().active_site_count, 4);
     ledger.complete_round(0..4, 100.0);
     ledger.set_site_status(0, SiteStatus::Active);
     ledger.complete_round(1..4, 100.0);

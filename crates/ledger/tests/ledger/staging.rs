@@ -39,7 +39,7 @@ fn automatic_promotion_is_refused_after_a_hold_other_pilots_or_another_candidate
     ];
     for apply_change in changes {
         let mut ledger = create_staged_ledger();
-        ledger.run_night(&[101.0, 102.0]);
+        ledger.complete_run(&[101.0, 102.0]);
         let promotion = create_promotion(&ledger);
         apply_change(&mut ledger);
         ledger.assert_outdated(promotion);
@@ -54,7 +54,7 @@ fn rejection_restores_what_the_fleet_has_and_no_rollback_returns_to_a_candidate(
         [(101.0, false, None), (102.0, true, Some(2)), (103.0, false, Some(2)), (104.0, true, Some(4))]
     {
         ledger.apply_valid(Command::SetReleaseHold { held: false });
-        ledger.run_night(&[score]);
+        ledger.complete_run(&[score]);
         assert_eq!(ledger.get_last_run().release_outcome, Some(ReleaseOutcome::Staged));
         let command = if is_promoted { create_promotion(&ledger) } else { create_rejection(&ledger) };
         assert_eq!(ledger.apply_valid(command.clone()), ledger.apply_valid(command));
@@ -89,7 +89,7 @@ proptest! {
                     Command::SetReleaseHold { held: false }
                 }
                 _ => {
-                    ledger.run_night(&[101.0 + index as f64]);
+                    ledger.complete_run(&[101.0 + index as f64]);
                     Command::SetReleaseHold { held: false }
                 }
             };

@@ -13,7 +13,7 @@ pub fn create_upgrade(ledger: u8) -> Command {
 #[test]
 fn upgrade_cancels_the_active_run_once() {
     let mut ledger = Harness::with_version_1(1);
-    ledger.run_night(&[101.0]);
+    ledger.complete_run(&[101.0]);
     ledger.start_run("task", 1);
     ledger.open_round();
     ledger.record_uploads([0]);
@@ -32,11 +32,11 @@ fn replica_stops_at_an_upgrade_beyond_its_rules() {
 }
 
 #[test]
-fn upgrade_removes_the_tokens_of_an_operator_that_was_revoked_before() {
+fn upgrade_removes_the_tokens_of_an_administrator_that_was_revoked_before() {
     let mut ledger = Harness::with_version_1(1);
     ledger.apply_valid(create_upgrade(3));
     let token = EnrolmentToken { hash: Hash::digest_bytes(b"token"), expires_at_ms: u64::MAX };
-    ledger.apply_valid(Command::InviteSite { site: get_site_id(0), token }.with_operator("revoked".into(), 1));
+    ledger.apply_valid(Command::InviteSite { site: get_site_id(0), token }.with_administrator("revoked".into(), 1));
     ledger.apply_valid(Command::RevokeIdentity { identity: "operator revoked".into() });
     assert!(ledger.store.get_site(&get_site_id(0)).unwrap().unwrap().token.is_some());
 

@@ -16,8 +16,8 @@ use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, upgrade_s
 use pessimist_task::Task;
 use serde_json::json;
 
+use crate::administration::run_to_completion;
 use crate::log_writer::SITE_LOG_DIRECTORY;
-use crate::operator::run_to_completion;
 use crate::output::Output;
 
 /// `EX_NOPERM`. A service manager should not restart the agent after it.

@@ -6,8 +6,8 @@ use pessimist_agent::run_policy_command;
 use pessimist_report::format_percent_interval;
 use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, PolicyStore, SiteConfig};
 
+use crate::administration::run_to_completion;
 use crate::local::find_unlinked_output_directory;
-use crate::operator::run_to_completion;
 use crate::output::{Output, format_time};
 
 #[derive(clap::Args)]

@@ -9,7 +9,7 @@ use pessimist_heating_sim::{FleetSettings, Form, PolicyScorer};
 use pessimist_report::format_percent_interval;
 use pessimist_supervisor::PercentEstimate;
 
-use super::night::run_night;
+use super::run::execute_run;
 use super::site_results::SiteResult;
 use super::{DEFAULT_REPLICA_COUNT, LocalArguments, run_local};
 use crate::output::{format_option, format_table, format_variant, print_text};
@@ -46,7 +46,7 @@ pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
     let mut trial = DirectoryTrial::new(&fleet, &arguments.task_directory, &TrialOptions::default())?;
 
     eprintln!("\nNight 1: the plants learn one policy from their logs, with no simulator");
-    let outputs = run_night(&arguments, false)?;
+    let outputs = execute_run(&arguments, false)?;
     let adopted_count = outputs.sites.iter().filter(|site| site.adopted).count();
     eprintln!(
         "{adopted_count} of {SITE_COUNT} plants find evidence of a gain in their logs, and adopt their site policies"
@@ -59,7 +59,7 @@ pub fn run_demo(output_directory: PathBuf, seed: u64) -> Result<()> {
 
     eprintln!("\nNight 2: the plants measure their savings, and learn from the longer logs");
     arguments.round_count = SECOND_ROUND_COUNT;
-    let outputs = run_night(&arguments, false)?;
+    let outputs = execute_run(&arguments, false)?;
     let header = ["plant", "size", "operator", "site policy", "measured saving (90%)", "true saving at the end"];
     let report = trial.create_report(PolicyScorer::from_field_fleet(&fleet).get_best_site_index())?;
     let table = format_table(

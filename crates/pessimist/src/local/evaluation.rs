@@ -1,4 +1,4 @@
-//! The true results of a night's policies, which only a generated fleet has.
+//! The true results of a run's policies, which only a generated fleet has.
 
 use std::path::Path;
 
@@ -12,13 +12,13 @@ use pessimist_site_store::POLICY_FILE;
 
 use super::task_directory::TaskDirectory;
 
-pub struct NightEvaluation {
+pub struct RunEvaluation {
     pub shared_policy: Evaluation,
     pub site_policies: Evaluation,
     pub benchmarks: Benchmarks,
 }
 
-impl NightEvaluation {
+impl RunEvaluation {
     pub fn simulate_policies(
         task_directory: &TaskDirectory,
         output_directory: &Path,

@@ -20,8 +20,8 @@ use pessimist_types::SiteId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::process_group::{ProcessKind, ProcessSpec};
 use super::shards::SHARD_NAME_PREFIX;
-use super::supervisor::{ProcessKind, ProcessSpec};
 use super::task_directory::TaskDirectory;
 
 /// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
@@ -35,7 +35,7 @@ const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
 const DATA_DIRECTORY: &str = "data";
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 
-/// The replicas' addresses, which later nights reuse unless another program has taken one.
+/// The replicas' addresses, which later runs reuse unless another program has taken one.
 #[derive(Serialize, Deserialize)]
 struct Membership {
     format_version: u32,
@@ -47,7 +47,7 @@ struct Membership {
 
 pub struct Layout {
     pub authority: Authority,
-    pub operator_credentials: Credentials,
+    pub administrator_credentials: Credentials,
     pub replicas: Vec<ProcessSpec>,
     pub shards: Vec<ProcessSpec>,
     pub sites: Vec<ProcessSpec>,
@@ -71,7 +71,7 @@ impl PortReservations {
 }
 
 impl Layout {
-    /// Keeps the keys and data of earlier nights, and rewrites the certificates and configurations.
+    /// Keeps the keys and data of earlier runs, and rewrites the certificates and configurations.
     pub fn prepare_directory(
         task_directory: &TaskDirectory,
         output_directory: &Path,
@@ -88,8 +88,8 @@ impl Layout {
         let (authority, nodes) = load_or_create_cluster(&state_directory, replica_count, &mut ports)?;
         let writer = LayoutWriter { task_directory, state_directory, log_directory, authority, nodes };
 
-        let operator_directory = writer.state_directory.join("operator");
-        let operator_credentials = writer.issue_credentials(&operator_directory, Role::Operator, "local")?;
+        let administrator_directory = writer.state_directory.join("operator");
+        let administrator_credentials = writer.issue_credentials(&administrator_directory, Role::Operator, "local")?;
         let replicas = writer.nodes.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
         let shards = create_shard_nodes(shard_count, &mut ports)?;
         let shards = shards.iter().map(|node| writer.write_node(node)).collect::<Result<_>>()?;
@@ -107,7 +107,7 @@ impl Layout {
         Ok(Self {
             site_config_paths: policy_stores.keys().map(|site| writer.get_site_config_path(site)).collect(),
             authority: writer.authority,
-            operator_credentials,
+            administrator_credentials,
             replicas,
             shards,
             sites,
@@ -319,7 +319,7 @@ pub fn read_local_replicas(directory: &Path) -> Result<Option<Vec<NodeConfig>>> 
     Ok(text.map(|bytes| toml::from_slice::<Membership>(&bytes)).transpose()?.map(|membership| membership.nodes))
 }
 
-/// A shard keeps nothing between nights, so it gets new ports and an empty directory.
+/// A shard keeps nothing between runs, so it gets new ports and an empty directory.
 fn create_shard_nodes(shard_count: usize, ports: &mut PortReservations) -> Result<Vec<NodeConfig>> {
     let convert_node =
         |(number, node)| NodeConfig { name: format!("{SHARD_NAME_PREFIX}{number}"), worker: true, ..node };

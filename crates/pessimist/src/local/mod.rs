@@ -3,13 +3,13 @@
 mod demo;
 mod evaluation;
 mod layout;
-mod night;
 mod outputs;
+mod process_group;
 mod progress;
+mod run;
 mod shards;
 mod site_results;
 mod summary;
-mod supervisor;
 mod task_directory;
 mod unlinked_output;
 
@@ -24,7 +24,7 @@ use serde_json::json;
 
 pub use self::unlinked_output::find_unlinked_output_directory;
 use crate::DEFAULT_ROUND_COUNT;
-use crate::operator::values::parse_duration;
+use crate::administration::values::parse_duration;
 use crate::output::print_text;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
@@ -103,5 +103,5 @@ pub fn run_command(command: Command) -> Result<()> {
 }
 
 fn run_local(arguments: &LocalArguments) -> Result<()> {
-    print_text(&night::run_night(arguments, true)?.format_result(&arguments.output_directory))
+    print_text(&run::execute_run(arguments, true)?.format_result(&arguments.output_directory))
 }

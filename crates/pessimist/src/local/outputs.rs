@@ -1,4 +1,4 @@
-//! The files that `local` leaves in OUT, and the night's outcome.
+//! The files that `local` leaves in OUT, and the run's outcome.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -17,7 +17,7 @@ use pessimist_site_store::{POLICY_FILE, SiteConfig};
 use pessimist_types::{Adoption, RejectionReason, SiteId};
 use rayon::prelude::*;
 
-use super::evaluation::NightEvaluation;
+use super::evaluation::RunEvaluation;
 use super::layout::Layout;
 use super::site_results::{SiteResult, read_site_results};
 use super::summary::{REPORT_FILE, Summary};
@@ -30,21 +30,21 @@ pub struct Outputs {
     ledger: Vec<u8>,
     /// The policy of the release in effect.
     released_policy: Option<Vec<u8>>,
-    /// False if the release in effect belongs to another task than this night's.
+    /// False if the release in effect belongs to another task than this run's.
     is_task_released: bool,
     upload_bytes_max: u64,
     /// The number of uploads that were rejected for their contents.
     rejection_counts: BTreeMap<(SiteId, String), usize>,
     site_config_paths: Vec<PathBuf>,
-    /// The error with which `local` itself ended the night.
+    /// The error with which `local` itself ended the run.
     failure: Option<String>,
     pub sites: Vec<SiteResult>,
     /// Set by [`Self::write_files`] for a generated fleet.
-    pub evaluation: Option<NightEvaluation>,
+    pub evaluation: Option<RunEvaluation>,
 }
 
 impl Outputs {
-    /// `run_number` is this night's run. If it has not started, no earlier run is reported as this night's.
+    /// `run_number` is this run's run. If it has not started, no earlier run is reported as this run's.
     pub async fn fetch_from_cluster(client: &Client, layout: &Layout, run_number: Option<u64>) -> Result<Self> {
         let (mut snapshot, ledger) =
             (ClusterSnapshot::fetch_from_cluster(client).await?, client.export_ledger().await?);
@@ -120,7 +120,7 @@ impl Outputs {
                 && pessimist_heating_sim::PolicyScorer::has_ground_truth(&task_directory.path)
             {
                 // The simulator does not fit a task that was edited.
-                self.evaluation = NightEvaluation::simulate_policies(task_directory, output_directory, policy)
+                self.evaluation = RunEvaluation::simulate_policies(task_directory, output_directory, policy)
                     .inspect_err(|error| eprintln!("warning: cannot evaluate the released policy: {error:#}"))
                     .ok();
             }
@@ -154,10 +154,10 @@ impl Outputs {
         }
     }
 
-    /// Describes a night that passed [`Self::check_outcome`].
+    /// Describes a run that passed [`Self::check_outcome`].
     pub fn format_result(&self, output_directory: &Path) -> String {
         let format_path = |name: &str| output_directory.join(name).display().to_string();
-        let mut lines = Vec::from_iter(self.evaluation.as_ref().map(NightEvaluation::format_costs));
+        let mut lines = Vec::from_iter(self.evaluation.as_ref().map(RunEvaluation::format_costs));
         if let Some(run) = self.snapshot.status.run.as_ref().filter(|run| !self.is_release_from_run(run)) {
             lines.push(format!("The earlier release stays: {}", run.describe_outcome()));
         }
@@ -220,7 +220,7 @@ impl Outputs {
     }
 }
 
-/// A failure leaves no page, since the previous night's would contradict the report.
+/// A failure leaves no page, since the previous run's would contradict the report.
 fn write_plant_page(config_path: &Path) -> Result<()> {
     let config = SiteConfig::load_file(config_path)?;
     let path = config.get_released_directory().join(PLANT_PAGE_FILE);

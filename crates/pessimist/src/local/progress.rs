@@ -54,7 +54,7 @@ impl Progress {
 
 fn describe_round(run: &Run, round: &Round) -> String {
     let number = round.index_in_run + 1;
-    format!("round {number}/{}: {}/{} sites", run.round_count, round.reported_count, round.roster_size)
+    format!("round {number}/{}: {}/{} sites", run.round_count, round.reported_count, round.active_site_count)
 }
 
 impl Drop for Progress {

@@ -1,15 +1,15 @@
-//! The membership of one night's shards.
+//! The membership of one run's shards.
 
 use anyhow::Result;
 use pessimist_ledger::Node;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::AddNodeRequest;
 
-use super::supervisor::{ProcessKind, ProcessSpec};
+use super::process_group::{ProcessKind, ProcessSpec};
 
 pub const SHARD_NAME_PREFIX: &str = "shard-";
 
-/// Replaces the shards among `members`, which are those of an earlier night, with the running `shards`.
+/// Replaces the shards among `members`, which are those of an earlier run, with the running `shards`.
 pub async fn replace_shards(client: &Client, members: &[Node], shards: &[ProcessSpec]) -> Result<()> {
     for member in members.iter().filter(|member| member.name.starts_with(SHARD_NAME_PREFIX)) {
         client.remove_node(&member.name).await?;

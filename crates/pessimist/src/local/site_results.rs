@@ -1,4 +1,4 @@
-//! What each site made of the night's release.
+//! What each site made of the run's release.
 
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use super::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A site without a heartbeat for this long is paused, and is not awaited.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(20);
 const DERIVATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// An entry of `sites` in summary.json.
@@ -60,8 +60,8 @@ pub async fn wait_for_site_policies(
             if is_done || site.status == SiteStatus::Revoked {
                 awaited_sites.remove(&site.id);
             }
-            let silence = Duration::from_millis(get_now_ms().saturating_sub(seen_at_ms.unwrap_or(started_at_ms)));
-            if (silence > SILENCE_TIMEOUT || start.elapsed() > DERIVATION_TIMEOUT)
+            let heartbeat_age = Duration::from_millis(get_now_ms().saturating_sub(seen_at_ms.unwrap_or(started_at_ms)));
+            if (heartbeat_age > MAX_HEARTBEAT_AGE || start.elapsed() > DERIVATION_TIMEOUT)
                 && awaited_sites.remove(&site.id).is_some()
             {
                 let log_path = get_agent_log_path(&layout.log_directory, &site.id);

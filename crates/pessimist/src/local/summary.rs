@@ -1,4 +1,4 @@
-//! OUT/summary.json, which describes the latest night from that night's start on.
+//! OUT/summary.json, which describes the latest run from that run's start on.
 
 use std::fs;
 use std::path::Path;
@@ -41,7 +41,7 @@ impl Summary<'_> {
     }
 }
 
-/// Replaces the previous night's summary, so that a night that fails early or is killed does not appear completed.
+/// Replaces the previous run's summary, so that a run that fails early or is killed does not appear completed.
 pub struct PendingSummary<'a> {
     output_directory: &'a Path,
     contents: Vec<u8>,
@@ -54,7 +54,7 @@ impl<'a> PendingSummary<'a> {
         Ok(Self { output_directory, contents: summary.write_file(output_directory)? })
     }
 
-    /// Unless the night has written its own summary, records `error` and removes the previous night's report.
+    /// Unless the run has written its own summary, records `error` and removes the previous run's report.
     pub fn record_failure(&self, error: &anyhow::Error) {
         if fs::read(self.output_directory.join(SUMMARY_FILE)).is_ok_and(|contents| contents == self.contents) {
             let summary =

@@ -1,4 +1,4 @@
-//! A copy of OUT that followed links has each site's policy twice, until the next night links `released/` again.
+//! A copy of OUT that followed links has each site's policy twice, until the next run links `released/` again.
 
 use std::path::PathBuf;
 

@@ -18,7 +18,7 @@ use crate::wire::*;
 
 type Result<T> = std::result::Result<T, ClientError>;
 
-/// Calls of sites. Operators may make the reads too.
+/// Calls of sites. Administrators may make the reads too.
 impl Client {
     pub async fn share_savings(&self, savings: &SiteSavings) -> Result<()> {
         self.send_command(Method::PUT, &format!("/v1/sites/{}/savings", savings.site), &savings.quantities).await
@@ -35,7 +35,7 @@ impl Client {
                 let request = request.header(ACCEPT_ENCODING, CONTENT_CODING);
                 let view: SiteView = self.fetch_json(&address, request, &activity).await?;
                 let was_multiplexed = self.is_multiplexed();
-                self.roster_size.store(view.roster_size, Ordering::Relaxed);
+                self.active_site_count.store(view.active_site_count, Ordering::Relaxed);
                 if self.is_multiplexed() != was_multiplexed {
                     self.discard_connections();
                 }
@@ -131,7 +131,7 @@ impl Client {
     }
 }
 
-/// Calls of operators.
+/// Calls of administrators.
 impl Client {
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         self.get_json("/v1/status", &()).await

@@ -1,6 +1,6 @@
 //! One request to one node, with stall detection.
 //!
-//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is silent for a moment starts
+//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is unreachable for a moment starts
 //! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all
 //! pings alike, and a busy node still answers its own. See journal/decisions/cluster/client-failover.md.
 
@@ -22,45 +22,45 @@ use crate::compression::decompress_reply;
 use crate::pki::Role;
 use crate::wire::{AVOID_HEADER, ApiError, ErrorCode};
 
-const SILENCE_BEFORE_PING: Duration = Duration::from_secs(1);
+const PING_DELAY: Duration = Duration::from_secs(1);
 /// For a request that has only just started, since a needless failover costs it little.
-const MIN_SILENCE_BEFORE_PING: Duration = Duration::from_millis(400);
+const MIN_PING_DELAY: Duration = Duration::from_millis(400);
 /// Limits a whole fleet to 2,500 pings a second, which would otherwise add to the overload that causes them.
-const SILENCE_PER_SITE: Duration = Duration::from_micros(400);
-const MAX_SILENCE_BEFORE_PING: Duration = Duration::from_secs(8);
+const PING_DELAY_PER_SITE: Duration = Duration::from_micros(400);
+const MAX_FLEET_PING_DELAY: Duration = Duration::from_secs(8);
 /// A fleet whose share exceeds that sends no pings, since their handshakes keep a congested node congested. It abandons a
 /// request after this much silence, and after as much more for each node that it has abandoned lately.
-const SILENCE_WITHOUT_PINGS: Duration = Duration::from_secs(12);
+const IDLE_TIMEOUT_WITHOUT_PINGS: Duration = Duration::from_secs(12);
 /// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
 const MAX_COMPARED_NODE_COUNT: usize = 2;
-/// Bounds a request to a node that answers pings but never finishes it. An operator's call can take minutes.
-const MAX_SILENCE: Duration = Duration::from_secs(600);
+/// Bounds a request to a node that answers pings but never finishes it. An administrator's call can take minutes.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A site makes no long call. With the longest poll, a stalled connection is noticed within 30 s.
-const MAX_SITE_SILENCE: Duration = Duration::from_secs(18);
+const SITE_IDLE_TIMEOUT: Duration = Duration::from_secs(18);
 
 #[derive(Clone, Copy, PartialEq)]
-struct Silence {
+struct IdlePeriod {
     start: Instant,
     /// How long buffered bytes may need to reach the node. It extends the silence timeout, but does not delay pings.
     drain_time: Duration,
 }
 
-/// Tracks the time from which a request counts as silent.
+/// Tracks the time from which a request counts as unreachable.
 #[derive(Clone)]
-pub(super) struct Activity(Arc<Mutex<Silence>>);
+pub(super) struct Activity(Arc<Mutex<IdlePeriod>>);
 
 impl Activity {
     /// `expected_wait` is the time for which the node holds a long poll.
     pub(super) fn new(expected_wait: Duration) -> Self {
-        Self(Arc::new(Mutex::new(Silence { start: Instant::now() + expected_wait, drain_time: Duration::ZERO })))
+        Self(Arc::new(Mutex::new(IdlePeriod { start: Instant::now() + expected_wait, drain_time: Duration::ZERO })))
     }
 
     pub(super) fn record_progress(&self, drain_time: Duration) {
-        *self.0.lock().expect("lock is not poisoned") = Silence { start: Instant::now(), drain_time };
+        *self.0.lock().expect("lock is not poisoned") = IdlePeriod { start: Instant::now(), drain_time };
     }
 
-    fn get_silence(&self) -> Silence {
+    fn get_idle_period(&self) -> IdlePeriod {
         *self.0.lock().expect("lock is not poisoned")
     }
 }
@@ -98,7 +98,7 @@ impl Client {
                 Err(error) => Err(diagnose_error(error, self, address).await),
             },
             cause = self.wait_for_stall(address, activity) => Err(Failure::Transient(cause)),
-            () = self.wait_for_stall_event(address), if activity.get_silence().start > Instant::now() => {
+            () = self.wait_for_stall_event(address), if activity.get_idle_period().start > Instant::now() => {
                 Err(Failure::Transient("another request to this replica got no reply".into()))
             }
         }
@@ -129,49 +129,49 @@ impl Client {
         })
     }
 
-    pub(super) fn get_silence_deadline(&self, activity: &Activity) -> Instant {
-        let Silence { start, drain_time } = activity.get_silence();
+    pub(super) fn get_idle_deadline(&self, activity: &Activity) -> Instant {
+        let IdlePeriod { start, drain_time } = activity.get_idle_period();
         start
             + drain_time
-            + if self.credentials.get_identity().role == Role::Site { MAX_SITE_SILENCE } else { MAX_SILENCE }
+            + if self.credentials.get_identity().role == Role::Site { SITE_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
     }
 
-    /// A long poll is expected to be silent, so it learns of a silent node sooner from the other requests.
+    /// A long poll is expected to be idle, so it learns of an unreachable node sooner from the other requests.
     async fn wait_for_stall_event(&self, address: &str) {
         let mut events = self.stall_events.subscribe();
         while events.recv().await.as_deref() != Ok(address) {}
     }
 
     async fn wait_for_stall(&self, address: &str, activity: &Activity) -> String {
-        let start = activity.get_silence().start;
+        let start = activity.get_idle_period().start;
         loop {
-            let silence = activity.get_silence();
-            let ping_delay = (start.elapsed() + silence.drain_time).clamp(MIN_SILENCE_BEFORE_PING, SILENCE_BEFORE_PING);
-            let fleet_delay = SILENCE_PER_SITE * self.roster_size.load(Ordering::Relaxed);
-            let sends_pings = fleet_delay <= MAX_SILENCE_BEFORE_PING;
+            let idle_period = activity.get_idle_period();
+            let ping_delay = (start.elapsed() + idle_period.drain_time).clamp(MIN_PING_DELAY, PING_DELAY);
+            let fleet_delay = PING_DELAY_PER_SITE * self.active_site_count.load(Ordering::Relaxed);
+            let sends_pings = fleet_delay <= MAX_FLEET_PING_DELAY;
             let ping_delay = match sends_pings {
                 true => ping_delay.max(fleet_delay),
-                false => silence.drain_time + SILENCE_WITHOUT_PINGS * (1 + self.count_recent_stalls() as u32),
+                false => idle_period.drain_time + IDLE_TIMEOUT_WITHOUT_PINGS * (1 + self.count_recent_stalls() as u32),
             };
-            sleep_until(silence.start.max(Instant::now()) + ping_delay).await;
-            if activity.get_silence() != silence {
+            sleep_until(idle_period.start.max(Instant::now()) + ping_delay).await;
+            if activity.get_idle_period() != idle_period {
                 continue;
             }
             let has_timed_out = sends_pings
                 && tokio::select! {
                     biased;
-                    () = sleep_until(self.get_silence_deadline(activity)) => true,
+                    () = sleep_until(self.get_idle_deadline(activity)) => true,
                     true = self.send_ping(address) => continue,
                     () = self.wait_for_other_node(address, ping_delay / 2) => false,
                 };
-            if activity.get_silence() != silence {
+            if activity.get_idle_period() != idle_period {
                 continue;
             }
             self.stalled_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
             // Unlike a separate connection, a shared one outlives its abandoned request.
             self.discard_multiplexed_connections();
             self.stall_events.send(address.to_owned()).ok();
-            let seconds = silence.start.elapsed().as_secs_f64();
+            let seconds = idle_period.start.elapsed().as_secs_f64();
             if has_timed_out {
                 // A proxy or firewall that discards one connection's data usually does so for the idle ones too.
                 tracing::warn!(address, "no reply for {seconds:.0} s; opening new connections");
@@ -199,12 +199,12 @@ impl Client {
         sleep(self.scale_head_start(head_start)).await;
         let deadline = Instant::now() + super::CONNECT_TIMEOUT;
         while timeout_at(deadline, self.compare_other_nodes(address)).await == Ok(false) && Instant::now() < deadline {
-            sleep(SILENCE_BEFORE_PING).await;
+            sleep(PING_DELAY).await;
         }
     }
 
     /// Returns true once a node other than `address` has answered a series of pings. Nodes that rank before it and
-    /// have answered none are demoted, so that the failover does not wait for a second silent node.
+    /// have answered none are demoted, so that the failover does not wait for a second unreachable node.
     async fn compare_other_nodes(&self, address: &str) -> bool {
         let others = self.rank_addresses().into_iter().filter(|other| other != address);
         let others = &Vec::from_iter(others.map(|other| (other, AtomicBool::new(false))));

@@ -24,7 +24,7 @@ use crate::wire::{ApiError, ErrorCode, TaskQuery};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// In a fleet of this size, a site's requests share one connection, since a node lacks the descriptors for three of each
 /// site. In a smaller one they do not, so that no heartbeat queues behind an upload on a slow link.
-const MIN_MULTIPLEXED_ROSTER_SIZE: u32 = 1000;
+const MIN_MULTIPLEXED_SITE_COUNT: u32 = 1000;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a node that failed is tried last. Afterwards its clients return, which restores the balance of load.
@@ -108,7 +108,7 @@ pub struct Client {
     /// The address of each node that is abandoned for its silence.
     stall_events: broadcast::Sender<String>,
     /// These two are from the last poll.
-    roster_size: Arc<AtomicU32>,
+    active_site_count: Arc<AtomicU32>,
     shard_addresses: Arc<Mutex<Vec<String>>>,
     patch_bases: Arc<Mutex<transfer::PatchBases>>,
     pinned_address: Option<String>,
@@ -133,7 +133,7 @@ impl Client {
             stalled_at: Arc::default(),
             stall_events: broadcast::Sender::new(4),
             login_refusal: Arc::default(),
-            roster_size: Arc::default(),
+            active_site_count: Arc::default(),
             shard_addresses: Arc::default(),
             patch_bases: Arc::default(),
             pinned_address: None,
@@ -153,7 +153,7 @@ impl Client {
     }
 
     fn is_multiplexed(&self) -> bool {
-        self.roster_size.load(Ordering::Relaxed) >= MIN_MULTIPLEXED_ROSTER_SIZE
+        self.active_site_count.load(Ordering::Relaxed) >= MIN_MULTIPLEXED_SITE_COUNT
     }
 
     fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {

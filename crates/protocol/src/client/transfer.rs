@@ -92,7 +92,7 @@ impl Client {
                         attach_body(request, contents.slice(offset as usize..), &activity, unsent_bytes.clone());
                     let result = self.fetch_json(address, request, &activity).await;
                     // Only this node has the received part, so a stalled connection is replaced while that part grows.
-                    let has_timed_out = result.is_err() && Instant::now() >= self.get_silence_deadline(&activity);
+                    let has_timed_out = result.is_err() && Instant::now() >= self.get_idle_deadline(&activity);
                     if !has_timed_out || previous_offset.replace(offset) >= Some(offset) {
                         return result;
                     }

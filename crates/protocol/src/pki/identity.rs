@@ -24,7 +24,7 @@ pub enum Role {
     Enrolment,
     /// Reads metrics and health, and nothing else.
     Monitor,
-    /// Reads what an operator can read, and changes nothing.
+    /// Reads what an administrator can read, and changes nothing.
     Viewer,
 }
 

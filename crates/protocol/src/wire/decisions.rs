@@ -92,8 +92,9 @@ pub struct DecisionCursor {
     pub hash: Hash,
     /// The reply has the records after these.
     pub records: RecordMark,
-    /// That of the last statement with roster entries.
-    pub roster_index: u64,
+    /// That of the last statement with registry entries.
+    #[serde(rename = "roster_index")]
+    pub registry_index: u64,
 }
 
 /// What a site lacks of the chain.
@@ -120,7 +121,7 @@ pub struct SignedRecords {
 pub struct ReturnedDecisions {
     /// The site's last statement. Absent if it has none.
     pub latest: Option<SignedRecords>,
-    /// The site's last statement with roster entries, and its `restrictions`.
+    /// The site's last statement with registry entries, and its `restrictions`.
     #[serde(default)]
     pub statements: Vec<SignedStatement>,
     /// From a site without a statement: the manifests and lists that release 0.2.0 or 0.3.0 has signed.

@@ -2,18 +2,18 @@
 //!
 //! Receivers ignore unknown fields, so that replicas and agents can be upgraded one at a time.
 
+mod administrator;
 mod decisions;
 mod error;
 mod node_health;
-mod operator;
 mod site;
 mod staging;
 mod webhook;
 
+pub use administrator::*;
 pub use decisions::*;
 pub use error::*;
 pub use node_health::*;
-pub use operator::*;
 pub use site::*;
 pub use staging::*;
 pub use webhook::*;

@@ -65,7 +65,7 @@ pub struct NodeProblem {
 pub enum NodeProblemKind {
     /// The node is starting, catching up, stopping or removed.
     NotJoined,
-    /// The node cannot continue safely without a silent replica.
+    /// The node cannot continue safely without an unreachable replica.
     AwaitedReplica,
     NoQuorum,
     DiskFull,
@@ -106,7 +106,7 @@ pub enum DriverPhase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeReport {
     pub name: String,
-    /// True if the member answered the last ping, and is not silent on its Raft port.
+    /// True if the member answered the last ping, and is not reported as unreachable on its Raft port.
     pub is_reachable: bool,
     /// From the last ping that the member answered.
     pub health: Option<NodeHealth>,

@@ -26,7 +26,7 @@ pub struct PollRequest {
     pub health: SiteHealth,
     /// A random number that the agent draws when it starts. It reveals two agents that use one certificate.
     pub instance_id: Option<u32>,
-    /// Absent for a site that keeps no decisions, which a recovery counts as silent.
+    /// Absent for a site that keeps no decisions, which a recovery counts as not having reported.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub decisions: Option<DecisionCursor>,
     /// The sender is a command and not the site's agent, so the poll is no heartbeat.
@@ -57,7 +57,8 @@ pub struct SiteView {
     pub site_status: SiteStatus,
     /// The number of active sites.
     #[serde(default)]
-    pub roster_size: u32,
+    #[serde(rename = "roster_size")]
+    pub active_site_count: u32,
     pub active_run: Option<u64>,
     /// The round that is open or sealed.
     pub round: Option<Round>,

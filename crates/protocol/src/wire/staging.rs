@@ -48,9 +48,9 @@ impl CandidateAssessment {
                 continue;
             }
             assessment.pilot_count += 1;
-            let obstacle = find_obstacle(report, usage, now_ms);
-            assessment.blocking_count += u32::from(obstacle.is_some());
-            match obstacle.or_else(|| describe_missing_time(report, usage?, policy)) {
+            let blocker = find_blocker(report, usage, now_ms);
+            assessment.blocking_count += u32::from(blocker.is_some());
+            match blocker.or_else(|| describe_missing_time(report, usage?, policy)) {
                 Some(cause) => assessment.waiting_pilots.push((site.clone(), cause)),
                 None => assessment.passed_count += 1,
             }
@@ -69,7 +69,7 @@ fn find_usage<'a>(report: &'a SiteReport, candidate: &Release) -> Option<&'a Can
     ((usage.release, usage.version_hash) == (candidate.release, candidate.hash)).then_some(usage)
 }
 
-fn find_obstacle(report: &SiteReport, usage: Option<&CandidateUsage>, now_ms: u64) -> Option<String> {
+fn find_blocker(report: &SiteReport, usage: Option<&CandidateUsage>, now_ms: u64) -> Option<String> {
     let is_recent = report.seen_at_ms.is_some_and(|time_ms| now_ms <= time_ms + MAX_HEARTBEAT_AGE_MS);
     match report.health.as_ref().filter(|_| is_recent) {
         None => Some("is silent".into()),

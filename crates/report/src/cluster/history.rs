@@ -80,7 +80,7 @@ pub fn render_versions(versions: &[Version], links: &Links) -> Markup {
             if manifest.is_releasable() { format_variant_words(manifest.kind) } else { "untrained".into() },
             format_score(score),
             describe_gate(manifest),
-            format!("{} of {}", manifest.upload_count, manifest.roster_size),
+            format!("{} of {}", manifest.upload_count, manifest.active_site_count),
             render_optional(manifest.parent_version.map(|version| links.link_record("version", version))),
         ]
     });

@@ -171,7 +171,7 @@ impl PageRenderer {
                 "sites",
                 "Plants without a usable upload",
                 html! {
-                    p { (round.reported_count) " of " (round.roster_size) " plants reported to this round of "
+                    p { (round.reported_count) " of " (round.active_site_count) " plants reported to this round of "
                         (self.links.link_record("run", round.run)) "." }
                     @if let Some(sites) = &round.missing_sites {
                         (listing.render_items("", sites, |site| site.to_string(), render_rows))

@@ -183,9 +183,9 @@ pub fn render_live_round(snapshot: &ClusterSnapshot, links: &Links) -> Markup {
     let format_remainder =
         |start_ms: u64, timeout_ms| format_interval(snapshot.fetched_at_ms, start_ms.saturating_add(timeout_ms));
     let content = html! {
-        progress value=(round.reported_count) max=(round.roster_size) aria-label="Sites that have reported" {}
+        progress value=(round.reported_count) max=(round.active_site_count) aria-label="Sites that have reported" {}
         p {
-            (round.reported_count) " of " (round.roster_size) " plants have reported. The quorum is " (round.quorum_size)
+            (round.reported_count) " of " (round.active_site_count) " plants have reported. The quorum is " (round.quorum_size)
             ". "
             @match round.quorum_at_ms.filter(|_| round.has_quorum()) {
                 _ if !is_open => {}
@@ -291,7 +291,7 @@ pub fn render_rounds(snapshot: &ClusterSnapshot, links: &Links, max_count: usize
             html! { span.error[round.status == RoundStatus::Refused] { (format_variant_words(round.status)) } },
             render_optional(round.version.map(|version| links.link_record("version", version))),
             render_optional(round.candidate_score.map(|score| describe_score(get_check_id(snapshot), score))),
-            format!("{} of {}", round.reported_count, round.roster_size),
+            format!("{} of {}", round.reported_count, round.active_site_count),
             render_optional(round.closed_at_ms.map(|end_ms| format_interval(round.opened_at_ms, end_ms))),
             render_optional(describe_refusal(round, links)),
         ]

@@ -45,7 +45,7 @@ pub fn render_tasks(status: &ClusterStatus, links: &Links) -> Markup {
             html! {
                 .message { @if task.name == status.task_name { b { (task.name) } } @else { a href=(root) { (task.name) } } }
             },
-            format_count(task.roster_size as usize),
+            format_count(task.active_site_count as usize),
             html! {
                 (render_optional(task.run.as_ref().map(|run| links.link_record("run", run.run))))
                 @if let Some(outcome) = outcome { .message { (outcome) } }

@@ -10,7 +10,7 @@ fn create_earlier_backup() -> Harness {
     ledger.apply_valid(crate::upgrade::create_upgrade(4));
     ledger.apply_valid(Command::SetSigningKey { key: SigningKey(KEY) });
     (0..3).for_each(|index| ledger.enrol_site(index, &format!("key {index}")));
-    ledger.run_fleet_night(&[101.0, 102.0]);
+    ledger.complete_fleet_run(&[101.0, 102.0]);
     ledger
 }
 
@@ -24,7 +24,7 @@ fn upgrade_ledger(mut ledger: Harness) -> Harness {
 /// Returns the manifests and the list of a history with version 3, its withdrawal, and revocations of site 2 and a node.
 fn create_lost_texts(backup: &Harness) -> (Harness, Vec<String>) {
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     lost.withdraw_release();
     let revocations = serde_json::json!([
         {"Identity": "node c"},
@@ -54,7 +54,7 @@ fn signed_versions_return_to_a_recovery_and_signed_restrictions_also_after_its_e
         assert_eq!((ledger.get_released_version(), ledger.list_releases().len()), (None, 2));
         assert_eq!(ledger.store.list_revoked_identities().unwrap(), ["node c"]);
         assert_eq!([1, 2].map(|index| get_site(&ledger, index).status), [SiteStatus::Active, SiteStatus::Revoked]);
-        ledger.run_fleet_night(&[104.0]);
+        ledger.complete_fleet_run(&[104.0]);
     }
 }
 
@@ -70,7 +70,10 @@ fn edited_text_and_one_without_the_backups_newest_key_change_nothing() {
         ledger.apply_recovery(RecoveryCommand::OfferSignedTexts { texts, now_ms: 0 });
         ledger.finish_recovery(true);
         assert_eq!((ledger.store.get_version(3).unwrap(), ledger.get_released_version()), (None, Some(2)));
-        assert_eq!((ledger.store.list_revoked_identities().unwrap(), ledger.get_state().roster_size), (Vec::new(), 3));
+        assert_eq!(
+            (ledger.store.list_revoked_identities().unwrap(), ledger.get_state().active_site_count),
+            (Vec::new(), 3)
+        );
     }
 }
 
@@ -98,7 +101,7 @@ fn recovery_of_the_first_release_is_attributed_and_invalidates_its_tokens() {
     let token = EnrolmentToken { hash: hash_text("unused"), expires_at_ms: u64::MAX };
     ledger.apply_valid(Command::InviteSite { site: get_site_id(1), token });
     let start = RecoveryCommand::Start { epoch: 7, wait_ms: 0, source: SourceKind::Backup, now_ms: 0 };
-    ledger.apply_valid(Command::Recovery(start).with_operator("root".into(), 0));
+    ledger.apply_valid(Command::Recovery(start).with_administrator("root".into(), 0));
     let ledger = upgrade_ledger(ledger);
     assert_eq!(ledger.store.list_changes(None, 9).unwrap()[0].kind, ChangeKind::Restore);
     assert_eq!(get_site(&ledger, 1).token, None);

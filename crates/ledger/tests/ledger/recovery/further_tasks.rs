@@ -12,7 +12,7 @@ fn create_chiller(ledger: &mut Harness) {
     ledger.select_task(CHILLER).apply_valid(Command::RegisterSites { sites: CHILLER_SITES.map(get_site_id).into() });
 }
 
-fn run_chiller_night(ledger: &mut Harness, scores: &[f64]) {
+fn complete_chiller_run(ledger: &mut Harness, scores: &[f64]) {
     let mut chiller = ledger.select_task(CHILLER);
     chiller.start_run(CHILLER, scores.len() as u32);
     chiller.open_round();
@@ -51,10 +51,10 @@ fn interleaved_runs_have_their_own_numbers_quorums_and_releases() {
     ledger.record_uploads([0]);
     let first_state = ledger.get_state();
 
-    run_chiller_night(&mut ledger, &[101.0, 102.0, 103.0]);
+    complete_chiller_run(&mut ledger, &[101.0, 102.0, 103.0]);
     withdraw_chiller_release(&mut ledger);
     let state = ledger.select_task(CHILLER).get_state();
-    assert_eq!((state.last_run, state.last_round, state.latest_version, state.roster_size), (1, 3, Some(3), 3));
+    assert_eq!((state.last_run, state.last_round, state.latest_version, state.active_site_count), (1, 3, Some(3), 3));
     assert!(state.release_held && state.chain.index > first_state.chain.index);
     assert_eq!(ledger.get_state(), LedgerState { chain: state.chain, ..first_state });
 
@@ -69,7 +69,7 @@ fn interleaved_runs_have_their_own_numbers_quorums_and_releases() {
 fn merge_state_that_two_tasks_share_stays_live() {
     let mut ledger = create_backup();
     create_chiller(&mut ledger);
-    run_chiller_night(&mut ledger, &[101.0, 102.0, 103.0]);
+    complete_chiller_run(&mut ledger, &[101.0, 102.0, 103.0]);
     assert!(ledger.store.get_blob(ledger.get_state().merge_state.unwrap()).unwrap().is_some());
 }
 
@@ -95,7 +95,10 @@ fn site_changes_its_task_only_until_it_has_enrolled() {
     };
     assert_eq!(ledger.apply_invalid(create_enrolment("mistaken")), CommandError::TokenInvalid);
     ledger.apply_valid(create_enrolment("corrected"));
-    assert_eq!((ledger.get_state().roster_size, ledger.select_task(CHILLER).get_state().roster_size), (3, 4));
+    assert_eq!(
+        (ledger.get_state().active_site_count, ledger.select_task(CHILLER).get_state().active_site_count),
+        (3, 4)
+    );
 }
 
 #[test]
@@ -116,7 +119,7 @@ fn task_that_is_newer_than_the_backup_returns_whole() {
     let backup = create_backup();
     let mut lost = backup.clone();
     create_chiller(&mut lost);
-    run_chiller_night(&mut lost, &[101.0, 102.0, 103.0]);
+    complete_chiller_run(&mut lost, &[101.0, 102.0, 103.0]);
     let chillers = poll_chillers(&lost);
 
     let mut ledger = backup.start_recovery(1);
@@ -132,17 +135,17 @@ fn task_that_is_newer_than_the_backup_returns_whole() {
     assert_eq!(chiller.store.list_versions(0, 9), lost_chiller.store.list_versions(0, 9));
     assert_eq!(chiller.store.get_release(), lost_chiller.store.get_release());
     assert!(chiller.store.is_release_withheld().unwrap());
-    run_chiller_night(&mut ledger, &[104.0]);
+    complete_chiller_run(&mut ledger, &[104.0]);
     let state = ledger.select_task(CHILLER).get_state();
     assert_eq!((state.latest_version, state.last_round, state.hold_reason), (Some(4), 4, Some(HoldReason::Restore)));
-    assert_eq!((ledger.get_state().next_version, ledger.get_state().roster_size), (3, 3));
+    assert_eq!((ledger.get_state().next_version, ledger.get_state().active_site_count), (3, 3));
 }
 
 #[test]
 fn late_withdrawal_and_revocation_apply_to_their_own_task() {
     let mut backup = create_backup();
     create_chiller(&mut backup);
-    run_chiller_night(&mut backup, &[101.0]);
+    complete_chiller_run(&mut backup, &[101.0]);
     let mut lost = backup.clone();
     withdraw_chiller_release(&mut lost);
     lost.select_task(CHILLER).set_site_status(CHILLER_SITES[0], SiteStatus::Revoked);
@@ -153,7 +156,7 @@ fn late_withdrawal_and_revocation_apply_to_their_own_task() {
     ledger.return_copies(&poll_chillers(&lost)[2..], false);
     assert_eq!(ledger.get_released_version(), Some(2));
     let chiller = ledger.select_task(CHILLER);
-    assert_eq!((chiller.get_released_version(), chiller.get_state().roster_size), (None, 2));
+    assert_eq!((chiller.get_released_version(), chiller.get_state().active_site_count), (None, 2));
     assert!(chiller.get_state().next_version >= EPOCH_STRIDE);
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
@@ -163,7 +166,7 @@ fn task_that_a_recovery_may_have_lost_uses_no_number_again() {
     let backup = create_backup();
     let mut ledger = backup.recover_with(1, &poll_sites(&backup, 0..2));
     create_chiller(&mut ledger);
-    run_chiller_night(&mut ledger, &[101.0]);
+    complete_chiller_run(&mut ledger, &[101.0]);
     assert_eq!(ledger.select_task(CHILLER).get_released_version(), Some(EPOCH_STRIDE + 1));
     assert_eq!(list_ledger_violations(&ledger.store).unwrap(), [""; 0]);
 }
@@ -174,7 +177,7 @@ fn task_that_a_recovery_may_have_lost_uses_no_number_again() {
 fn decision_records_hide_other_tasks() {
     let mut ledger = create_backup();
     create_chiller(&mut ledger);
-    run_chiller_night(&mut ledger, &[101.0]);
+    complete_chiller_run(&mut ledger, &[101.0]);
     let manifest = ledger.select_task(CHILLER).store.get_manifest_bytes(1).unwrap().unwrap();
     let has_manifest = poll_ledger(&ledger, 0).records.concat().windows(manifest.len()).any(|bytes| bytes == manifest);
     assert!(!has_manifest, "a site of the first task can read the chiller's manifest");

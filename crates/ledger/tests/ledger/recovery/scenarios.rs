@@ -1,4 +1,4 @@
-//! What operators and sites do around a recovery.
+//! What administrators and sites do around a recovery.
 
 use pessimist_types::{RejectionReason, SiteHold, Upload, UploadStatus};
 
@@ -57,7 +57,7 @@ fn witness_returns_a_hold_unless_the_plant_has_ended_it() {
     lost.apply_valid(create_hold(0, 1, false));
     assert_eq!(lost.get_state().chain, backup.get_state().chain);
     lost.apply_valid(create_hold(0, 2, true));
-    assert!(lost.get_state().chain.roster_index > backup.get_state().chain.roster_index);
+    assert!(lost.get_state().chain.registry_index > backup.get_state().chain.registry_index);
     for (is_late, is_resumed) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut ledger = recover_without_site_2(&backup, is_late);
         if is_resumed {
@@ -88,7 +88,7 @@ fn release_is_withheld_until_resumed_and_for_good_if_a_site_has_seen_a_later_one
 fn release_whose_model_is_lost_is_replaced_by_the_next_run_and_cannot_be_chosen() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let mut ledger = backup.start_recovery(1);
     ledger.return_copies(&poll_sites(&lost, 0..3), false);
     ledger.finish_recovery(false);
@@ -96,7 +96,7 @@ fn release_whose_model_is_lost_is_replaced_by_the_next_run_and_cannot_be_chosen(
     let error = ledger.apply_invalid(Command::ReleaseVersion { release, version: 3, now_ms: 0 });
     assert_eq!(error, CommandError::UnknownVersion(3));
     ledger.apply_valid(Command::SetReleaseHold { held: false });
-    ledger.run_fleet_night(&[104.0]);
+    ledger.complete_fleet_run(&[104.0]);
     assert_eq!(ledger.get_last_run().release_outcome, Some(ReleaseOutcome::Released));
 }
 
@@ -104,8 +104,8 @@ fn release_whose_model_is_lost_is_replaced_by_the_next_run_and_cannot_be_chosen(
 fn rollback_skips_a_release_whose_model_is_lost() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
-    lost.run_fleet_night(&[104.0]);
+    lost.complete_fleet_run(&[103.0]);
+    lost.complete_fleet_run(&[104.0]);
     let mut ledger = backup.recover_with(1, &poll_sites(&lost, 0..3));
     ledger.roll_back_release();
     assert_eq!(ledger.get_released_version(), Some(2));
@@ -114,14 +114,14 @@ fn rollback_skips_a_release_whose_model_is_lost() {
 #[test]
 fn repeated_rollback_goes_further_back_after_a_recovery() {
     let mut backup = create_backup();
-    backup.run_fleet_night(&[103.0]);
+    backup.complete_fleet_run(&[103.0]);
     let mut lost = backup.clone();
     lost.withdraw_release();
     lost.roll_back_release();
     let mut ledger = backup.recover_with(1, &poll_sites(&lost, 0..3));
     assert_eq!((ledger.get_released_version(), list_rollback_versions(&ledger)), (Some(3), vec![Some(2)]));
     ledger.apply_valid(Command::SetReleaseHold { held: false });
-    ledger.run_fleet_night(&[104.0]);
+    ledger.complete_fleet_run(&[104.0]);
     assert_eq!(list_rollback_versions(&ledger), [Some(3), Some(2)]);
 }
 
@@ -154,7 +154,7 @@ fn rollback_to_a_withdrawal_names_the_version_that_it_takes_back() {
 fn only_a_withdrawal_is_released_during_a_recovery_and_its_rollback_returns_the_lost_release() {
     let backup = create_backup();
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let mut ledger = backup.start_recovery(1);
     let release = ledger.withdraw_release().release + 1;
     ledger.return_copies(&poll_sites(&lost, 0..3), true);
@@ -175,7 +175,7 @@ fn late_withdrawal_applies_without_any_version_and_after_two_recoveries_with_rot
     let mut backup = Harness::with_sites(0);
     (0..3).for_each(|index| backup.enrol_site(index, &format!("key {index}")));
     let mut lost = backup.clone();
-    lost.run_fleet_night(&[101.0]);
+    lost.complete_fleet_run(&[101.0]);
     lost.withdraw_release();
     lost.apply_valid(Command::RevokeIdentity { identity: "node c".into() });
     let mut ledger = backup;
@@ -216,7 +216,7 @@ fn recovery_waits_for_a_suspended_site_and_for_the_later_key_of_a_site() {
 }
 
 #[test]
-fn operator_revokes_an_awaited_site_that_the_backup_lacks() {
+fn administrator_revokes_an_awaited_site_that_the_backup_lacks() {
     let backup = create_backup();
     let mut lost = backup.clone();
     lost.enrol_site(3, "key 3");
@@ -284,7 +284,7 @@ fn recovery_begins_again_for_a_site_that_no_report_named_until_the_next_decision
     let backup = create_backup();
     let mut lost = backup.clone();
     lost.enrol_site(3, "key 3");
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let reopening = RecoveryCommand::Reopen { head: lost.get_state().chain, now_ms: 0 };
     for is_withdrawn in [false, true] {
         let mut ledger = backup.start_recovery(1);
@@ -303,10 +303,10 @@ fn recovery_begins_again_for_a_site_that_no_report_named_until_the_next_decision
         ledger.return_copies(&poll_sites(&lost, [3]), true);
         ledger.finish_recovery(false);
         ledger.apply_recovery(reopening.clone());
-        assert_eq!((ledger.list_versions(), ledger.get_state().roster_size), (lost.list_versions(), 4));
+        assert_eq!((ledger.list_versions(), ledger.get_state().active_site_count), (lost.list_versions(), 4));
         assert_eq!(ledger.get_released_version(), Some(3).filter(|_| !is_withdrawn));
         assert!(ledger.store.has_decision(first_copies[0].head.index, first_copies[0].head.hash).unwrap());
-        ledger.run_fleet_night(&[104.0]);
+        ledger.complete_fleet_run(&[104.0]);
         assert_eq!(ledger.get_state().latest_version, Some(4));
 
         // A site may still have the record of the first end.
@@ -352,7 +352,7 @@ fn recovery_returns_the_active_task_and_names_its_lost_files() {
     backup.apply_valid(Command::SetSchedule { schedule: Some(create_schedule("task")) });
     let mut lost = backup.clone();
     activate_task(&mut lost, "later task");
-    lost.run_fleet_night(&[103.0]);
+    lost.complete_fleet_run(&[103.0]);
     let mut ledger = backup.start_recovery(1);
     ledger.return_copies(&poll_sites(&lost, 0..3), true);
     ledger.apply_recovery(RecoveryCommand::Finish { force: false, now_ms: 0 });

@@ -24,7 +24,7 @@ fn get_model(ledger: &Harness, version: u64) -> Hash {
 /// Version 1 is released and the best, and version 2 is the latest.
 fn create_production() -> Harness {
     let mut ledger = Harness::with_sites(1);
-    ledger.run_night(&[110.0, 109.0]);
+    ledger.complete_run(&[110.0, 109.0]);
     ledger
 }
 
@@ -105,7 +105,7 @@ fn recovery_from_an_earlier_backup_does_not_make_an_experiment_the_parent() {
 fn recovery_after_the_return_to_production_keeps_its_best_version() {
     let mut lost = create_production();
     run_experiment(&mut lost, &[150.0]);
-    lost.run_night(&[108.0]);
+    lost.complete_run(&[108.0]);
     let mut ledger = lost.start_recovery(1);
     ledger.finish_recovery(true);
     assert_eq!(get_model(&ledger, ledger.get_state().best_version.unwrap()), get_model(&ledger, 1));
@@ -116,11 +116,11 @@ fn recovery_without_a_model_since_an_experiment_continues_the_earlier_production
     let backup = create_production();
     let mut lost = backup.clone();
     for score in [110.5, 110.6] {
-        lost.run_night(&[score]);
+        lost.complete_run(&[score]);
         run_experiment(&mut lost, &[150.0]);
     }
     let mut resumed = lost.clone();
-    resumed.run_night(&[111.0]);
+    resumed.complete_run(&[111.0]);
     for history in [lost, resumed] {
         let mut ledger = backup.start_recovery(1);
         ledger.return_records(&history);

@@ -35,7 +35,7 @@ fn run_without_a_choice_gets_the_task_that_is_active_when_it_is_applied() {
 }
 
 #[test]
-fn release_activates_its_task_unless_an_operator_has_chosen_one_since_the_runs_start() {
+fn release_activates_its_task_unless_an_administrator_has_chosen_one_since_the_runs_start() {
     for (is_activated_meanwhile, expected) in [(false, "trial"), (true, "first")] {
         let mut ledger = Harness::with_sites(1);
         let [first, trial] = ["first", "trial"].map(|text| store_task(&mut ledger, "heat", text));

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::PlantArguments;
-use crate::operator::{Connection, run_to_completion};
+use crate::administration::{Connection, run_to_completion};
 use crate::output::{Output, format_table};
 
 #[derive(clap::Args)]

@@ -1,4 +1,4 @@
-//! `pessimist status`: the operator's morning report.
+//! `pessimist status`: the administrator's morning report.
 
 use std::fmt::Write;
 
@@ -122,8 +122,12 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
         text = format!("{table}\nTask {name:?} follows; `pessimist status --task NAME` shows another.\n{text}");
     }
     if let Some(round) = status.round.as_ref().filter(|round| round.closed_at_ms.is_none()) {
-        let (reported, roster, quorum) = (round.reported_count, round.roster_size, round.quorum_size);
-        writeln!(text, "Round {}: {reported} of {roster} sites have reported; the quorum is {quorum}.", round.round)?;
+        let (reported, site_count, quorum) = (round.reported_count, round.active_site_count, round.quorum_size);
+        writeln!(
+            text,
+            "Round {}: {reported} of {site_count} sites have reported; the quorum is {quorum}.",
+            round.round
+        )?;
     }
     if let Some(restore) = &status.state.restore {
         let gap = status.restore_gap.as_ref().map(|gap| format!(": {gap}")).unwrap_or_default();
@@ -158,8 +162,8 @@ fn format_report(report: &Report) -> Result<String, std::fmt::Error> {
         let is_truncated = report.sites.len() == MAX_LISTED_SITE_COUNT;
         writeln!(text, "{}", if is_truncated { "`pessimist sites list` shows all sites.\n" } else { "" })?;
     }
-    let (roster_size, problem_count) = (status.state.roster_size, report.site_problem_count);
-    writeln!(text, "Active sites: {roster_size}. Sites that need attention: {problem_count}.")?;
+    let (active_site_count, problem_count) = (status.state.active_site_count, report.site_problem_count);
+    writeln!(text, "Active sites: {active_site_count}. Sites that need attention: {problem_count}.")?;
     if problem_count > 0 {
         let rows = report.site_problems.iter().map(|entry| [entry.site.to_string(), entry.problem.clone()]);
         text += &format_table(["site", "problem"], rows);

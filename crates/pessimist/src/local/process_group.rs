@@ -82,14 +82,14 @@ struct Process<'a> {
 }
 
 /// Stops its processes when dropped. It must stay on the main thread, whose death signals the children.
-pub struct Supervisor<'a> {
+pub struct ProcessGroup<'a> {
     executable: PathBuf,
     cluster_path: PathBuf,
     progress: &'a Progress,
     processes: Vec<Process<'a>>,
 }
 
-impl<'a> Supervisor<'a> {
+impl<'a> ProcessGroup<'a> {
     pub fn new(output_directory: &Path, progress: &'a Progress) -> Result<Self> {
         let cluster_path = output_directory.join("cluster.json");
         Ok(Self { executable: std::env::current_exe()?, cluster_path, progress, processes: Vec::new() })
@@ -104,7 +104,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Awaits `future`, and restarts the processes that die meanwhile.
-    pub async fn supervise_during<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn keep_running_during<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         let mut future = std::pin::pin!(future);
         loop {
             match tokio::time::timeout(POLL_INTERVAL, &mut future).await {
@@ -202,7 +202,7 @@ impl Process<'_> {
     }
 }
 
-impl Drop for Supervisor<'_> {
+impl Drop for ProcessGroup<'_> {
     fn drop(&mut self) {
         self.stop_processes(|_| true);
         for process in &self.processes {

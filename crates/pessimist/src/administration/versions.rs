@@ -119,7 +119,7 @@ fn format_versions(versions: &[Version]) -> String {
             manifest.run.to_string(),
             format_option(manifest.round),
             format_score(score),
-            format!("{}/{}", manifest.upload_count, manifest.roster_size),
+            format!("{}/{}", manifest.upload_count, manifest.active_site_count),
             format_time(manifest.published_at_ms),
             format!("{hash:.12}"),
             describe_gate(manifest),

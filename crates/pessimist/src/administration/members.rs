@@ -1,6 +1,6 @@
 //! Finds the current nodes for the `cluster` commands.
 //!
-//! The cluster directory is no record of them: another operator can change the membership, a removed node's directory
+//! The cluster directory is no record of them: another administrator can change the membership, a removed node's directory
 //! stays, and the directory of a current one may have been moved to its machine.
 
 use std::fs;

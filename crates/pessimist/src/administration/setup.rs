@@ -345,7 +345,7 @@ impl ClusterDirectory {
             holders.insert(directory, identity);
         }
         let members = find_members(&self.path, &self.authority)?;
-        // A member's directory may have been moved to its machine, or created by another operator.
+        // A member's directory may have been moved to its machine, or created by another administrator.
         for node in &members.nodes {
             let directory = Path::new("nodes").join(&node.name).join("credentials");
             holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));

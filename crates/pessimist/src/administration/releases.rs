@@ -60,11 +60,11 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         Command::List { limit } => {
             let releases = fetch_releases(client, PageQuery { from: None, limit: Some(limit) }).await?;
             let changes = fetch_changes_since(client, releases.last().map_or(0, |last| last.released_at_ms)).await?;
-            let add_operator = |release: Release| {
+            let add_administrator = |release: Release| {
                 let change = changes.iter().find(|change| change.release == Some(release.release));
                 ListedRelease { release, operator: change.map(|change| change.operator.as_str()) }
             };
-            let releases: Vec<_> = releases.into_iter().map(add_operator).collect();
+            let releases: Vec<_> = releases.into_iter().map(add_administrator).collect();
             let rows = releases.iter().map(|ListedRelease { release, operator }| {
                 let time = format_time(release.released_at_ms);
                 [

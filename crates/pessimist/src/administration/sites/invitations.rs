@@ -12,7 +12,7 @@ use pessimist_types::SiteId;
 use serde::Serialize;
 
 use super::site_list::SiteList;
-use crate::operator::values::parse_duration;
+use crate::administration::values::parse_duration;
 use crate::output::Output;
 
 /// Concurrent requests share the ledger's commits.

@@ -58,7 +58,7 @@ fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
         enable_pre_vote: Some(true),
-        // A leader that can send but not receive must fall silent, or its heartbeats would prevent an election.
+        // A leader that can send but not receive must stop sending, or its heartbeats would prevent an election.
         quorum_loss_probe_interval: Some(2 * election_timeout_max),
         // A node can resume with a rolled-back log when no barrier can commit. Its fence keeps that safe.
         allow_log_reversion: Some(true),
@@ -72,7 +72,7 @@ fn create_raft_config(may_campaign: bool, lease: Duration) -> openraft::Config {
     config.validate().expect("the constants are valid")
 }
 
-pub async fn supervise_node(consensus: &Consensus) {
+pub async fn run_lifecycle(consensus: &Consensus) {
     let node = &consensus.node;
     let run_forever = async {
         let mut is_rebuild = false;
@@ -203,7 +203,7 @@ async fn prepare_restart(node: &Arc<Node>, restart: Restart) {
                 node.find_storage().is_some_and(|storage| matches!(storage.get_log_position(), Ok((None, _))));
             replace_storage(node, move |node| match is_empty {
                 true => node.directory.delete_storage(),
-                false => node.directory.set_storage_aside(),
+                false => node.directory.move_to_replaced_directory(),
             })
             .await
         }

@@ -1,4 +1,4 @@
-//! Drives one night of a local cluster through the operator's API.
+//! Drives one run of a local cluster through the administrator's API.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -17,11 +17,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::LocalArguments;
 use super::layout::{Layout, get_agent_log_path, lock_output_directory};
 use super::outputs::Outputs;
+use super::process_group::ProcessGroup;
 use super::progress::Progress;
 use super::shards::replace_shards;
 use super::site_results::wait_for_site_policies;
 use super::summary::PendingSummary;
-use super::supervisor::Supervisor;
 use super::task_directory::TaskDirectory;
 
 /// Dead replicas are restarted, so only paused ones can keep the cluster unavailable for this long.
@@ -32,8 +32,8 @@ const DEFAULT_MIN_GRACE: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const HEALTH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns the outputs of a night that produced a usable policy.
-pub fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outputs> {
+/// Returns the outputs of a run that produced a usable policy.
+pub fn execute_run(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outputs> {
     let output_directory = &arguments.output_directory;
     let inputs = arguments
         .format_overrides()
@@ -43,12 +43,14 @@ pub fn run_night(arguments: &LocalArguments, prints_rounds: bool) -> Result<Outp
     let _lock = lock_output_directory(output_directory)?;
     let pending_summary = PendingSummary::write_file(output_directory)?;
     inputs
-        .and_then(|(overrides, task_directory)| run_cluster_night(arguments, overrides, task_directory, prints_rounds))
+        .and_then(|(overrides, task_directory)| {
+            execute_cluster_run(arguments, overrides, task_directory, prints_rounds)
+        })
         .inspect_err(|error| pending_summary.record_failure(error))
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_cluster_night(
+async fn execute_cluster_run(
     arguments: &LocalArguments,
     overrides: String,
     task_directory: TaskDirectory,
@@ -74,46 +76,48 @@ async fn run_cluster_night(
     )?;
     remove_unmanaged_policies(&task_directory, &arguments.output_directory)?;
     let options = ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() };
-    let client = Client::new(layout.operator_credentials.clone(), options)?;
+    let client = Client::new(layout.administrator_credentials.clone(), options)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut wait_for_signal = async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
 
     let progress = Progress::new(prints_rounds);
     progress.report_step(format!("Starting {replica_count} replicas and {} sites", layout.policy_stores.len()));
-    let mut supervisor = Supervisor::new(&arguments.output_directory, &progress)?;
-    supervisor.start_processes(&layout.replicas)?;
+    let mut process_group = ProcessGroup::new(&arguments.output_directory, &progress)?;
+    process_group.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
-        let status = supervisor.supervise_during(async { Ok(client.get_status().await?) }).await?;
+        let status = process_group.keep_running_during(async { Ok(client.get_status().await?) }).await?;
         let is_restoring = status.state.restore.is_some();
         if is_restoring {
-            supervisor.start_processes(&layout.sites)?;
-            supervisor.write_cluster_file()?;
-            supervisor.supervise_during(wait_for_restore(&client, &layout, &progress)).await?;
+            process_group.start_processes(&layout.sites)?;
+            process_group.write_cluster_file()?;
+            process_group.keep_running_during(wait_for_restore(&client, &layout, &progress)).await?;
         }
         // The agent of an unregistered site exits.
-        let state = supervisor.supervise_during(prepare_cluster(&client, &task_directory)).await?;
-        supervisor.supervise_during(activate_task(&client, &layout, &task_directory)).await?;
-        supervisor.start_processes(&layout.shards)?;
-        supervisor.supervise_during(replace_shards(&client, &status.nodes, &layout.shards)).await?;
+        let state = process_group.keep_running_during(prepare_cluster(&client, &task_directory)).await?;
+        process_group.keep_running_during(activate_task(&client, &layout, &task_directory)).await?;
+        process_group.start_processes(&layout.shards)?;
+        process_group.keep_running_during(replace_shards(&client, &status.nodes, &layout.shards)).await?;
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
-        let run = supervisor.supervise_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
+        let run = process_group.keep_running_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
         if !is_restoring {
-            supervisor.start_processes(&layout.sites)?;
-            supervisor.write_cluster_file()?;
+            process_group.start_processes(&layout.sites)?;
+            process_group.write_cluster_file()?;
         }
-        supervisor.supervise_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
-        supervisor.supervise_during(release_changed_task(&client, arguments.release_uncompared, &progress)).await?;
-        supervisor.supervise_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
+        process_group.keep_running_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
+        process_group
+            .keep_running_during(release_changed_task(&client, arguments.release_uncompared, &progress))
+            .await?;
+        process_group.keep_running_during(wait_for_site_policies(&client, &layout, started_at_ms, &progress)).await
     };
     let (run_result, is_cancelled) = tokio::select! {
         result = run_cluster => (result, false),
         () = wait_for_signal() => (Err(anyhow!("the run was cancelled by a signal")), true),
     };
 
-    supervisor.stop_sites();
-    let fetch_outputs = supervisor.supervise_during(async {
+    process_group.stop_sites();
+    let fetch_outputs = process_group.keep_running_during(async {
         // Until a restore ends, the ledger has the backup's release, which must not replace a later one in OUT.
         ensure!(client.get_status().await?.state.restore.is_none(), "a recovery is in progress");
         cancel_active_run(&client).await?;
@@ -126,7 +130,7 @@ async fn run_cluster_night(
         () = tokio::time::sleep(CANCEL_TIMEOUT), if run_result.is_err() => Err(anyhow!("no replica answered")),
         () = wait_for_signal() => Err(anyhow!("stopped by a signal before the results were written")),
     };
-    drop(supervisor);
+    drop(process_group);
     drop(progress);
     let write_result = outputs.and_then(|mut outputs| {
         if let (Err(error), false) = (&run_result, is_cancelled) {
@@ -140,7 +144,7 @@ async fn run_cluster_night(
 }
 
 /// A site without a log gets no agent, so no release, rollback or withdrawal would reach its policy, and no
-/// night would update its page.
+/// run would update its page.
 fn remove_unmanaged_policies(task_directory: &TaskDirectory, output_directory: &Path) -> Result<()> {
     for entry in std::fs::read_dir(output_directory.join("sites"))? {
         let entry = entry?;
@@ -184,7 +188,7 @@ async fn remove_undone_policies(client: &Client, layout: &Layout, output_directo
 }
 
 /// An external check cannot run a policy with other columns, and scores of different tasks are not comparable. So, as
-/// in a cluster, only the operator can replace that policy.
+/// in a cluster, only the administrator can replace that policy.
 async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progress) -> Result<()> {
     let run = client.get_status().await?.run.filter(|run| run.release_outcome == Some(ReleaseOutcome::NotCompared));
     let Some(best) = run.and_then(|run| run.best) else { return Ok(()) };
@@ -240,7 +244,7 @@ async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Res
 
 /// Waits while the agents return their decisions.
 async fn wait_for_restore(client: &Client, layout: &Layout, progress: &Progress) -> Result<()> {
-    let directory = layout.operator_credentials.get_directory().context("the credentials are not stored")?;
+    let directory = layout.administrator_credentials.get_directory().context("the credentials are not stored")?;
     let option = format!("--credentials {}", directory.display());
     progress.print_line(format!(
         "Waiting for the sites to finish the recovery. To continue without one, run `pessimist recover --force \
@@ -288,12 +292,12 @@ async fn watch_site_health(
         tokio::time::sleep(HEALTH_INTERVAL).await;
         let problems = report_site_problems(client, log_directory, progress, reported_sites).await?;
         if let (Some(round), Some(first_problem)) = (client.get_status().await?.round, problems.first())
-            && problems.len() as u32 + round.quorum_size > round.roster_size
+            && problems.len() as u32 + round.quorum_size > round.active_site_count
         {
             bail!(
                 "{} of {} sites cannot train, and a round needs {}; {first_problem}",
                 problems.len(),
-                round.roster_size,
+                round.active_site_count,
                 round.quorum_size
             );
         }
@@ -338,7 +342,7 @@ mod tests {
         let (directory, authority) = (tempfile::tempdir().unwrap(), Authority::generate_self_signed().unwrap());
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let addresses = [listener.local_addr().unwrap().to_string()];
-        let [node, operator] = [Role::Node, Role::Operator].map(|role| {
+        let [node, administrator] = [Role::Node, Role::Operator].map(|role| {
             let (path, identity) = (directory.path().join(role.as_str()), Identity::new(role, "a"));
             authority.issue_credentials(&path, &identity, &addresses, DEFAULT_CERTIFICATE_LIFETIME).unwrap()
         });
@@ -356,7 +360,7 @@ mod tests {
             .route("/v1/sites", get(Json(json!([site]))));
         tokio::spawn(axum::serve(TlsListener::new(listener, &node), router).into_future());
 
-        let client = Client::new(operator, ClientOptions::default()).unwrap();
+        let client = Client::new(administrator, ClientOptions::default()).unwrap();
         let reported_sites = follow_run(&client, &run, directory.path(), &Progress::new(false)).await.unwrap();
         assert_eq!(Vec::from_iter(reported_sites), ["north".parse().unwrap()]);
     }

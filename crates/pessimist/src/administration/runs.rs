@@ -252,7 +252,7 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
         [
             round.round.to_string(),
             format_variant(round.status),
-            format!("{}/{}", round.reported_count, round.roster_size),
+            format!("{}/{}", round.reported_count, round.active_site_count),
             format_option(duration_ms.map(|duration_ms| format!("{:.1}", duration_ms as f64 / 1000.0))),
             format_option(round.candidate_score.map(format_score)),
             format_option(round.version),

@@ -134,7 +134,7 @@ pub fn format_tasks(tasks: &[TaskSummary]) -> String {
         let hold = if task.release_held { " (held)" } else { "" };
         [
             task.name.clone(),
-            task.roster_size.to_string(),
+            task.active_site_count.to_string(),
             format_option(task.start_time.as_ref()),
             format_option(task.release.map(|release| release.version)) + hold,
             format_option(task.run.as_ref().map(Run::describe_outcome)),

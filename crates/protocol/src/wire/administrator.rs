@@ -1,4 +1,4 @@
-//! Messages of the calls that operators make.
+//! Messages of the calls that administrators make.
 
 use pessimist_ledger::{
     LedgerState, Node, Round, RoundTiming, Run, Schedule, Site, SiteProgress, SiteStatus, StagingPolicy, TaskRevision,
@@ -10,10 +10,10 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{NodeReport, WebhookStatus};
 
-/// Carries `ClusterStatus::revision` in an operator's change.
+/// Carries `ClusterStatus::revision` in an administrator's change.
 pub const REVISION_HEADER: &str = "Pessimist-Revision";
 
-/// The query that selects the task of an operator's call.
+/// The query that selects the task of an administrator's call.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TaskQuery {
@@ -64,7 +64,8 @@ pub struct StatusQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TaskSummary {
     pub name: String,
-    pub roster_size: u32,
+    #[serde(rename = "roster_size")]
+    pub active_site_count: u32,
     /// The last run, active or not.
     pub run: Option<Run>,
     pub latest_version: Option<u64>,

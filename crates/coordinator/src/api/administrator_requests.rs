@@ -1,4 +1,4 @@
-//! Identifies an operator's request, so that the ledger recognizes a duplicate and one that is outdated.
+//! Identifies an administrator's request, so that the ledger recognizes a duplicate and one that is outdated.
 
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::BytesRejection;
