@@ -98,7 +98,7 @@ impl Location {
             let value = self.0.query_pairs().find(|(name, _)| name == parameter).map(|(_, value)| value.into_owned());
             value.or_else(|| read_variable(variable))
         };
-        // An error means that the process has a provider.
+        // `install_default` fails only if the process already has a crypto provider.
         #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
         rustls::crypto::ring::default_provider().install_default().ok();
         // `Store` has the timeouts, and its callers the retries.

@@ -13,8 +13,9 @@ use tokio::task::spawn_blocking;
 use crate::directory::write_file;
 use crate::{Error, Key, Location, Result};
 
+/// The timeout of a request without a body. A body adds its size divided by `MIN_BYTES_PER_SECOND`.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A slower transfer times out.
+/// The lowest transfer rate at which a request to the archive does not time out.
 const MIN_BYTES_PER_SECOND: u64 = 500_000;
 
 /// A directory of an archive. With a key, its objects are encrypted.

@@ -26,7 +26,7 @@ pub enum Promise {
     Recovery,
     /// No release is untrained, and no run replaces a release of its policy with a worse version.
     Release,
-    /// A scheduled night starts once.
+    /// A scheduled run starts once.
     Schedule,
     /// No assertion in the code under test fails.
     NoPanic,

@@ -1,6 +1,7 @@
 //! The end of each seed: every replica is lost, and the ledger's real recovery continues from a backup.
 //!
-//! The backup and each site's last poll are at random indexes of the seed's log. Some sites report late, and some never.
+//! The backup and each site's last poll are at random indexes of the seed's log. Some sites report late, and some
+//! never.
 
 use pessimist_ledger::{
     Blob, ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, MemoryStore, Queries, RecoveryCommand,
@@ -12,7 +13,7 @@ use pessimist_types::{Hash, SiteId};
 use crate::checker::{Violation, verify};
 use crate::world::{PlantedBug, World};
 
-/// The membership and the sites.
+/// The number of setup commands: one for the membership, and one for the sites.
 const SETUP_COUNT: u64 = 2;
 
 /// What a site has seen at its last poll.
@@ -135,8 +136,8 @@ fn try_recovery(world: &World, sites: &[SiteId]) -> StoreResult<Result<Recovery,
     Ok(check_recovery(&recovery.ledger, &ledgers, 1 + early_count, 1 + returned_count).map(|()| recovery))
 }
 
-/// `sources` are the backup and the sites' copies. The first `early_count` were returned before the end of the recovery,
-/// and the first `returned_count` at all.
+/// `sources` are the backup and the sites' copies. The first `early_count` were returned before the end of the
+/// recovery, and the first `returned_count` at all.
 fn check_recovery(
     ledger: &MemoryStore,
     sources: &[&MemoryStore],

@@ -1,6 +1,7 @@
 //! One seed of the fault simulation: five minutes of faults, then a healed cluster that must finish its work.
 //!
-//! Any number of replicas may crash at once. At most a minority has a wiped or rolled-back disk that is not yet repaired.
+//! Any number of replicas may crash at once. At most a minority has a wiped or rolled-back disk that is not yet
+//! repaired.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::site::{Disk, Site, SiteSpeed};
 use crate::storage::ReplicaStorage;
 use crate::world::{PlantedBug, START_TIME_MS, World, create_spec};
 
+/// The simulated time during which faults are injected.
 const FAULT_PERIOD_MS: u64 = 300_000;
 /// Once healed, a cluster with an active run must publish this often.
 const PUBLICATION_TIMEOUT_MS: u64 = 30_000;
@@ -307,7 +309,7 @@ impl Simulation {
         (0..self.sites.len()).for_each(|index| self.restart_site(index));
     }
 
-    /// Lets the active run finish, then runs one more run, and leaves the sites time to learn the results.
+    /// Lets the active run finish, then completes one more run, and leaves the sites time to learn the results.
     fn finish_runs(&mut self) -> Result<(), Violation> {
         self.run_for(1000);
         let membership = self.world.cluster.borrow().create_membership();
@@ -384,7 +386,7 @@ impl Simulation {
         }
         let runs = self.read_ledger(|ledger| ledger.list_runs(None, usize::MAX));
         let scheduled_count = runs.iter().filter(|run| matches!(run.trigger, RunTrigger::Scheduled { .. })).count();
-        verify!(Schedule, scheduled_count <= 1, "the night started {scheduled_count} times");
+        verify!(Schedule, scheduled_count <= 1, "the scheduled run started {scheduled_count} times");
 
         runs.iter().for_each(|run| self.count_event(format!("run: {:?}", run.status)));
         runs.iter()

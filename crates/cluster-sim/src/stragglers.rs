@@ -12,6 +12,7 @@ use crate::world::{World, create_spec};
 const SITE_COUNT: usize = 120;
 const ROUND_COUNT: u32 = 40;
 const FASTEST_TRAINING_MS: f64 = 2000.0;
+/// The ratio of the slowest site's training time to `FASTEST_TRAINING_MS`.
 const SPEED_SPREAD: f64 = 20.0;
 /// An upload of 1 MB, which is the limit for default networks, and a model of 100 kB.
 const UPLOAD_MEGABITS: f64 = 8.0;

@@ -1,4 +1,5 @@
-//! Decides when the ledger is made durable, and how much of the log stays. See `journal/decisions/cluster/long-history.md`.
+//! Decides when the ledger is made durable, and how much of the log stays. See
+//! `journal/decisions/cluster/long-history.md`.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -15,13 +16,17 @@ use crate::storage::LogStore;
 use crate::types::TypeConfig;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of applied entries after which the ledger is made durable.
 pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
-/// Bounds the replay after a crash, since the cost of an entry grows with the number of sites.
+/// The time spent applying entries after which the ledger is made durable. It bounds the replay after a crash, since
+/// the cost of an entry grows with the number of sites.
 const CHECKPOINT_APPLY_DURATION: Duration = Duration::from_secs(1);
-/// A node that misses more than either of these before the last checkpoint receives a snapshot.
+/// The most entries that the log keeps before the last checkpoint. A node that needs an earlier one receives a
+/// snapshot.
 pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
+/// The most bytes of commands in those retained entries.
 pub const RETAINED_BYTES: usize = 32 << 20;
-/// The log is in memory, so it cannot wait without a limit for the receiver of a snapshot.
+/// The most bytes that the log keeps for the receiver of a snapshot. The log is in memory, so it needs a limit.
 const MAX_PINNED_BYTES: usize = 512 << 20;
 
 /// The first index after the last snapshot that was sent to each node, until that node has caught up.

@@ -47,8 +47,8 @@ pub struct Config {
     pub bootstrap: bool,
     /// The administrator confirms that no other replica has joined since the disk was written.
     pub is_sole_replica: bool,
-    /// One supervisor runs all replicas, and never two under one name. A name then proves what otherwise only an
-    /// address does: that the process and the disk of an earlier node with that name are gone.
+    /// One process starts all replicas, and never two under one name. A name then proves what otherwise only an address
+    /// does: that the process and the disk of an earlier node with that name are gone.
     pub has_unique_names: bool,
     pub credentials: Credentials,
 }

@@ -13,8 +13,9 @@ use crate::poll::{Poll, poll_nodes};
 use crate::types::Cluster;
 use crate::{Consensus, Error, Member, Phase};
 
+/// The pause between two polls of the other voters.
 const CONTACT_INTERVAL: Duration = Duration::from_millis(250);
-/// A shorter silence, such as a restart, is not reported.
+/// How long a voter must leave polls unanswered to be reported as unreachable. A restart takes less time.
 const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(3);
 
 /// A node's current view of the other voters.

@@ -1,4 +1,4 @@
-//! Decides how long a leader may be unreachable. See `journal/decisions/cluster/leader-failover.md`.
+//! Decides how long a follower waits for a heartbeat. See `journal/decisions/cluster/leader-failover.md`.
 //!
 //! No fixed timeout suits both an idle and an overloaded machine, so it grows with the delays that this node has seen.
 
@@ -9,24 +9,28 @@ use tokio::time::{Instant, sleep};
 use crate::node::HEARTBEAT_INTERVAL;
 use crate::poll::POLL_INTERVAL;
 
+/// The shortest time without a heartbeat after which a follower suspects its leader.
 const MIN_TIMEOUT: Duration = Duration::from_millis(350);
-/// A large fleet's bursts can stall a leader without warning, and its rounds are too long to gain from a quick election.
+/// The least timeout for each active site. A large fleet's bursts can stall a leader without warning, and its rounds
+/// are too long to gain from a quick election.
 const TIMEOUT_PER_SITE: Duration = Duration::from_micros(350);
-/// The timeout's margin over the longest recent delay.
+/// The multiple of `FailureDetector::recent_delay` that is added to the timeout.
 const DELAY_FACTOR: u32 = 8;
+/// The half-life of `FailureDetector::recent_delay`.
 const DELAY_HALF_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct FailureDetector {
     /// The decaying maximum of this thread's scheduling delays and of the lateness of heartbeats.
     recent_delay: Duration,
-    /// Absent until the leader of `term` has been heard.
+    /// The time since the last heartbeat. Absent until the leader of `term` has been heard.
     idle_time: Option<Duration>,
     term: u64,
 }
 
 impl FailureDetector {
-    /// Sleeps for one poll interval. `observe_leader` returns the term, and the time since the last contact with a leader.
+    /// Sleeps for one poll interval. `observe_leader` returns the term, and the time since the last contact with a
+    /// leader.
     pub async fn wait_for_tick(&mut self, observe_leader: impl Fn() -> (u64, Duration)) {
         let start = Instant::now();
         sleep(POLL_INTERVAL).await;
@@ -35,7 +39,7 @@ impl FailureDetector {
     }
 
     fn record_tick(&mut self, tick_duration: Duration, term: u64, idle_time: Duration) {
-        // A silence that ends with a new leader was a failure, and says nothing about delays.
+        // A gap between heartbeats that ends with a new leader was a failure, and says nothing about delays.
         if std::mem::replace(&mut self.term, term) != term {
             self.idle_time = None;
         }
@@ -56,7 +60,7 @@ impl FailureDetector {
 mod tests {
     use super::*;
 
-    /// Each tick is (duration, term, silence) in milliseconds. Returns how long a silence then lasts until its timeout.
+    /// Each tick is (duration, term, idle time) in milliseconds. Returns the idle time at which the detector times out.
     fn measure_timeout_ms(ticks: &[(u64, u64, u64)], active_site_count: u32) -> u64 {
         let mut detector = FailureDetector::default();
         for &(tick_ms, term, idle_ms) in ticks {

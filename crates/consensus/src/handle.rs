@@ -164,7 +164,8 @@ impl Consensus {
         .await
     }
 
-    /// Only the administrator's client repeats an outdated change, since only it knows that it has not sent a later one.
+    /// Only the administrator's client repeats an outdated change, since only it knows that it has not sent a later
+    /// one.
     pub(crate) async fn change_membership(&self, change: MembershipChange, origin_index: u64) -> Result<(), Error> {
         let call = Call::ChangeMembership { change, origin_index };
         let is_applied: bool =

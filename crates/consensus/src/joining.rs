@@ -29,7 +29,8 @@ pub async fn register_with_leader(consensus: &Consensus, session: &Session) -> R
             _ = status.wait_for(|status| status.leader.is_some() && status.leader != leader) => continue,
         };
         check_epoch(node, &poll, &session.storage)?;
-        // Registration adds an unknown ID as a learner. An ID that has a log may have been removed, and must not return.
+        // Registration adds an unknown ID as a learner. An ID that has a log may have been removed, and must not
+        // return.
         let is_new_or_member = session.storage.log.get_last_log_id().is_none()
             || poll.get_voters(identity.cluster).iter().any(|voter| voter.id == identity.node_id)
             || request_barrier(node, &poll, identity).await?.is_some();

@@ -13,13 +13,15 @@ use tokio::time::{Instant, sleep};
 
 use crate::node::{LEADER_LEASE, Node};
 
+/// The factor on all timeouts while the links to a majority are slow.
 const SLOW_TIMEOUT_FACTOR: u32 = 4;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// Covers the three round trips of a new connection on the slowest link that the longer timeouts tolerate.
+/// The timeout of a latency probe. It covers the three round trips of a new connection on the slowest supported link.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A pause, a healed partition or a new connection makes only one probe slow.
+/// The number of consecutive slow probes that lengthen the timeouts. A pause, a healed partition or a new connection
+/// makes only one probe slow.
 const SLOW_PROBE_COUNT: u32 = 3;
-/// Each change restarts Raft, so the usual timeouts return only after a while.
+/// The number of consecutive fast probes that restore the usual timeouts. It is high, since each change restarts Raft.
 const FAST_PROBE_COUNT: u32 = 20;
 
 pub async fn adapt_timeouts(node: &Arc<Node>) -> Infallible {

@@ -18,7 +18,7 @@ use crate::types::{Identity, Raft};
 use crate::{Consensus, Phase, Status, archive, compaction, contact, joining, latency, monitor, recovery, startup};
 
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// After a full disk, the node resumes when this much is free.
+/// The free space at which a node resumes after a full disk.
 const MIN_AVAILABLE_BYTES: u64 = 4 << 20;
 const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -80,7 +80,8 @@ pub async fn run_lifecycle(consensus: &Consensus) {
             let Err(restart) = run_node(consensus, is_rebuild).await;
             is_rebuild =
                 matches!(restart, Restart::Rebuild) || is_rebuild && matches!(restart, Restart::Fault(Fault::InUse));
-            // These leave the disk with all that it acknowledged, which excludes a write that failed for lack of space.
+            // After these restarts the disk has every write that the node acknowledged. A write that failed for lack of
+            // space was not acknowledged.
             if !matches!(
                 restart,
                 Restart::Fault(Fault::DiskFull | Fault::InUse) | Restart::TimeoutsChanged | Restart::Rebuild

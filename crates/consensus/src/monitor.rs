@@ -82,7 +82,8 @@ pub async fn watch_membership(node: &Node, session: &Session) -> Result<std::con
     }
 }
 
-/// Enables elections, and starts one early when the leader has stopped or become unreachable, or there has been no leader.
+/// Enables elections, and starts one early when the leader has stopped or become unreachable, or there has been no
+/// leader.
 ///
 /// openraft's fixed timeouts must be long enough for an overloaded machine. Skipping the lease is safe because reads
 /// use ReadIndex, not the lease.

@@ -18,8 +18,9 @@ use crate::types::{Identity, LogId, NodeRecord, generate_id, list_members};
 use crate::{Config, Error, Phase, Role, Status, rules};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Also the longest election timeout. `latency` multiplies it on slow links.
+/// The leader's lease, which is also the longest election timeout. `latency` multiplies it on slow links.
 pub const LEADER_LEASE: Duration = Duration::from_millis(1200);
+/// How long an entry stays in `Node::callers`.
 const CALLER_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What the node can currently report and serve.

@@ -132,8 +132,8 @@ impl Poll {
 
     /// Returns the names of the replicas that a fence waits for.
     ///
-    /// These are the unreachable required replicas. A single voter also waits for half of the admitted replicas, and half of
-    /// the configured ones, since the cluster may have grown since its disk was written.
+    /// These are the unreachable required replicas. A single voter also waits for half of the admitted replicas, and
+    /// half of the configured ones, since the cluster may have grown since its disk was written.
     pub fn list_awaited_names(&self, cluster: Cluster) -> Vec<String> {
         let unreachable =
             self.list_required_replicas(cluster).into_iter().filter(|replica| self.find_report(replica).is_none());

@@ -1,8 +1,8 @@
 //! The decision rules of restart recovery, as pure functions that the model checker also calls.
 //!
 //! Without its runtime record, as after a boot, a node cannot tell whether its disk was rolled back. It may then have
-//! forgotten votes and acknowledgements that a candidate or a leader still counts. It ignores Raft messages until it has
-//! a [`Fence`] that is at least as strict as everything it could have forgotten. There are two sources for one:
+//! forgotten votes and acknowledgements that a candidate or a leader still counts. It ignores Raft messages until it
+//! has a [`Fence`] that is at least as strict as everything it could have forgotten. There are two sources for one:
 //!
 //! - A *barrier*: the leader commits a blank entry that was proposed after this start, and thus without this node.
 //!   See [`decide_after_barrier`].
@@ -11,7 +11,8 @@
 //! Reports from only a majority are not sufficient: the unreachable node can be a leader or candidate that holds this
 //! node's forgotten reply and completes its quorum later. See `journal/decisions/cluster/restart-recovery.md`.
 //!
-//! A running majority therefore waits in these cases, since it cannot rule out a history in which continuing loses data:
+//! A running majority therefore waits in these cases, since it cannot rule out a history in which continuing loses
+//! data:
 //!
 //! | Wait | History |
 //! |---|---|
@@ -105,13 +106,14 @@ pub struct ArchiveHead<I> {
     pub index: I,
     /// The last entry that changes the archive's mode.
     pub changed_index: I,
-    /// Whether an answering node has applied an entry of the Raft cluster that wrote the head. Otherwise that segment may
-    /// have arrived after all its nodes had left.
+    /// Whether an answering node has applied an entry of the Raft cluster that wrote the head. Otherwise that segment
+    /// may have arrived after all its nodes had left.
     pub is_established: bool,
 }
 
 impl<I: Ord> ArchiveHead<I> {
-    /// Whether a node's report permits a rebuild. `changed_index` is its last entry that changes the mode, committed or not.
+    /// Whether a node's report permits a rebuild. `changed_index` is its last entry that changes the mode, committed or
+    /// not.
     ///
     /// A suspension takes effect only when every voter has such an entry, so one in each majority reports it.
     pub fn permits_rebuild(&self, applied_index: I, changed_index: I, is_in_same_cluster: bool) -> bool {

@@ -17,13 +17,14 @@ use crate::storage::Storage;
 use crate::types::{Identity, Proposal, Raft, TypeConfig};
 use crate::{Error, Member};
 
-/// Covers a few elections.
+/// How long a call to the leader is repeated. It covers a few elections.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node without a leader for this long is cut off, and fails calls quickly so that its clients try another node.
 const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Each batch in flight needs a connection. With one per proposal, the TLS handshakes of a burst starved the leader
-/// of an overloaded machine; see `journal/decisions/cluster/leader-failover.md`.
+/// The most batches of proposals that await the leader's reply. Each batch in flight needs a connection. With one per
+/// proposal, the TLS handshakes of a burst starved the leader of an overloaded machine; see
+/// `journal/decisions/cluster/leader-failover.md`.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MAX_BATCH_PROPOSALS: usize = 256;
 

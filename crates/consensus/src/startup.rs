@@ -98,7 +98,7 @@ pub fn apply_initial_entries(
     payloads: impl IntoIterator<Item = openraft::alias::EntryPayloadOf<crate::types::TypeConfig>>,
 ) -> StorageResult<Vec<Option<ByteBuf>>> {
     let first_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
-    // This sorts below every vote.
+    // This leader ID sorts below every vote.
     let leader_id = LeaderId { term: 0, node_id: 0 };
     let entries =
         (first_index..).zip(payloads).map(|(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload });

@@ -10,7 +10,9 @@ use mimalloc::MiMalloc;
 use crate::ledger_reader::wait_for_change;
 use crate::state::Coordinator;
 
+/// The shortest time between two calls of `malloc_trim`.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+/// The size of the largest block that comes from mimalloc.
 const MAX_SMALL_BYTES: usize = 32 << 10;
 
 static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);

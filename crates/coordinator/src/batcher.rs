@@ -12,9 +12,10 @@ use tokio::sync::oneshot;
 
 use crate::error::{Error, Result};
 
-/// The pause after a batch grows with its size. So below 1,000 items a second nothing waits, and above that batches grow.
+/// The pause after a batch, for each of its items. So below 1,000 items a second no item waits, and above that batches
+/// grow.
 const PAUSE_PER_ITEM: Duration = Duration::from_millis(1);
-/// For batches that cost a file, a Raft entry or a request with much work.
+/// The longest pause after a batch that costs a file, a Raft entry or a request with much work.
 pub const LONG_PAUSE: Duration = Duration::from_millis(20);
 
 type Batch<Item, Reply> = (Vec<Item>, Vec<oneshot::Sender<Result<Reply>>>);

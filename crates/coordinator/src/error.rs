@@ -9,7 +9,7 @@ use pessimist_protocol::wire::{ApiError, ErrorCode};
 
 use crate::blob::BlobError;
 
-/// The request has already waited in a queue, whose timeout bounds the rate of its repetitions.
+/// The `Retry-After` of a `busy` reply. It is short, since the request has already waited for its queue's timeout.
 const BUSY_RETRY_SECONDS: u16 = 2;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -14,6 +14,7 @@ use crate::state::Coordinator;
 
 /// The problems that make a node not ready.
 pub const UNREADY_KINDS: [NodeProblemKind; 5] = [NotJoined, AwaitedReplica, NoQuorum, DiskFull, DiskFailing];
+/// The problems that are reported although the node is ready.
 pub const WARNING_KINDS: [NodeProblemKind; 6] =
     [DiskSlow, TooFewDisks, UnreachablePeers, WrongClock, ArchiveBehind, ArchiveFailing];
 

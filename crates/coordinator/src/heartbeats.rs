@@ -1,7 +1,7 @@
 //! The last heartbeat of each site.
 //!
-//! Heartbeats are not in the ledger. Nodes exchange them with their pings, so every node can answer an administrator, and
-//! a new leader knows at once which sites are live.
+//! Heartbeats are not in the ledger. Nodes exchange them with their pings, so every node can answer an administrator,
+//! and a new leader knows at once which sites are live.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -13,10 +13,12 @@ use pessimist_protocol::wire::SiteReport;
 use pessimist_types::{SiteHealth, SiteId};
 use serde::{Deserialize, Serialize};
 
-/// After a restart, a delayed heartbeat of the previous agent causes up to two returns to an earlier instance.
+/// The number of returns to an earlier instance ID that shows duplicate agents. After a restart, a delayed heartbeat of
+/// the previous agent causes up to two.
 const MIN_DUPLICATE_RETURN_COUNT: u32 = 3;
-/// An agent polls at least every 10 s.
+/// How long a return to an earlier instance ID counts. An agent polls at least every 10 s.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The number of recent instance IDs that are kept for each site.
 const MAX_INSTANCE_COUNT: usize = 8;
 
 /// A heartbeat in transit between nodes. It holds an age, so clock skew does not matter.

@@ -25,8 +25,9 @@ use crate::peers::BlobCopy;
 use crate::run_context::RunContext;
 use crate::state::{Coordinator, propose_for};
 
-/// 3.5 MB of the default size.
+/// The most small uploads in one copy to another node, which is 3.5 MB at the default size.
 const MAX_COPY_BATCH_COUNT: usize = 64;
+/// The most uploads in one `RecordUploads` log entry.
 const MAX_COMMIT_BATCH_COUNT: usize = 256;
 
 pub struct IngestBatchers {
@@ -54,7 +55,8 @@ impl Coordinator {
         query: UploadQuery,
         body: Body,
     ) -> Result<Upload> {
-        // This precedes the search, which then reads the file too.
+        // This read precedes the search for an existing upload, so that the search covers the round's history file if
+        // this is true.
         let is_absent_from_file = self.read_ledger(|ledger| ledger.is_round_moved(round))?;
         match self.get_upload(&site, round).await? {
             Some(upload) if upload.receipt.hash == query.hash => return Ok(upload),

@@ -26,7 +26,9 @@ const RECENT_RUN_COUNT: usize = 100;
 
 /// A larger fleet has series only for this many of the sites with each condition, the worst first.
 const MAX_SITE_SERIES_COUNT: usize = 500;
+/// The age of a site's last contact above which the site has the condition `silent`.
 const MAX_CONTACT_AGE_SECONDS: f64 = 120.0;
+/// How long before its certificate's expiry a site has the condition for that.
 const EXPIRY_WARNING_SECONDS: f64 = 30.0 * 86_400.0;
 
 struct SiteGauge {

@@ -21,7 +21,8 @@ use crate::error::{Error, Result};
 use crate::ledger_reader::LedgerReader;
 use crate::peers::{BlobCopy, Peer, Peers, collect_successes};
 
-/// With an archive, an upload is lost if one holder lacks it and the others have been unreachable for this long.
+/// With an archive: how long an upload's other holders must be unreachable for it to count as lost, if one holder lacks
+/// it.
 const LAST_HOLDER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns how long a transfer of `size_bytes` may take before another node is tried as well: 2 s plus 10 MB/s.
@@ -67,7 +68,8 @@ impl BlobReplicator {
         let is_counted =
             |node: &Node| if is_sharded { self.peers.can_hold_uploads(node) } else { node.role == NodeRole::Voter };
         nodes.retain(|node| is_counted(node) || node.id == own_id);
-        // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f voters.
+        // Any other node keeps a copy so that it can score the upload. That copy is extra, since it can fail with f
+        // voters.
         let has_extra_copy = !nodes.iter().all(is_counted);
         let required_count = count_required_copies(&nodes) + usize::from(has_extra_copy);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
@@ -166,8 +168,8 @@ impl BlobReplicator {
 
     /// Downloads a blob from another node or the archive, after reading this node's copy failed with `own_error`.
     ///
-    /// The error is `not_found` only if every node says that it has no copy. For a pending upload, the failure of a node
-    /// that the ledger does not name as a holder is ignored.
+    /// The error is `not_found` only if every node says that it has no copy. For a pending upload, the failure of a
+    /// node that the ledger does not name as a holder is ignored.
     pub async fn fetch_blob(&self, key: BlobKey, own_error: BlobError) -> Result<Bytes> {
         let (mut nodes, blob) =
             self.ledger.read_snapshot(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(key.hash)?)))?;
@@ -203,7 +205,8 @@ impl BlobReplicator {
         }
         causes.push(own_error.into());
         let failure_count = causes.iter().filter(|cause| cause.get_code() != ErrorCode::NotFound).count();
-        // With an archive, an old disk can continue beside an unreachable replica, and a round must not wait for that one.
+        // With an archive, an old disk can continue beside an unreachable replica, and a round must not wait for that
+        // one.
         let counts_as_lost = has_known_holders
             && self.ledger.consensus.get_archive_status().is_some()
             && failure_count

@@ -32,8 +32,8 @@ fn refuse_research_settings(settings: &Settings) -> Result<()> {
 }
 
 impl Coordinator {
-    /// Validates an administrator's parameters. Without a choice of the task, `bundle` is `None`, and the ledger inserts the
-    /// task that is active when it applies the command.
+    /// Validates an administrator's parameters. Without a choice of the task, `bundle` is `None`, and the ledger
+    /// inserts the task that is active when it applies the command.
     pub async fn create_run_spec(&self, parameters: RunParameters) -> Result<RunSpec> {
         let RunParameters { task, task_text, learner_settings, round_count, timing } = parameters;
         let is_chosen = task.is_some() || task_text.is_some();

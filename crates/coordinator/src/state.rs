@@ -73,13 +73,13 @@ pub struct NodeState {
     pub read_buffers: Arc<BufferPool>,
     pub peers: Arc<Peers>,
     pub heartbeats: Arc<Heartbeats>,
-    /// Set by `monitor_disk_latency`.
+    /// Why this node's disk counts as slow, if it does. `monitor_disk_latency` sets it.
     pub slow_disk_cause: Mutex<Option<String>>,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
     pub metrics: Metrics,
     pub scoring_pool: Arc<ScoringPool>,
-    /// The background loops keep each one alive. See `task_handles.rs`.
+    /// The handle of each task, which that task's background loops keep alive. See `task_handles.rs`.
     pub task_handles: Mutex<HashMap<TaskId, Weak<Coordinator>>>,
 }
 
@@ -156,7 +156,7 @@ impl Coordinator {
             model_patches: RecentCache::new(8),
             served_models: Mutex::default(),
             run_contexts: RecentCache::new(4),
-            // A delayed request can still need that of the previous run.
+            // A delayed request can still need the previous run's reference.
             references: RecentCache::new(2),
             poll_signal: watch::Sender::new(()),
             driver_phase: Mutex::default(),
@@ -170,7 +170,8 @@ impl Coordinator {
         self.ledger.read_snapshot(query)
     }
 
-    /// Returns once the local ledger holds every entry that was committed before the call, and has this build's version.
+    /// Returns once the local ledger holds every entry that was committed before the call, and has this build's
+    /// version.
     pub async fn wait_for_read_barrier(&self) -> Result<()> {
         self.consensus.wait_for_read_barrier().await?;
         self.require_own_version()

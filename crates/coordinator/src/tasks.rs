@@ -168,8 +168,8 @@ impl Coordinator {
     }
 }
 
-/// Before ledger version 5, a run or a schedule could have another text than the nodes' task directories. Returns that of
-/// the released policy, unless a later schedule has changed that task.
+/// Before ledger version 5, a run or a schedule could have another text than the nodes' task directories. Returns that
+/// of the released policy, unless a later schedule has changed that task.
 fn find_text_in_use(ledger: &impl ReadStore) -> StoreResult<Option<String>> {
     let version = ledger.get_release()?.map_or(Ok(None), |release| ledger.get_version(release.version))?;
     let run = version.map_or(Ok(None), |version| ledger.get_run(version.manifest.run))?;

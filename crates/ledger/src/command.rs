@@ -80,8 +80,8 @@ pub enum Command {
         version: u64,
         baselines: Baselines,
     },
-    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best trained version if it scores at
-    /// least as high as the released policy. Returns `Run`.
+    /// Resolves all pending uploads and, unless cancelled, failed or held, releases the run's best trained version if
+    /// it scores at least as high as the released policy. Returns `Run`.
     FinishRun {
         run: u64,
         status: RunStatus,
@@ -204,8 +204,8 @@ pub enum Command {
         node: String,
     },
     RetiredAdoptOutcome,
-    /// Like `ByAdministrator`, but refused if the administrator is revoked or the command's subject has changed since the
-    /// request's revision. A duplicate gets the first response.
+    /// Like `ByAdministrator`, but refused if the administrator is revoked or the command's subject has changed since
+    /// the request's revision. A duplicate gets the first response.
     AdministratorRequest(AdministratorRequest),
     RetiredAwaitSite,
     /// Adds a signing key, unless the newest has the same `access_hash`, which identifies the authority and the

@@ -9,7 +9,7 @@ use crate::{Manifest, MergedUpload, Version, VersionKind, compute_quorum_size, i
 #[error("{0}")]
 pub struct ManifestError(String);
 
-/// Exceeds the list of a million sites.
+/// The size limit of a decompressed upload list. It exceeds the list of a million sites.
 const MAX_UPLOAD_LIST_BYTES: usize = 1 << 29;
 
 /// Inflates the stored form of the upload list of `version`, which may be untrusted.
@@ -21,7 +21,8 @@ pub fn decompress_upload_list(version: u64, compressed: &[u8]) -> Result<Vec<u8>
 impl Manifest {
     pub const FORMAT_VERSION: u32 = 1;
     pub const MAX_BYTES: usize = 64 * 1024;
-    /// Numbers stay exact in JSON parsers that use doubles, and arithmetic on them cannot overflow.
+    /// The limit on a manifest's numbers. They stay exact in JSON parsers that use doubles, and arithmetic on them
+    /// cannot overflow.
     pub const MAX_NUMBER: u64 = 1 << 53;
 
     /// Parses untrusted bytes.

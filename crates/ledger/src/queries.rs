@@ -210,8 +210,8 @@ pub trait Queries: ReadStore {
         tables::MANIFESTS.list_from(self, &from, limit)?.iter().map(|bytes| parse_stored_version(bytes)).collect()
     }
 
-    /// Returns `known_best`, or else the best version of the policy of `latest` whose model the ledger has. It may read all
-    /// of that policy's versions.
+    /// Returns `known_best`, or else the best version of the policy of `latest` whose model the ledger has. It may read
+    /// all of that policy's versions.
     fn find_best_version_with_model(&self, latest: Option<u64>, known_best: Option<u64>) -> StoreResult<Option<u64>> {
         let mut best: Option<Manifest> = None;
         for manifest in list_lineage(self, latest)? {
@@ -238,7 +238,7 @@ pub trait Queries: ReadStore {
         get_version_record(self, tables::UPLOAD_LISTS, version)
     }
 
-    /// It needs no history file.
+    /// Tells whether `version` has an upload list, without reading a history file.
     fn has_upload_list(&self, version: u64) -> StoreResult<bool> {
         Ok(self.get_value(&tables::UPLOAD_LISTS.encode_key(&version))?.is_some())
     }
@@ -278,7 +278,8 @@ pub trait Queries: ReadStore {
         Ok(self.get_fleet_decision()?.filter(|release| release.is_withdrawal))
     }
 
-    /// Lists the withdrawals and trained versions with a model that [`trace_rollback_targets`] finds. It reads all releases and runs.
+    /// Lists the withdrawals and trained versions with a model that [`trace_rollback_targets`] finds. It reads all
+    /// releases and runs.
     fn list_rollback_targets(&self, limit: usize) -> StoreResult<Vec<Release>> {
         let mut releases = self.list_releases(None, usize::MAX)?;
         releases.retain(|release| !release.is_staged);
@@ -307,7 +308,8 @@ pub trait Queries: ReadStore {
         Ok(earlier.chain(tables::REVOKED_IDENTITIES.list_all(self)?).collect())
     }
 
-    /// Lists the withdrawals and rollbacks that a site returned after a later release. No policy that they undid may run.
+    /// Lists the withdrawals and rollbacks that a site returned after a later release. No policy that they undid may
+    /// run.
     fn list_lost_reversals(&self) -> StoreResult<Vec<Release>> {
         Ok(tables::LOST_REVERSALS.get_record(self, &())?.unwrap_or_default())
     }

@@ -60,8 +60,8 @@ pub(crate) fn count_version_1_releases(releases: &[Release], runs: &[Run], chang
 /// Lists what was in effect before the current release, latest first. It omits releases that were rolled back, so a
 /// second rollback goes further back instead of undoing the first.
 ///
-/// Ledger version 1 stored a rollback as an administrator's release of a lower version that was released before. The first
-/// `version_1_count` releases, counted from the oldest, are read in that way.
+/// Ledger version 1 stored a rollback as an administrator's release of a lower version that was released before. The
+/// first `version_1_count` releases, counted from the oldest, are read in that way.
 pub fn trace_rollback_targets(releases: &[Release], version_1_count: usize) -> Vec<Release> {
     // A rollback is replaced by the release that it repeats.
     let mut originals: BTreeMap<u64, Release> = BTreeMap::new();

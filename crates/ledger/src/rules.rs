@@ -8,6 +8,7 @@ pub const MAX_STALENESS: u64 = 2;
 /// The largest permitted relative drop of the score (P5).
 const GATE_TOLERANCE: f64 = 0.02;
 
+/// The lowest `Run::step_scale`, which four refused rounds in a row reach.
 pub(crate) const MIN_STEP_SCALE: f64 = 1.0 / 16.0;
 
 /// The fleet check's score of the plants' logged operation.

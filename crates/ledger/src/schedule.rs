@@ -6,13 +6,13 @@ use jiff::{Timestamp, ToSpan};
 
 use crate::{CommandError, Schedule};
 
-/// A missed start without a finish-by time is made up for this long.
+/// How long after its start time a scheduled run without a finish-by time can still start.
 const LATE_START_LIMIT_MS: u64 = 12 * 60 * 60 * 1000;
 
-/// One night of a schedule.
+/// One run of a schedule.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ScheduledStart {
-    /// YYYY-MM-DDTHH:MM. It identifies the night, even if a daylight-saving change repeats or skips that time.
+    /// YYYY-MM-DDTHH:MM. It identifies the run, even if a daylight-saving change repeats or skips that time.
     pub local_time: String,
     pub start_at_ms: u64,
     pub finish_by_ms: Option<u64>,

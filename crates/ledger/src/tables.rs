@@ -71,7 +71,8 @@ pub const UPLOADS: Table<(u64, SiteId), Upload> = Table::new(32);
 /// The suspended sites that are revoked only because a restore lost their next key. Normally empty.
 pub const RETAINED_SUSPENSIONS: Table<SiteId, ()> = Table::new(33);
 pub const TASK_RECOVERY: Table<(), TaskRecovery> = Table::new(34);
-/// Before version 5: the withdrawals and rollbacks of a lost history that returned after a later release, and so have no record.
+/// Before version 5: the withdrawals and rollbacks of a lost history that returned after a later release, and so have
+/// no record.
 pub const LOST_REVERSALS: Table<(), Vec<Release>> = Table::new(35);
 /// Before version 5: the texts of the tasks whose runs a restore lost, by their hashes.
 pub const RETURNED_TASKS: Table<Hash, String> = Table::new(40);
@@ -94,7 +95,8 @@ pub const RECOVERY: Table<(), Recovery> = Table::new(54);
 pub const REPORTS: Table<(Hash, SiteId), (SiteId, Hash, SiteHistory)> = Table::new(55);
 /// The latest entry that the statements of each generation have returned for each site.
 pub const RETURNED_REGISTRY: Table<(Generation, SiteId), (Generation, RegistryEntry)> = Table::new(56);
-/// The keys and values of the releases and revocations in chains that have lost, and the returned holds, by the hash of the entry.
+/// The keys and values of the releases and revocations in chains that have lost, and the returned holds, by the hash of
+/// the entry.
 pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::new(57);
 /// The number and time of each lost withdrawal or rollback that this epoch has repeated.
 pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);

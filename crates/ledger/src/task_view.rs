@@ -1,8 +1,8 @@
 //! Separates the tasks of a cluster. A [`TaskView`] shows one task's rows under the keys of `tables.rs`, together with
 //! the cluster-wide tables. So every rule and query is written for one task, and cannot read or write another's rows.
 //!
-//! The first task's keys are stored unchanged, so a store is itself the view of that task. Those of a further task follow
-//! [`TASK_PREFIX`] and its ID. Such a task exists while it has a row.
+//! The first task's keys are stored unchanged, so a store is itself the view of that task. Those of a further task
+//! follow [`TASK_PREFIX`] and its ID. Such a task exists while it has a row.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::tables::is_cluster_key;
 use crate::{Entry, FileRange, Order, ReadStore, Store, StoreResult};
 
+/// The first byte of each stored key of a further task.
 pub(crate) const TASK_PREFIX: u8 = 128;
 
 /// Identifies a task. It follows from the name, so a task that is created again after a recovery has its earlier ID.

@@ -11,7 +11,7 @@ fn list_task_violations(store: &impl ReadStore) -> StoreResult<Vec<String>> {
     for version in store.list_versions(0, usize::MAX)? {
         violations.extend(version.check_parent(parent.as_ref()).err().map(|error| error.to_string()));
         let upload_list = match is_version_moved(store, version.manifest.version)? {
-            // `find_history_violation` checks it.
+            // The upload list is in a history file, which `find_history_violation` checks.
             true => None,
             false => store.get_upload_list_bytes(version.manifest.version)?,
         };

@@ -6,7 +6,7 @@ use std::io;
 use zstd::bulk::{Compressor, Decompressor};
 
 pub const CONTENT_CODING: &str = "zstd";
-/// A larger reply is not compressed, so that no request blocks an async worker.
+/// The size of the largest reply that is compressed, so that no request blocks an async worker.
 pub const MAX_REPLY_BYTES: usize = 64 << 10;
 const FRAME_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 

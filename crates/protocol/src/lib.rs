@@ -1,4 +1,5 @@
-//! What sites, administrators and nodes share in order to talk: certificates, mutual TLS, wire types and the HTTP client.
+//! What sites, administrators and nodes share in order to talk: certificates, mutual TLS, wire types and the HTTP
+//! client.
 //!
 //! This crate knows nothing about learning, and no message type can hold a log row.
 

@@ -1,19 +1,20 @@
 //! Lossless patches between two safetensors files, such as a site's consecutive uploads or two versions' models.
 //!
 //! Most tensors of an upload stay the same during a run, and the others change little. After [`MAGIC`], a patch has
-//! three Zstandard frames, each after its length in 4 little-endian bytes. The first is the file's header, with the base's
-//! header as the prefix. The data is read as 16-bit words, from which the base's are subtracted, aligned at the end. The other
-//! two frames are the low and the high bytes of the zigzag-encoded differences.
-//! See journal/decisions/cluster/site-traffic.md.
+//! three Zstandard frames, each after its length in 4 little-endian bytes. The first is the file's header, with the
+//! base's header as the prefix. The data is read as 16-bit words, from which the base's are subtracted, aligned at the
+//! end. The other two frames are the low and the high bytes of the zigzag-encoded differences. See
+//! journal/decisions/cluster/site-traffic.md.
 
 use std::io;
 
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::DCtx;
 
-/// No safetensors file begins with it, since it would be the length of the header.
+/// The first bytes of a patch. No safetensors file begins with them, since they would be the length of its header.
 pub const MAGIC: &[u8] = b"PSMPATCH";
-/// A larger file is sent whole, so that its transfer can be resumed.
+/// The size of the largest file that is sent as a patch. A larger file is sent whole, so that its transfer can be
+/// resumed.
 pub const MAX_FILE_BYTES: usize = 256 << 10;
 const COMPRESSION_LEVEL: i32 = 1;
 

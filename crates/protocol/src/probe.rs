@@ -18,7 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::tls::bind_listener;
 
-/// Beyond this the oldest connection is closed, so idle ones can neither block a probe nor exhaust the descriptors.
+/// The most open probe connections. A further one closes the oldest, so idle ones can neither block a probe nor exhaust
+/// the descriptors.
 const MAX_CONNECTION_COUNT: usize = 32;
 
 /// It is empty without a `probe_listen_address`.

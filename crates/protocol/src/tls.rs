@@ -30,11 +30,15 @@ pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes the connection of a peer that takes no byte of a response for this long.
 #[cfg(target_os = "linux")]
+/// The `TCP_USER_TIMEOUT` of an accepted connection: how long sent bytes may stay unacknowledged.
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 /// Keeps a reply to a slow reader in the process, where it counts against a budget, and out of the kernel's memory.
 #[cfg(target_os = "linux")]
+/// The `TCP_NOTSENT_LOWAT` of an accepted connection, which bounds the unsent bytes in the kernel.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The shortest time between two warnings about refused handshakes.
 const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a refused connection stays open, so that its client receives the TLS alert.
 const ALERT_DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
@@ -352,8 +356,8 @@ pub fn create_clock_client_builder(credentials: &Credentials) -> reqwest::Client
     reqwest::Client::builder().tls_backend_preconfigured(config).no_proxy()
 }
 
-/// With its headers, a segment fits the least MTU of IPv6, 1,280 bytes. So no connection depends on path MTU discovery,
-/// whose failure lets heartbeats pass while every entry and model is lost.
+/// The largest TCP segment. With its headers, a segment fits the least MTU of IPv6, 1,280 bytes. So no connection
+/// depends on path MTU discovery, whose failure lets heartbeats pass while every entry and model is lost.
 const MAX_SEGMENT_BYTES: u32 = 1200;
 
 /// Binds with a backlog that holds the connections of a whole fleet that starts at once.

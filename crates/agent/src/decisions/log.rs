@@ -25,8 +25,8 @@ pub struct StoredChain {
     pub generation: Generation,
     /// The statement that covers exactly the stored records.
     pub latest: Option<(SignedStatement, Statement)>,
-    /// The last statement with roster entries.
-    pub roster: Option<(SignedStatement, Statement)>,
+    /// The last statement with registry entries.
+    pub registry: Option<(SignedStatement, Statement)>,
     /// The statement of each recovery whose end the site has not seen.
     pub restrictions: BTreeMap<Generation, SignedStatement>,
 }
@@ -79,7 +79,7 @@ impl StoredChain {
         self.generation = marks.last().map_or(self.generation, |(_, generation)| *generation);
         self.restrictions.retain(|generation, _| *generation > self.generation);
         if statement.registry.is_some() {
-            self.roster = Some((signed.clone(), statement.clone()));
+            self.registry = Some((signed.clone(), statement.clone()));
         }
         self.latest = Some((signed, statement));
     }

@@ -27,7 +27,13 @@ const MANIFEST_PAGE_SIZE: usize = 100;
 fn create_request(chain: &StoredChain, records: Vec<OpaqueBytes>) -> ReturnedDecisions {
     ReturnedDecisions {
         latest: chain.latest.clone().map(|(statement, _)| SignedRecords { statement, records }),
-        statements: chain.roster.iter().map(|(signed, _)| signed).chain(chain.restrictions.values()).cloned().collect(),
+        statements: chain
+            .registry
+            .iter()
+            .map(|(signed, _)| signed)
+            .chain(chain.restrictions.values())
+            .cloned()
+            .collect(),
         signed_texts: Vec::new(),
     }
 }
@@ -97,13 +103,13 @@ impl DecisionStore {
             index: head.index,
             hash: head.hash,
             records: chain.get_mark(self.search_count.unwrap_or(u64::MAX).min(chain.count_records())),
-            registry_index: chain.roster.as_ref().map_or(0, |(_, statement)| statement.head.registry_index),
+            registry_index: chain.registry.as_ref().map_or(0, |(_, statement)| statement.head.registry_index),
         }
     }
 
     /// Tells whether the site must store `update` before it trains.
     ///
-    /// A round's quorum then proves that over half of the sites know its epoch and its roster, so that no recovery can
+    /// A round's quorum then proves that over half of the sites know its epoch and its site registry, so no recovery can
     /// use its version's number again.
     pub(crate) fn is_update_required(&self, update: Option<&DecisionUpdate>) -> bool {
         let Some(DecisionUpdate::Page { page, .. }) = update else { return update.is_some() };

@@ -93,7 +93,7 @@ struct Recovery {
     authority: Authority,
     backup_registry: u8,
     best_chain: Chain,
-    /// A bit for each site, like a site registry.
+    /// A bit for each site, like `backup_registry`.
     reported_sites: u8,
     highest_version: u8,
 }

@@ -4,9 +4,9 @@
 //! minority has not caught up. Messages may be lost, repeated, reordered or delayed without limit. A reply is counted
 //! when it is sent, so it outlives the rollback of its sender. The numbers of campaigns and entries are bounded.
 //!
-//! Snapshots are not modelled, and [`membership`] has its own model. A node that would rejoin under a new ID resumes under
-//! its old one here, which gives it more influence. A power loss without a rollback only restricts a node,
-//! so it is optional.
+//! Snapshots are not modelled, and [`membership`] has its own model. A node that would rejoin under a new ID resumes
+//! under its old one here, which gives it more influence. A power loss without a rollback only restricts a node, so it
+//! is optional.
 
 pub mod archive;
 pub mod chain;
@@ -182,7 +182,8 @@ impl RecoveryModel {
         {
             return;
         }
-        // An old disk can hold entries that the node has since replaced. Votes 0 and 1 differ only for the first leader.
+        // An old disk can hold entries that the node has since replaced. Votes 0 and 1 differ only for the first
+        // leader.
         let iterate_prefixes = |log: Log| (0..=log.length).map(move |length| log.get_prefix(length));
         let mut logs: Vec<Log> =
             state.get_campaigns().iter().flat_map(|campaign| iterate_prefixes(campaign.log)).collect();

@@ -22,13 +22,16 @@ use crate::session::Session;
 use crate::types::{TypeConfig, generate_id};
 use crate::{Consensus, Error};
 
+/// How often the leader checks whether the archive's mode must change.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How often a node tests its access to an archive that works.
 const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// Commits wait this long for a failing archive.
+/// How long commits wait for a failing archive before the leader suspends it.
 const SUSPENSION_DELAY: Duration = Duration::from_secs(5);
-/// An archive counts as failing after `MAX_SLOW_REQUESTS` that take longer, since a round makes over ten in a row.
+/// The duration above which a request to the archive counts as slow. A round makes over ten requests in a row.
 pub const SLOW_REQUEST: Duration = Duration::from_secs(1);
+/// The number of recent slow requests at which the archive counts as failing.
 const MAX_SLOW_REQUESTS: usize = 4;
 /// A slow request is forgotten after a fast write, or after this time.
 const SLOW_REQUEST_LIFETIME: Duration = Duration::from_secs(60);
@@ -180,7 +183,7 @@ impl Leadership<'_> {
         let may_continue_alone = |index| has_failed && self.have_all_voters_stored(applied, index);
         let is_archived = is_working && archived_index >= committed.changed_index;
         match committed.mode {
-            // The entry forbids rebuilds, so it is not proposed while a voter is known to be unreachable.
+            // A `Suspending` entry forbids rebuilds, so it is not proposed while a voter is known to be unreachable.
             Mode::Active if may_continue_alone(committed.get_index()) => Some(Mode::Suspending),
             Mode::Suspending if may_continue_alone(committed.changed_index) => Some(Mode::Suspended),
             Mode::Detaching if is_archived || may_continue_alone(committed.changed_index) => Some(Mode::Detached),
@@ -354,7 +357,7 @@ impl Consensus {
         self.propose_archive_command(ArchiveCommand::Attach { changed_index, lineage, attachment }).await
     }
 
-    /// It needs either the archive or every voter.
+    /// Detaches the archive. That needs either the archive or every voter.
     pub async fn detach_archive(&self) -> Result<(), Error> {
         self.wait_for_read_barrier().await?;
         while let Some(ArchiveState { changed_index, mode, .. }) = self.find_archive_state() {

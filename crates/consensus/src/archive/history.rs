@@ -32,8 +32,10 @@ use crate::types::{Cluster, Entry, Membership, generate_id};
 pub const CLUSTER_ID_OBJECT: &str = "cluster-id.txt";
 pub const KEY_OBJECT: &str = "key";
 pub const EPOCH_PREFIX: &str = "epoch-";
+/// The number of segments that are downloaded at a time.
 pub const READ_CONCURRENCY: usize = 32;
 const FORMAT_VERSION: u8 = 1;
+/// The size after which a snapshot continues in its next object.
 const PART_BYTES: usize = 4 << 20;
 
 type Part = Vec<(ByteBuf, ByteBuf)>;

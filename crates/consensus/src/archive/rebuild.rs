@@ -1,8 +1,8 @@
 //! Lets a majority continue that Raft's own rules block, as after a reboot beside an unreachable replica.
 //!
-//! Each node brings its ledger to the archive's head, drops its vote and any log that contradicts that head, and joins a Raft cluster whose ID is
-//! derived from that head. The nodes need not agree on anything: whichever cluster creates the next segment is the
-//! current one, and the members of any other join it as after a disk loss.
+//! Each node brings its ledger to the archive's head, drops its vote and any log that contradicts that head, and joins
+//! a Raft cluster whose ID is derived from that head. The nodes need not agree on anything: whichever cluster creates
+//! the next segment is the current one, and the members of any other join it as after a disk loss.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
@@ -26,8 +26,10 @@ use crate::storage::{Storage, StorageResult};
 use crate::types::{Cluster, Entry, Identity, LeaderId, LogId, Membership, NodeRecord, Vote, list_members};
 use crate::{Member, Peer, Role};
 
+/// How often a node checks whether it must rebuild from the archive.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
-/// How long a majority tries Raft's own recovery, after which an unreachable replica can return without a copy of the ledger.
+/// How long a majority tries Raft's own recovery before a rebuild. After Raft's recovery, an unreachable replica can
+/// return without downloading the ledger.
 const REBUILD_DELAY: Duration = Duration::from_millis(1500);
 /// No node has this ID. A rebuilt node's first vote names it.
 pub const NO_NODE: NodeId = 0;
@@ -67,7 +69,8 @@ impl ArchiveReport {
     }
 }
 
-/// Whether the storage's Raft cluster has written a segment. Until then, a late segment of its predecessor can replace it.
+/// Whether the storage's Raft cluster has written a segment. Until then, a late segment of its predecessor can replace
+/// it.
 pub fn is_established(storage: &Storage) -> bool {
     let is_own = |applied: ArchiveState| applied.cluster_id == storage.identity.cluster.id || !applied.mode.is_gated();
     storage.get_gate().get_applied().is_none_or(is_own)
@@ -254,7 +257,8 @@ fn list_continuing_entries(storage: &Storage, head: &Head) -> Vec<Entry> {
         applied.with_entries(&entries) == head.state
     };
     let mut entries = storage.log.list_entries(index + 1..=u64::MAX);
-    // All nodes must start with the same voters and mode. Applying such an entry is durable, and would have shown the copy.
+    // All nodes must start with the same voters and mode. Applying such an entry is durable, and would have shown the
+    // copy.
     let is_change = |entry: &Entry| {
         matches!(entry.payload, EntryPayload::Membership(_)) || ArchiveCommand::from_entry(entry).is_some()
     };

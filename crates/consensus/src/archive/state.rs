@@ -22,9 +22,9 @@ pub struct Attachment {
 pub enum Mode {
     /// Only in this mode may a node rebuild from the archive.
     Active,
-    /// It leads to `Suspended` once every voter has this entry, and can thus refuse a rebuild.
+    /// Becomes `Suspended` once every voter has the entry that set this mode, and can thus refuse a rebuild.
     Suspending,
-    /// It leads to `Detached` likewise, or once the archive has this entry.
+    /// Becomes `Detached` once every voter, or the archive, has the entry that set this mode.
     Detaching,
     /// Raft alone decides, while the leader brings the archive up to date.
     Suspended,
@@ -45,7 +45,7 @@ pub struct Position {
     pub digest: [u8; 32],
 }
 
-/// It exists from the first attachment on.
+/// The replicated state of the archive. It exists from the first attachment on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveState {
     /// The ID of the Raft cluster that first attached an archive. A rebuild keeps it.

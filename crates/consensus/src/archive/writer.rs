@@ -21,10 +21,12 @@ use super::{ArchiveError, ArchiveResult};
 use crate::storage::LedgerView;
 use crate::types::Entry;
 
+/// How often an idle leader tests the archive.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The number of blobs that are written to the archive at a time.
 const BLOB_CONCURRENCY: usize = 4;
 const MAX_SEGMENT_ENTRIES: u64 = 1024;
-/// Reading a small segment takes about as long as reading this much of a snapshot.
+/// The least replay cost of a segment: reading a small one takes about as long as reading this much of a snapshot.
 const SEGMENT_COST_BYTES: u64 = 32 << 10;
 /// A snapshot is due when replaying its segments costs more than this, and more than reading the snapshot.
 const MIN_REPLAY_BYTES: u64 = if cfg!(test) { 20 * SEGMENT_COST_BYTES } else { 32 << 20 };
@@ -121,7 +123,7 @@ impl Leadership<'_> {
                 return Ok(Some(head.clone()));
             }
         }
-        // The archive can no longer tell which cluster is the current one, so this one must have no rival.
+        // An incomplete archive cannot show which Raft cluster is the current one, so no other cluster may be running.
         self.record_failure(ArchiveError::Incomplete);
         let is_leader = self.session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok();
         let has_competing_cluster = !is_established(&self.session.storage) || self.node.contact.has_other_cluster();

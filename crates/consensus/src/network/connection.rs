@@ -19,9 +19,10 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use crate::Error;
 use crate::storage::{Fault, LedgerView, Row, StagedLedger, StorageResult};
 
-/// Nodes with different values refuse each other, so a cluster never mixes such builds.
+/// The version of the messages. Nodes with different values refuse each other, so a cluster never mixes such builds.
 const PROTOCOL_VERSION: u8 = 3;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// The timeout for sending or receiving one chunk of a ledger.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const QUEUED_CHUNK_COUNT: usize = 4;
 

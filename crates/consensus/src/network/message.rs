@@ -19,7 +19,8 @@ pub struct Envelope<R> {
     pub request: R,
     /// The sender's ID and generation.
     pub sender: Option<(NodeId, u64)>,
-    /// These tell a receiver that a copy has superseded it, before it answers.
+    /// The highest generation that the sender knows for each node. It shows a receiver, before it answers, that a copy
+    /// of its data directory has superseded it.
     pub known_generations: BTreeMap<NodeId, u64>,
 }
 

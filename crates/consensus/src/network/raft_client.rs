@@ -19,9 +19,10 @@ use crate::storage::{Snapshot, SnapshotData};
 use crate::types::{Cluster, Identity, NodeRecord, TypeConfig, Vote};
 use crate::{Error, Peer};
 
-/// openraft suggests the heartbeat interval, but a reply that is later than that still renews the lease.
+/// The timeout of a Raft call without entries. It exceeds the heartbeat interval that openraft suggests, since a later
+/// reply still renews the lease.
 const RAFT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Entries also wait for the follower's fsync.
+/// The timeout of a call with entries, which also waits for the follower's fsync.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 
 type CallResult<T> = Result<T, RPCError<TypeConfig>>;

@@ -192,7 +192,8 @@ fn check_committed_entries(
 ) -> Result<(), Error> {
     let (log, applied_index) = (&session.storage.log, node.status.borrow().applied_index);
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
-    // A deposed leader may lack them, and Raft refuses it. The vote is read last, so that it covers the entries.
+    // A deposed leader may lack committed entries, and Raft refuses it. The vote is read last, so that it covers the
+    // entries.
     if log.has_committed_conflict(log_ids, applied_index)
         && log.get_vote().is_none_or(|vote| vote.leader_id() <= request.vote.leader_id())
     {

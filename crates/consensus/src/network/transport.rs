@@ -21,12 +21,15 @@ use crate::storage::{LedgerView, RuntimeRecord, StagedLedger};
 use crate::types::{Identity, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Peer};
 
-/// The server closes a connection after twice this time.
+/// How long a client reuses an idle connection. The server closes one after twice this time.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Covers the three round trips of a new connection at the highest latency that the lease tolerates.
+/// The timeout of `GetReport`. It covers a new connection's three round trips at the highest latency that the lease
+/// tolerates.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Covers a read barrier before a download, and the fsync of a large snapshot.
+/// The timeout of a ledger transfer's reply. It covers a read barrier before a download, and the fsync of a large
+/// snapshot.
 const TRANSFER_REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the receiver of a snapshot may take to accept the transfer.
 const TRANSFER_START_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Transport {

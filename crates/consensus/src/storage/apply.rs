@@ -10,8 +10,10 @@ use super::view::{APPLIED_KEY, ARCHIVE_KEY, LedgerWriter, RESPONSE_PREFIX, read_
 use crate::archive::{advance_state, is_archive_command};
 use crate::types::{Entry, Membership, Proposal, StoredMembership, list_members};
 
-/// For this many entries after its origin index, a repeated proposal gets its first response. Later it is ignored.
+/// The number of entries after its origin index during which a repeated proposal gets its first response. A later
+/// repetition is ignored.
 const PROPOSAL_LIFETIME: u64 = 20_000;
+/// The number of entries between two deletions of expired responses.
 const RESPONSE_DELETION_INTERVAL: u64 = 1_000;
 
 impl From<StoreError> for Fault {

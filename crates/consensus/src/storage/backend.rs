@@ -13,6 +13,7 @@ use pessimist_files::sync_file;
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 
+/// The size of a redb page. Each page has one checksum.
 const PAGE_BYTES: usize = 4096;
 
 #[derive(Debug)]
@@ -53,7 +54,8 @@ impl VerifyingBackend {
         self.checksums.lock().expect("no holder panics")
     }
 
-    /// Calls `visit` with the stored and the current checksum of each page in `bytes`. Only the header is a partial page.
+    /// Calls `visit` with the stored and the current checksum of each page in `bytes`. Only the header is a partial
+    /// page.
     fn visit_pages(
         &self,
         offset: u64,

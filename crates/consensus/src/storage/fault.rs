@@ -81,7 +81,7 @@ impl From<Fault> for io::Error {
     }
 }
 
-/// Keeps the first fault of an open storage for the supervisor, because openraft reduces errors to text.
+/// Keeps the first fault of an open storage for `lifecycle`, because openraft reduces errors to text.
 #[derive(Clone, Default)]
 pub struct FaultLatch(watch::Sender<Option<Fault>>);
 

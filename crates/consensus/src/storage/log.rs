@@ -27,7 +27,7 @@ const PURGED_KEY: &[u8] = b"purged";
 /// The random IDs of the last two transactions. A process can die after a commit, before it updates the runtime record.
 const TRANSACTION_IDS_KEY: &[u8] = b"transaction-ids-v1";
 const ENTRY_PREFIX: u8 = 0;
-/// Bounds a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
+/// The size limit of a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]

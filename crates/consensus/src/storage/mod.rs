@@ -190,7 +190,8 @@ impl DataDirectory {
         Ok(is_present)
     }
 
-    /// Moves aside a Raft state that its cluster no longer needs. An administrator can still inspect it, and it prevents a later bootstrap.
+    /// Moves aside a Raft state that its cluster no longer needs. An administrator can still inspect it, and it
+    /// prevents a later bootstrap.
     pub fn discard_storage(&self) -> StorageResult<()> {
         if self.get_state_path().try_exists()? {
             remove_directory(&self.get_discarded_path())?;
@@ -216,7 +217,8 @@ fn get_recovered_path(data_directory: &Path, epoch: u64) -> PathBuf {
     data_directory.join(format!("consensus.epoch-{epoch}"))
 }
 
-/// Writes the state for [`DataDirectory::take_recovered_state`]: a copy of `ledger`, which `initialize` may then change.
+/// Writes the state for [`DataDirectory::take_recovered_state`]: a copy of `ledger`, which `initialize` may then
+/// change.
 pub fn write_recovered_state(
     data_directory: &Path,
     identity: Identity,

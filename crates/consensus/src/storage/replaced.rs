@@ -1,4 +1,5 @@
-//! Raft states that another history has replaced. Each has the layout of a backup, and only an administrator deletes it.
+//! Raft states that another history has replaced. Each has the layout of a backup, and only an administrator deletes
+//! it.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -11,8 +11,9 @@ use pessimist_files::{PUBLIC_MODE, write_atomically};
 use super::{DataDirectory, StorageResult};
 
 const RESERVE_FILE: &str = "consensus.reserve";
+/// The size of the reserve file, which is deleted when the disk is full.
 const RESERVE_BYTES: usize = 32 << 20;
-/// The file must not take back the space that its deletion freed.
+/// The free space that creating the reserve file requires, so that the file does not take back what its deletion freed.
 const MIN_AVAILABLE_BYTES: u64 = 4 * RESERVE_BYTES as u64;
 const BTRFS_TYPE: u32 = 0x9123_683e;
 /// The `f_type` of btrfs, ZFS and bcachefs.
@@ -71,7 +72,8 @@ impl DataDirectory {
         if path.try_exists()? {
             fs::remove_file(path)?;
             tracing::warn!("the disk is full, so the Raft state continues in its reserve");
-            // The blocks are free only after the file system's next commit, which a sync of the directory does not force.
+            // The blocks are free only after the file system's next commit, which a sync of the directory does not
+            // force.
             #[cfg(target_os = "linux")]
             rustix::fs::syncfs(&self.lock).map_err(io::Error::from)?;
         }

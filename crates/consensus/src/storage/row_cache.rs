@@ -9,7 +9,9 @@ use std::sync::{Arc, Weak};
 
 use super::table::ReadTable;
 
+/// The number of rows at which a thread's cache is cleared.
 const MAX_ROW_COUNT: usize = 256;
+/// The size of the largest value that is cached.
 const MAX_VALUE_BYTES: usize = 2048;
 
 #[derive(Default)]

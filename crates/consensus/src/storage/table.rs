@@ -21,11 +21,12 @@ use super::reserve::disable_copy_on_write;
 /// The name carries the format version, so a build that does not know the format fails to open the table.
 const ROWS: redb::TableDefinition<&[u8], &[u8]> = redb::TableDefinition::new("rows-v1");
 const CACHE_BYTES: usize = 32 << 20;
-/// Allocated past the end of each file, so that Raft keeps committing after something else has filled the disk.
+/// The space that is allocated past the end of each file, so that Raft keeps committing on a disk that others have
+/// filled.
 const RESERVED_BYTES: u64 = 16 << 20;
 /// Where the two commit slots of redb's header hold the file format's version.
 const VERSION_OFFSETS: [usize; 2] = [64, 192];
-/// redb writes version 3. A much higher value is a pattern that overwrote the header.
+/// The header values that count as a later file format. redb writes version 3, and a much higher value is corruption.
 const LATER_VERSIONS: Range<u8> = 4..16;
 
 pub type ReadTable = Arc<redb::ReadOnlyTable<&'static [u8], &'static [u8]>>;
@@ -141,8 +142,9 @@ impl Database {
     }
 }
 
-/// redb interprets the version before it verifies a checksum, so it takes damage for an old format, and a new format for
-/// damage. Only damage makes the two copies differ. Every replica can have a new format, so that must discard nothing.
+/// redb interprets the version before it verifies a checksum, so it takes damage for an old format, and a new format
+/// for damage. Only damage makes the two copies differ. Every replica can have a new format, so that must discard
+/// nothing.
 fn check_format_version(file: &File, path: &Path) -> StorageResult<()> {
     let mut header = [0; VERSION_OFFSETS[1] + 1];
     file.read_exact_at(&mut header, 0)?;

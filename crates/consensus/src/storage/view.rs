@@ -21,6 +21,7 @@ pub const ARCHIVE_KEY: &[u8] = &[0, 0];
 /// Prefix of the responses to recent proposals.
 pub const RESPONSE_PREFIX: u8 = 1;
 const LEDGER_PREFIX: u8 = 2;
+/// The size after which a chunk of a ledger transfer ends.
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// The ledger at one log index. Later entries do not change it.

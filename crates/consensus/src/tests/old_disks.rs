@@ -24,7 +24,8 @@ async fn save_disks_beside_unreachable_replica(has_archive: bool) -> TestCluster
     cluster
 }
 
-/// Node 1 becomes unreachable as node 2 returns. After a commit, node 2 becomes unreachable, and node 0 gets its earlier disk.
+/// Node 1 becomes unreachable as node 2 returns. After a commit, node 2 becomes unreachable, and node 0 gets its
+/// earlier disk.
 async fn roll_back_after_two_outages(has_archive: bool, is_power_loss: bool) {
     let mut cluster = save_disks_beside_unreachable_replica(has_archive).await;
     cluster.stop_node(1).await;

@@ -98,7 +98,8 @@ pub fn find_authorized_site(coordinator: &Coordinator, certificate: &Certificate
     }
 }
 
-/// An administrator, or in a `GET` request a viewer. The read barrier has passed, so the handler's reads are linearizable.
+/// An administrator, or in a `GET` request a viewer. The read barrier has passed, so the handler's reads are
+/// linearizable.
 pub struct AdministratorCaller {
     pub name: String,
     /// See `AdministratorRequest`, also for `revision`.
@@ -106,7 +107,8 @@ pub struct AdministratorCaller {
     pub revision: Revision,
 }
 
-/// A monitoring system, an administrator or a viewer, without a read barrier, for calls that must work without a quorum.
+/// A monitoring system, an administrator or a viewer, without a read barrier, for calls that must work without a
+/// quorum.
 pub struct MonitoringCaller;
 
 /// An enrolled site that is not revoked. The read barrier has passed.

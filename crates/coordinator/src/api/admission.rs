@@ -17,17 +17,22 @@ use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
-/// Below the 18 s of silence after which a site abandons a request.
+/// How long a request may wait for admission. It is below the idle timeout of 18 s, after which a site abandons a
+/// request.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A large upload in progress holds a staging file and its write buffer, and counts as `MAX_SEGMENT_UPLOAD_BYTES`. A
-/// small one holds only its bytes, so more sites can send over slow links at once.
+/// The total size of the uploads in progress. A large upload in progress holds a staging file and its write buffer, and
+/// counts as `MAX_SEGMENT_UPLOAD_BYTES`. A small one holds only its bytes, so more sites can send over slow links at
+/// once.
 const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
+/// The least size that an upload counts as in `UPLOAD_BUDGET_BYTES`.
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
-/// A download starts a site's cycle, which costs a node about 2 ms of CPU time. Starting more cycles than it can finish
-/// would only fill the network's queues, whose losses silence connections for seconds.
+/// The rate of model downloads that a node admits for each core. A download starts a site's cycle, which costs the node
+/// about 2 ms of CPU time. Further cycles would only fill the network's queues, whose losses stall connections for
+/// seconds.
 const DOWNLOADS_PER_CORE_SECOND: u32 = 500;
-/// This many downloads are not paced, so a small fleet never waits.
+/// The number of downloads that may start without pacing, so that a small fleet never waits.
 const DOWNLOAD_BURST_COUNT: u32 = 256;
+/// The longest pause between two batches of the sites' read barriers.
 const MAX_BARRIER_PAUSE: Duration = Duration::from_millis(4);
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
 const REPLY_BUDGET_BYTES: u32 = 32 << 20;

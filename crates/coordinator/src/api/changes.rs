@@ -28,7 +28,8 @@ impl Coordinator {
     }
 
     /// Records the request and then runs `change`, which is dropped as soon as a later request names the same node or
-    /// the administrator is revoked. `change` can wait for minutes, and a membership entry cannot carry the ledger's check.
+    /// the administrator is revoked. `change` can wait for minutes, and a membership entry cannot carry the ledger's
+    /// check.
     pub async fn change_membership(
         &self,
         caller: &AdministratorCaller,

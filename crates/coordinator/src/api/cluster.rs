@@ -32,9 +32,11 @@ use crate::maintenance::require_no_last_copy;
 use crate::peers::{PingQuery, PingReply};
 use crate::state::Coordinator;
 
+/// How long `add_node` waits for the node to join.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
+/// The timeout of the ping that tests whether a new node belongs to another cluster.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds each list of sites in the status.
+/// The most sites in each list of the status.
 const MAX_NAMED_SITE_COUNT: usize = 1000;
 
 pub fn create_routes() -> Routes {

@@ -11,10 +11,11 @@ use tokio::task::AbortHandle;
 use super::access::{find_authorized_site, has_pinned_key};
 use crate::state::Coordinator;
 
-/// Enough for the holder to receive the refusal.
+/// The most connections of a refused key, which are enough for its holder to receive the refusal.
 const REFUSED_KEY_LIMIT: usize = 4;
-/// An audit beside the agent uses about 20.
+/// The most connections of a site's key. An audit beside the agent uses about 20.
 const SITE_LIMIT: usize = 64;
+/// The most connections of an administrator's or a viewer's key.
 const ADMINISTRATOR_LIMIT: usize = 1024;
 
 /// The hash of a key. It is `None` for all keys that the thief of a replaced authority can have generated.

@@ -25,17 +25,19 @@ use super::ApiRouter;
 use super::connection_limits::ConnectionLimits;
 use super::idle_connections::{IdleConnections, IdleState, RequestGuard};
 
-/// From the last response to the end of the next request's headers. Clients drop idle connections sooner, after 90 s.
+/// The longest time from a response to the end of the next request's headers. Clients drop idle connections after 90 s.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A request body that delivers no byte for this long fails. The client can resume an upload.
 const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A connection keeps its read buffer, which would otherwise grow to 400 kB with the first upload.
+/// The size limit of a connection's read buffer, which would otherwise grow to 400 kB with the first upload, and stay
+/// so.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-/// The buffers of a large fleet's sites shrink to share this memory, down to hyper's minimum.
+/// The memory that the read buffers of a large fleet's connections share.
 const BUFFER_BUDGET_BYTES: usize = 16 << 20;
+/// The smallest read buffer that hyper accepts.
 const MIN_BUFFER_BYTES: usize = 8 << 10;
 
-/// The same as the connections of a site's key.
+/// The most concurrent streams of an HTTP/2 connection. It equals the limit on the connections of a site's key.
 const MAX_STREAM_COUNT: u32 = 64;
 
 enum Protocol {

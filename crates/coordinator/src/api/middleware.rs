@@ -23,7 +23,9 @@ use super::administrator_requests::buffer_body;
 use crate::error::Error;
 use crate::state::Coordinator;
 
+/// How long `DrainingBody` reads an unused request body.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most bytes of an unused request body that `DrainingBody` reads.
 const MAX_DRAIN_BYTES: usize = 64 << 20;
 
 pub async fn handle_request(State(coordinator): CoordinatorState, request: Request, next: Next) -> Response {

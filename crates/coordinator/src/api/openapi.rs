@@ -33,8 +33,8 @@ pub fn create_base_document() -> utoipa::openapi::OpenApi {
     BaseDocument::openapi()
 }
 
-/// Adds mutual TLS and the error response to every operation, the task to an operator's calls, the revision to an operator's changes, and the viewer
-/// role to an administrator's reads.
+/// Adds mutual TLS and the error response to every operation, the task to an administrator's calls, the revision to
+/// the changes among them, and the viewer role to the reads.
 pub fn complete_document(document: utoipa::openapi::OpenApi) -> String {
     let mut document = serde_json::to_value(document).expect("the description serializes");
     document["components"]["securitySchemes"] = json!({"certificate": {"type": "mutualTLS"}});

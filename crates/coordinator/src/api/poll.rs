@@ -23,7 +23,8 @@ use crate::heartbeats::Heartbeat;
 use crate::ledger_reader::wait_for_change;
 use crate::state::Coordinator;
 
-/// Bounds the cost of a poll. A site stores an installed and a latest release.
+/// The most stored releases that a poll may name, which bounds its cost. A site stores an installed and a latest
+/// release.
 const MAX_STORED_RELEASE_COUNT: usize = 4;
 
 pub fn create_routes() -> Routes {
@@ -59,10 +60,11 @@ fn is_removed(coordinator: &Coordinator) -> bool {
 
 /// Wait for work
 ///
-/// Returns at once unless `revision` equals the current one. Then it returns when the revision or
-/// `node_addresses` changes, or after `wait_ms` (at most 30,000). The revision changes when a round opens, a run starts or ends, a version is released, or
-/// the site's status changes. The reply is never older than `highest_seen`. During a recovery it has no
-/// `latest_version`, and no site may install `release`. A site that sends `decisions` may get `decisions_required`.
+/// Returns at once unless `revision` equals the current one. Then it returns when the revision or `node_addresses`
+/// changes, or after `wait_ms` (at most 30,000). The revision changes when a round opens, a run starts or ends, a
+/// version is released, or the site's status changes. The reply is never older than `highest_seen`. During a recovery
+/// it has no `latest_version`, and no site may install `release`. A site that sends `decisions` may get
+/// `decisions_required`.
 #[utoipa::path(post, path = "/v1/poll", tag = "site", responses((status = OK, description = "The site's view", body = SiteView)))]
 async fn poll_cluster(
     State(coordinator): CoordinatorState,
@@ -153,7 +155,8 @@ async fn poll_cluster(
     }
 }
 
-/// A failed commit must not keep a withdrawal from the site. The lease shows it, and the next poll repeats the hold.
+/// Records the site's hold. A failed commit is ignored, so that the poll can still deliver a withdrawal: the lease
+/// shows that the hold is missing, and the next poll repeats it.
 async fn store_hold(coordinator: &Coordinator, site: &SiteId, hold: SiteHold) -> Result<()> {
     if hold.sequence > coordinator.read_ledger(|ledger| ledger.get_site_hold(site))?.sequence {
         let command = Command::SiteLease(SiteLeaseCommand::SetHold { site: site.clone(), hold });
@@ -164,9 +167,9 @@ async fn store_hold(coordinator: &Coordinator, site: &SiteId, hold: SiteHold) ->
     Ok(())
 }
 
-/// An agent of an earlier learner would derive a worse policy from a new model than the one that it has installed.
-/// It must still follow the last rollback or withdrawal that undoes that one, also if later releases hide it.
-/// A held agent installs nothing by itself, and needs every release to tell what a rollback replaces.
+/// Hides new releases from an agent of an earlier learner, which would derive a worse policy from their models. The
+/// agent still gets the last rollback or withdrawal of `installed_release`, even if later releases follow it. A held
+/// agent installs nothing by itself, and gets every release, in order to tell what a rollback replaces.
 fn offer_only_reversals(
     coordinator: &Coordinator,
     caller: &SiteCaller,

@@ -23,13 +23,13 @@ use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
-/// Holds the records of several years.
+/// The size limit of a request that returns decisions. It fits the records of several years.
 const MAX_RETURNED_BYTES: usize = 256 << 20;
-/// Holds the statements alone.
+/// The size limit of such a request from a site whose report is not due. It fits the statements alone.
 const MAX_STATEMENT_BYTES: usize = 256 << 10;
-/// A pending upload is among the last that the ledger recorded for its site.
+/// The number of a site's last recorded uploads that are searched for a pending one.
 const RECENT_UPLOAD_COUNT: usize = 16;
-/// Bounds a log entry.
+/// The size limit of the records in one `OfferRecords` log entry.
 const OFFER_BYTES: usize = 16 * RECORD_PAGE_BYTES;
 
 pub fn create_routes() -> Routes {
@@ -203,7 +203,7 @@ async fn return_decisions(
         let command = RecoveryCommand::OfferSignedTexts { texts: signed_texts, now_ms: get_now_ms() };
         coordinator.propose_command(Command::Recovery(command)).await?;
     }
-    // Its own statements can have told the recovery the site's task.
+    // The site's own statements can have told the recovery which task the site belongs to.
     let coordinator = coordinator.select_task(coordinator.read_ledger(|ledger| ledger.get_site_task(&site))?);
     let LedgerState { epoch, latest_version, .. } = coordinator.read_ledger(|ledger| ledger.get_state())?;
     let uploads = coordinator.read_ledger(|ledger| ledger.list_recent_site_uploads(&site, RECENT_UPLOAD_COUNT))?;

@@ -65,7 +65,8 @@ async fn check_releasable(coordinator: &Coordinator, version: u64) -> Result<()>
 
 /// Undo the last release or withdrawal, and hold releases
 ///
-/// A candidate's pilots return to what the other sites have. A second rollback goes further back. Untrained versions and lost models are skipped.
+/// A candidate's pilots return to what the other sites have. A second rollback goes further back. Untrained versions
+/// and lost models are skipped.
 #[utoipa::path(post, path = "/v1/releases/rollback", tag = "operator", responses((status = OK, description = "The release", body = Release)))]
 async fn roll_back_release(
     State(coordinator): CoordinatorState,
@@ -122,7 +123,8 @@ async fn withdraw_release(
 }
 
 impl Coordinator {
-    /// A restore orders releases by time, so a rollback or withdrawal is never dated before one that a wrong clock dated.
+    /// A restore orders releases by time, so a rollback or withdrawal is never dated before one that a wrong clock
+    /// dated.
     pub fn get_reversal_time_ms(&self) -> Result<u64> {
         let releases = self.read_ledger(|ledger| ledger.list_releases(None, usize::MAX))?;
         Ok(releases.iter().map(|release| release.released_at_ms).fold(get_now_ms(), u64::max))

@@ -25,8 +25,8 @@ pub fn create_routes() -> Routes {
 
 /// Start a run
 ///
-/// One run of each task is active at a time. It continues the latest version, or records a new start if the task or its check has changed.
-/// A run of another task than the active one activates that task by releasing a version.
+/// One run of each task is active at a time. It continues the latest version, or records a new start if the task or its
+/// check has changed. A run of another task than the active one activates that task by releasing a version.
 #[utoipa::path(post, path = "/v1/runs", tag = "operator", responses((status = OK, description = "The run", body = Run)))]
 async fn start_run(
     State(coordinator): CoordinatorState,

@@ -13,7 +13,7 @@ use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::Result;
 use crate::state::propose_for;
 
-/// Bounds the size of one Raft entry.
+/// The most sites in one `RegisterSites` log entry.
 const REGISTRATION_BATCH_SIZE: usize = 1000;
 
 pub fn create_routes() -> Routes {
@@ -65,7 +65,8 @@ async fn register_sites(
 
 /// Suspend, resume or revoke a site
 ///
-/// Suspending and revoking reject the site's pending uploads. A suspended site can still read, and a revoked one cannot.
+/// Suspending and revoking reject the site's pending uploads. A suspended site can still read, and a revoked one
+/// cannot.
 #[utoipa::path(put, path = "/v1/sites/{site}/status", tag = "operator", responses((status = OK, description = "The site", body = Site)))]
 async fn set_site_status(
     State(coordinator): CoordinatorState,

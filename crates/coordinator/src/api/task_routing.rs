@@ -1,7 +1,7 @@
 //! Passes each request to the routes of one task, whose `Coordinator` shows no row of another.
 //!
-//! A site always gets its own task. An administrator gets the one in `?task=NAME`, or else that of the site in the path, or
-//! else the first.
+//! A site always gets its own task. An administrator gets the one in `?task=NAME`, or else that of the site in the
+//! path, or else the first.
 
 use std::collections::HashMap;
 use std::sync::Arc;

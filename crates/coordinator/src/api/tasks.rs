@@ -37,8 +37,9 @@ pub fn create_routes() -> Routes {
 
 /// Propose a task
 ///
-/// It replaces the proposal with the same name, and that task's agents check it. A name that no task has creates a further
-/// task, whose first revision is active at once. With `task`, the first task can get another name. The answering node first loads its reference log and check.
+/// It replaces the proposal with the same name, and that task's agents check it. A name that no task has creates a
+/// further task, whose first revision is active at once. With `task`, the first task can get another name. The
+/// answering node first loads its reference log and check.
 #[utoipa::path(
     post, path = "/v1/tasks", tag = "operator", params(ProposalQuery),
     request_body(content = Vec<u8>, content_type = "application/x-tar", description = "task.toml and the reference files, up to 256 MiB"),
@@ -70,7 +71,7 @@ async fn propose_task(
     }
     let (revision, bytes) = coordinator.validate_task(bundle).await?;
     if is_new {
-        // Its answer must not be taken for that of the proposal.
+        // The creation has no request ID, so that the ledger does not return its answer for the proposal.
         let creator = AdministratorCaller { name: administrator.name.clone(), request_id: None, ..administrator };
         let command = Command::Task(TaskCommand::Create { name });
         coordinator.select_task(TaskId::FIRST).with_administrator(&creator).propose_command(command).await?;

@@ -97,7 +97,8 @@ async fn load_model(coordinator: &Coordinator, version: u64) -> Result<Bytes> {
     coordinator.replicator.load_version_blob(hash).await
 }
 
-/// Models of learner version 2 describe single plants. A site that joined later gets one only while it is in use.
+/// Refuses a site a model from before it joined, unless that model is in use. Models of learner version 2 describe
+/// single plants.
 fn check_site_access(coordinator: &Coordinator, site: &SiteId, version: u64, model: &[u8]) -> Result<()> {
     // The record of the site's first round lists its missing sites, so a fleet's downloads must not decode it.
     if !is_stale(version, coordinator.read_ledger(|ledger| ledger.get_state())?.latest_version.unwrap_or(0)) {

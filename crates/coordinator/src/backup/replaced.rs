@@ -19,7 +19,7 @@ use super::source::CLUSTER_ID_FILE;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
-/// Bounds a log entry.
+/// The most registry entries in one `OfferRegistry` log entry.
 const REGISTRY_PAGE_SIZE: usize = 1_000;
 
 /// What a site could have kept of a replaced state, with the entries of all sites.

@@ -165,7 +165,8 @@ impl RecoverySource {
         Ok(replicas)
     }
 
-    /// Audits the ledger, and rehearses the recovery of one replica in a temporary directory. Returns the violations too.
+    /// Audits the ledger, and rehearses the recovery of one replica in a temporary directory. Returns the violations
+    /// too.
     pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];

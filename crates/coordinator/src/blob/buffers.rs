@@ -6,7 +6,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A small buffer counts as this much, because it also occupies a thread or a connection to another node.
+/// The least size that a buffer counts as in the budget, since it also occupies a thread or a connection to another
+/// node.
 const MIN_LEASE_BYTES: u64 = 1 << 20;
 
 /// Lends buffers up to a total size. Returned buffers are reused, since the page faults of a new 20 MB allocation cost

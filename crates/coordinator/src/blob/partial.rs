@@ -15,7 +15,8 @@ use tokio::sync::{Notify, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use super::{BlobError, BlobKey, BlobStore, BlobWriter, StagedBlob};
 
-/// A site's further requests wait, since each one reserves disk space that other sites may need.
+/// The most concurrent upload requests of one site. Further ones wait, since each reserves disk space that other sites
+/// may need.
 const MAX_REQUESTS_PER_SITE: usize = 4;
 
 #[derive(Default)]
@@ -48,7 +49,8 @@ impl Transfer {
 }
 
 impl PartialUploads {
-    /// Waits until `site` may start another upload. Its files use the disk until the commit, so the slot is held as long.
+    /// Waits until `site` may start another upload. Its files use the disk until the commit, so the slot is held as
+    /// long.
     pub async fn acquire_request_slot(&self, site: &SiteId) -> OwnedSemaphorePermit {
         let create_slots = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_SITE));
         let request_slots = self.request_slots.lock().entry(site.clone()).or_insert_with(create_slots).clone();

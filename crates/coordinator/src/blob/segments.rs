@@ -23,12 +23,15 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::{BlobError, BlobKey, BlobStore, RoundKey};
 
-/// A larger upload has its own file, whose fsync costs little beside its bytes.
+/// The size of the largest upload that shares a segment. A larger upload has its own file, whose fsync costs little
+/// beside its bytes.
 pub const MAX_SEGMENT_UPLOAD_BYTES: u64 = 256 << 10;
-/// One segment is written while another one is fsynced. More writers would make the batches smaller.
+/// The number of concurrent segment writers: one writes while the other fsyncs. More would make the batches smaller.
 pub(super) const WRITER_COUNT: usize = 2;
 const EXTENSION: &str = "segment";
+/// The size of a count or a length in a segment's header.
 const NUMBER_BYTES: u64 = size_of::<u64>() as u64;
+/// The size of one upload's hash and length in a segment's header.
 const ENTRY_BYTES: u64 = size_of::<Hash>() as u64 + NUMBER_BYTES;
 
 #[derive(Clone, PartialEq)]

@@ -18,9 +18,11 @@ use super::disk::DiskHistory;
 use super::segments::{MAX_SEGMENT_UPLOAD_BYTES, Segments};
 use super::{BlobError, BlobKey, BlobWriter, BufferPool, LoadedBlob};
 
-/// More concurrent writers add no throughput, and they delay Raft's own fsync on the same disk.
+/// The most concurrent file writes. More add no throughput, and they delay Raft's own fsync on the same disk.
 const MAX_WRITER_COUNT: usize = 8;
+/// The size of the blocks in which a blob is read and hashed.
 const READ_BLOCK_BYTES: usize = 256 << 10;
+/// Memory for the blobs that `confirm_copy` verifies.
 const CONFIRMATION_BUDGET_BYTES: u32 = 32 << 20;
 
 /// A handle to the blob directory. Clones share state.
@@ -133,7 +135,8 @@ impl BlobStore {
     /// Starts a blob of `size_bytes`, or refuses at once if the disk has no room for it.
     pub async fn create_writer(&self, key: BlobKey, size_bytes: u64) -> Result<BlobWriter, BlobError> {
         let mut writer = BlobWriter::new(self.clone(), key, size_bytes);
-        // A small upload stays in memory until its segment is written. A disk with a fault is tested before the transfer.
+        // A small upload stays in memory until its segment is written. A disk with a fault is tested before the
+        // transfer.
         if key.round.is_none() || size_bytes > MAX_SEGMENT_UPLOAD_BYTES || self.find_disk_fault().is_some() {
             writer = self.run_file_operation(move || writer.attach_file()).await?;
         }

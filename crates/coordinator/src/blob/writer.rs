@@ -12,9 +12,10 @@ use tempfile::NamedTempFile;
 
 use super::{BlobError, BlobKey, BlobStore, BufferPool, LoadedBlob};
 
-/// Each block wakes a blocking thread, and BLAKE3 is over three times slower on TLS-record-sized updates.
+/// The largest block that a writer buffers before it writes. Each block wakes a blocking thread, and BLAKE3 is over
+/// three times slower on TLS-record-sized updates.
 const MAX_BLOCK_BYTES: usize = 512 << 10;
-/// Blocks shrink to share this memory when many sites send at once.
+/// The memory that the blocks of all writers share, so that blocks shrink when many sites send at once.
 const BLOCK_BUDGET_BYTES: usize = 32 << 20;
 const MIN_BLOCK_BYTES: usize = 32 << 10;
 /// The interval at which a growing file's writeback is started.
@@ -31,7 +32,7 @@ pub struct BlobWriter {
     written_bytes: u64,
     block: Vec<u8>,
     block_bytes: usize,
-    /// Until then, `block` holds all accepted bytes, and no disk space is reserved.
+    /// While this is false, `block` holds all accepted bytes, and no disk space is reserved.
     has_file: bool,
     /// `None` while a block is being written, and after such a write failed or was cancelled.
     output: Option<Box<HashedFile>>,

@@ -56,7 +56,8 @@ impl Driver {
         let previous = previous.filter(|version| version.manifest.experiment.is_none() || state.production.is_some());
         let Some(Version { manifest, .. }) = previous else { return Ok(None) };
         let indices = (self.find_version_task(&manifest)?)
-            // The conversion applies the action ranges, but no constraint. The gate would keep a policy that violates one.
+            // The conversion applies the action ranges, but no constraint. The gate would keep a policy that violates
+            // one.
             .filter(|earlier| !has_narrower_constraints(earlier, task))
             // The policy of a wrong reward is a worse start than none, and the fleet check cannot tell that yet.
             .filter(|earlier| !check.is_fleet() || has_same_objective(earlier, task))
@@ -89,7 +90,8 @@ impl Driver {
         Ok(Some(task))
     }
 
-    /// A version keeps the score that it was published with. If the check no longer gives that, the run needs a new start.
+    /// A version keeps the score that it was published with. If the check no longer gives that, the run needs a new
+    /// start.
     pub(super) async fn score_baselines(&self, run: u64, previous: u64, best: u64) -> Result<Command> {
         self.set_phase(DriverPhase::Preparing);
         let coordinator = &self.coordinator;
@@ -155,8 +157,8 @@ impl Driver {
     }
 }
 
-/// The fleet check cannot compare an absolute policy with a relative one: the sites derive their origins from the latest
-/// version, and most of the relative one's gain is at plants whose logs show no effect.
+/// The fleet check cannot compare an absolute policy with a relative one: the sites derive their origins from the
+/// latest version, and most of the relative one's gain is at plants whose logs show no effect.
 fn needs_new_start(model: &GlobalModel, context: &RunContext, check: &ReferenceCheck) -> bool {
     check.is_fleet() && model.lacks_origins(&context.task, &context.settings)
 }

@@ -16,9 +16,11 @@ use super::baselines::{retry_check, score_with_retries};
 use crate::error::{Error, Result};
 use crate::peers::HealthCheckRequest;
 
-/// Different processors round differently, and a simulator amplifies that. This is a tenth of the gate's tolerance.
+/// The relative difference that two machines' scores of one policy may have, which is a tenth of the gate's tolerance.
+/// Different processors round differently, and a simulator amplifies that.
 const MACHINE_TOLERANCE: f64 = 0.002;
-/// On one machine, only the order of parallel sums can differ between two calls.
+/// The relative difference that two scores of one policy may have on one machine, where only the order of parallel sums
+/// varies.
 const ROUNDING_TOLERANCE: f64 = 1e-6;
 
 /// Why a score does not count.

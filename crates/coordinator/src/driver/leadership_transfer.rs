@@ -15,11 +15,12 @@ use crate::error::{Error, Result};
 use crate::peers::HealthCheckRequest;
 use crate::state::Coordinator;
 
-/// A check that fails only for a leader, such as one near its timeout, must not pass one round around forever.
+/// The most leadership transfers by one node in one round. Otherwise a check that fails only on a leader, such as one
+/// near its timeout, would cause transfers forever.
 const MAX_TRANSFER_COUNT: u32 = 3;
-/// After this time, a replica that fails a ping is no longer awaited.
+/// How long a health check is awaited even if its replica fails pings.
 const MIN_HEALTH_CHECK_WAIT: Duration = Duration::from_secs(10);
-/// The driver is cancelled as soon as the transfer succeeds.
+/// How long the driver waits for a leadership transfer. A successful one cancels the driver.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Coordinator {
@@ -35,8 +36,8 @@ impl Coordinator {
 }
 
 impl Driver {
-    /// Returns `Ok` if no other replica passes the health check, with `expected_score` if that is given. The failure that
-    /// `cause` describes is then final.
+    /// Returns `Ok` if no other replica passes the health check, with `expected_score` if that is given. The failure
+    /// that `cause` describes is then final.
     pub(super) async fn try_leadership_transfer(
         &self,
         request: HealthCheckRequest,
@@ -66,7 +67,8 @@ impl Driver {
         Err(Error::new(ErrorCode::Unavailable, format!("node {name} has not taken over the leadership")))
     }
 
-    /// Returns the score of `voter`'s health check. The error of a failed reference check has the code `InvalidRequest`.
+    /// Returns the score of `voter`'s health check. The error of a failed reference check has the code
+    /// `InvalidRequest`.
     pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Result<f64> {
         let peer = self.coordinator.peers.get_member_peer(voter);
         let timeout_seconds = self.coordinator.get_run_context(request.run).await?.task.reference.timeout_seconds;

@@ -32,8 +32,10 @@ use crate::state::Coordinator;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// The planner's times are on the wall clock, which can jump while the driver sleeps on the monotonic one.
+/// The longest wait between two plans. The planner's times are on the wall clock, which can jump while the driver
+/// sleeps on the monotonic one.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// The jump of the wall clock against the monotonic clock above which the driver creates a new planner.
 const MAX_CLOCK_STEP_MS: u64 = 2000;
 
 /// The driver of one leadership term.
@@ -227,7 +229,8 @@ impl Driver {
         else {
             return Ok(Command::SealRound { round, now_ms: get_now_ms() });
         };
-        // With an archive, one old disk can lose uploads. A site uploads once in a round, so the quorum may never return.
+        // With an archive, one old disk can lose uploads. A site uploads once in a round, so the quorum may never
+        // return.
         let ends_round = rejection.reason == RejectionReason::BytesLost
             && (upload.round, record.reported_count) == (round, record.quorum_size)
             && self.coordinator.consensus.get_archive_status().is_some();

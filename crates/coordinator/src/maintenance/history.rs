@@ -17,11 +17,13 @@ use crate::peers::{BlobCopy, Peer};
 use crate::state::Coordinator;
 
 const MOVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Each attempt compresses a file, and the cause of a failure, such as a full disk, usually lasts.
+/// The pause after a failed move of a round. Each attempt compresses a file, and the cause of a failure, such as a full
+/// disk, usually lasts.
 const MOVE_RETRY_DELAY: Duration = Duration::from_secs(10);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(10);
-/// Each pass verifies enough files to verify all in a day, and at least `MIN_SCRUBBED_COUNT`.
+/// The number of repair passes in a day. Each verifies its share of the history files.
 const PASSES_PER_DAY: usize = 24 * 60 * 60 / REPAIR_INTERVAL.as_secs() as usize;
+/// The fewest history files that one pass verifies.
 const MIN_SCRUBBED_COUNT: usize = 4;
 
 pub async fn move_old_rounds(coordinator: Arc<Coordinator>) {

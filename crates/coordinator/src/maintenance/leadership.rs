@@ -14,11 +14,14 @@ use crate::health::UNREADY_KINDS;
 use crate::state::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a leader must be impaired. After a pause of this process, its pings need this time to succeed again.
+/// How long a leader must be impaired to step down. After a pause of this process, its pings need this time to succeed
+/// again.
 const STEP_DOWN_DELAY: Duration = Duration::from_secs(3);
-/// The delay while the impairment outlasts a transfer. It limits the elections when no replica can do better.
+/// Replaces `STEP_DOWN_DELAY` while the impairment persists after a transfer, to limit the elections when no replica
+/// can do better.
 const REPEATED_STEP_DOWN_DELAY: Duration = Duration::from_secs(15);
-/// One failure can be a restart, and the merge that precedes the next attempt can outlast `STEP_DOWN_DELAY`.
+/// The most failures to replicate a version blob that do not impair a leader. One failure can be a restart, and the
+/// merge that precedes the next attempt can outlast `STEP_DOWN_DELAY`.
 const MAX_FAILED_STORE_COUNT: u32 = 1;
 
 pub async fn step_down_while_impaired(coordinator: Arc<Coordinator>) {

@@ -48,7 +48,8 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Makes every replica offer its replaced states. An unreachable one is an error, since only it may have a decision.
+    /// Makes every replica offer its replaced states. An unreachable one is an error, since only it may have a
+    /// decision.
     async fn collect_replaced_states(&self, force: bool) -> Result<()> {
         let progress = self.read_ledger(|ledger| ledger.assess_recovery())?;
         let Some(progress) = progress.filter(|progress| !progress.is_source_complete) else { return Ok(()) };
@@ -79,8 +80,8 @@ impl Coordinator {
 
     /// Returns false if the ledger lacks the model, which it forgets if every node answers that it has no copy.
     ///
-    /// A model is on only f+1 disks at first, so a surviving disk can name one that it lacks. An unreachable node is an error,
-    /// since the sweep deletes the copies of a forgotten model.
+    /// A model is on only f+1 disks at first, so a surviving disk can name one that it lacks. An unreachable node is an
+    /// error, since the sweep deletes the copies of a forgotten model.
     async fn confirm_model(&self, version: u64) -> Result<bool> {
         let hash = self.get_version(version)?.manifest.model_hash;
         if self.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {

@@ -9,7 +9,8 @@ use pessimist_protocol::{Client, ClientOptions};
 
 use crate::state::Coordinator;
 
-/// Validity has a resolution of one second, so an earlier renewal would return the same expiry.
+/// How often the certificate's age is checked. Validity has a resolution of one second, so an earlier renewal would
+/// return the same expiry.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 

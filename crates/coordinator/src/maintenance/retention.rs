@@ -21,6 +21,7 @@ use crate::state::Coordinator;
 
 const UPLOAD_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const VERSION_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+/// How long an interrupted upload can be resumed before its bytes are deleted.
 const PARTIAL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 
 /// The usage of settled rounds, which no longer changes, and when it was measured.

@@ -10,8 +10,10 @@ use pessimist_protocol::wire::NodeProblemKind::DiskSlow;
 use crate::state::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A round waits for about five writes of its leader, so a faster disk costs 50 rounds under 15 s.
+/// The lowest write latency that can count as slow. A round waits for about five writes of its leader, so a lower
+/// latency costs 50 rounds under 15 s.
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(50);
+/// The ratio of a node's write latency to the majority's above which its disk counts as slow.
 const SLOWNESS_FACTOR: u32 = 5;
 
 /// Returns the latency within which a majority of `voter_count` voters writes, if `own_latency` is far above it.

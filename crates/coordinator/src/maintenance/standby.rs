@@ -36,7 +36,8 @@ fn plan_swap(candidates: &[Candidate]) -> Option<(&Candidate, &Candidate)> {
     };
     let standbys = candidates.iter().filter(|node| node.is_standby && node.is_ready == Some(true));
     let standby = standbys.min_by_key(|node| (count_zone_peers(node), !node.is_voter))?;
-    // A replica that an administrator is adding has no voter to give way to it.
+    // A non-voting replica is replaced only during a swap. Otherwise an administrator is adding it, and it has no vote
+    // to take over.
     let is_swap_pending = candidates.iter().any(|node| node.is_standby && node.is_voter);
     if let Some(dead) = replicas().find(|node| node.is_ready == Some(false) && (node.is_voter || is_swap_pending)) {
         return Some((dead, standby));
@@ -95,7 +96,8 @@ pub async fn assign_standbys(coordinator: Arc<Coordinator>) {
 mod tests {
     use super::*;
 
-    /// Each word has a name, a zone, `r`eplica or `s`tandby, `v`oter or `l`earner, and ready `+`, dead `-` or recent `?`.
+    /// Each word has a name, a zone, `r`eplica or `s`tandby, `v`oter or `l`earner, and ready `+`, dead `-` or recent
+    /// `?`.
     fn parse_candidate(word: &str) -> Candidate {
         Candidate {
             name: word[..1].into(),

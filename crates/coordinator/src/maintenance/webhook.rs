@@ -12,7 +12,8 @@ use crate::state::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// The archive catches up from a brief fault by itself.
+/// How long the archive must stay stale, or current, before that is notified. It catches up from a brief fault by
+/// itself.
 const ARCHIVE_STALE_DELAY: Duration = Duration::from_secs(20);
 
 pub async fn deliver_notifications(coordinator: Arc<Coordinator>) {

@@ -18,11 +18,13 @@ use super::{
 use crate::blob::{BlobKey, SegmentUploads, encode_header};
 use crate::error::{Error, Result};
 
-/// Hedging bypasses a slow node much sooner. These timeouts only end a request that has no alternative.
+/// How long a transfer may make no progress. Hedging bypasses a slow node much sooner, so this ends only a request that
+/// has no alternative.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout of a request that makes the other node compute or repair.
 const WORK_TIMEOUT: Duration = Duration::from_secs(600);
-/// A copy takes one permit for each byte of its largest upload, up to `MAX_PERMITS_PER_COPY`: 8 large uploads, or 38
-/// batches of the default size.
+/// The permits for concurrent copies to one peer. A copy takes one permit for each byte of its largest upload, up to
+/// `MAX_PERMITS_PER_COPY`: 8 large uploads, or 38 batches of the default size.
 pub(super) const COPY_PERMIT_COUNT: usize = 2 << 20;
 const MAX_PERMITS_PER_COPY: usize = 256 << 10;
 /// The unit in which a copy shows progress.

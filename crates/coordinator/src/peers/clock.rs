@@ -18,14 +18,17 @@ use super::{Peer, PeerPool, Peers, PingQuery};
 use crate::NodeConfig;
 use crate::error::{Error, Result};
 
-/// Clocks agree if they differ by at most this. It exceeds the error of a reading over the slowest supported link.
+/// The largest difference between two clocks that agree. It exceeds the error of a reading over the slowest supported
+/// link.
 pub const CLOCK_TOLERANCE_MS: u64 = 5_000;
-/// A smaller correction is within the error of the readings, and would only make the time jitter.
+/// The smallest correction of the cluster's time. A smaller one is within the error of the readings, and would only add
+/// jitter.
 const MIN_CORRECTION_MS: u64 = 500;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// The age above which a replica's clock reading is ignored.
 const MAX_READING_AGE: Duration = Duration::from_secs(3);
 const FETCH_INTERVAL: Duration = Duration::from_secs(2);
-/// Covers a new connection over the slowest supported link.
+/// The timeout of a request for a replica's time. It covers a new connection over the slowest supported link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -115,7 +115,8 @@ pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
 mod tests {
     use super::*;
 
-    /// Each attempt is (duration in seconds, succeeds, reachable). Returns the attempts' indices and the elapsed seconds.
+    /// Each attempt is (duration in seconds, succeeds, reachable). Returns the attempts' indices and the elapsed
+    /// seconds.
     async fn run_attempts(
         attempts: &[(u64, bool, bool)],
         required_count: usize,

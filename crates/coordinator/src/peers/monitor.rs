@@ -13,7 +13,7 @@ use crate::heartbeats::Heartbeats;
 use crate::ledger_reader::wait_for_change;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// A node that misses pings for a shorter time, as under load or in a restart, is not reported as a problem.
+/// How long a node must miss pings to be reported as a problem. Load or a restart causes a shorter outage.
 const MIN_REPORTED_OUTAGE: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,7 +35,8 @@ pub async fn monitor_peers(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>) {
     }
 }
 
-/// Returns once `peer`, which leads now, was replaced during a late ping. Raft notices a silence before the ping's timeout.
+/// Returns once `peer`, which leads now, was replaced during a late ping. Raft notices a failure before the ping's
+/// timeout.
 async fn wait_for_replacement(peers: &Peers, peer: &Peer) {
     let mut status = peers.consensus.watch_status();
     let is_leader = |status: &Status| {
@@ -55,7 +56,8 @@ async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Pee
         let timeout = peers.consensus.scale_timeout(PING_TIMEOUT);
         // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
         let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
-        // A shard never plans a round or answers an administrator, and its work must not grow with the other shards' sites.
+        // A shard never plans a round or answers an administrator, and its work must not grow with the other shards'
+        // sites.
         let max_age_ms = if peers.is_own_node_shard { 0 } else { max_age_ms };
         let result = tokio::select! {
             result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,

@@ -24,15 +24,19 @@ use crate::peers::{
 };
 use crate::run_context::RunInputs;
 
-/// A node that answers pings gets this long before another holder is asked as well.
+/// How long a node that answers pings may take to score an upload before another holder is asked as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// After this time the driver plans again, so that a run can end at its finish-by time. The tasks continue meanwhile.
+/// How long the driver waits for scores before it plans again, so that a run can end at its finish-by time. The scoring
+/// continues meanwhile.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+/// The size of the largest upload that shares a score request and a scoring slot with others.
 const MAX_SMALL_UPLOAD_BYTES: u64 = 1 << 20;
 const MAX_BATCH_UPLOAD_COUNT: usize = 128;
-/// A larger fleet's uploads are evaluated at fewer states each, so more of them share a scoring slot.
+/// The number of active sites for each small upload in one scoring slot. A larger fleet's uploads are evaluated at
+/// fewer states each.
 const SITES_PER_SHARED_UPLOAD: u32 = 250;
+/// The fewest small uploads that share a scoring slot.
 const MIN_UPLOADS_PER_SLOT: u32 = 4;
 
 type Outcome = Result<Arc<ScoredUpload>, Rejection>;
@@ -72,7 +76,8 @@ impl ScoreCollector {
         if let Some(hash) = merge_state_hash
             && let Err(error) = replicator.load_version_blob(hash).await
         {
-            // It was stored on a majority. Trust can be learned again, so no round waits for an unreachable node's copy.
+            // The merge state was stored on a majority. Trust can be learned again, so no round waits for an
+            // unreachable node's copy.
             if error.get_code() != ErrorCode::NotFound && !replicator.is_absent_on_majority(hash).await? {
                 return Err(error);
             }
@@ -140,7 +145,8 @@ impl ScoreCollector {
     }
 }
 
-/// An upload is lost only if its holders say so. No silence, however long, shows that a disk has lost it.
+/// Retries until a node scores the upload. It counts as lost only if its holders say so: no outage shows that a disk
+/// has lost it.
 async fn obtain_scores(collection: Arc<Collection>, request: ScoreRequest) -> Outcome {
     loop {
         let error = match ask_holders(&collection, &request).await {

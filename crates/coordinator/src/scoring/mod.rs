@@ -32,7 +32,8 @@ use crate::run_context::{RunContext, RunInputs};
 const SCORING_NICE_VALUE: i32 = 10;
 /// Memory for the uploads that are being scored: 6 of 20 MB.
 const SCORING_BUDGET_BYTES: u32 = 120 << 20;
-/// Memory for the results that a node keeps for the next leader: those of about 700 sites. The rest would be recomputed.
+/// Memory for the results that a node keeps for the next leader: those of about 700 sites. The rest would be
+/// recomputed.
 const RESULT_BUDGET_BYTES: usize = 40 << 20;
 
 /// The threads and the memory that all tasks share.

@@ -71,7 +71,8 @@ async fn each_route_admits_exactly_the_roles_that_it_documents() {
             assert_eq!(code != Some(ErrorCode::Forbidden), has_tag(role) || has_tag("any"), "{role}: {method} {path}");
             assert_ne!(code, Some(ErrorCode::Internal), "{role}: {method} {path}");
         }
-        // A key that the ledger refuses may show a signed decision, such as its own enrolment after a return to old disks.
+        // A key that the ledger refuses may show a signed decision, such as its own enrolment after a return to old
+        // disks.
         if has_tag("site") && path != "/v1/recovery/decisions" {
             assert_eq!(get_code(&cluster.sites[1]).await, Some(ErrorCode::SiteRevoked), "{method} {path}");
         }

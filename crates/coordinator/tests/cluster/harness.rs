@@ -224,7 +224,8 @@ impl Cluster {
         if let Some((sender, thread)) = self.running_nodes[index].take() {
             drop(sender);
             assert!(thread.join().is_ok() || std::thread::panicking(), "node {index} failed");
-            // A listener outlives the node in a child that another test has just forked, or in a runtime thread that ends late.
+            // A listener outlives the node in a child that another test has just forked, or in a runtime thread that
+            // ends late.
             let (config, start) = (&self.configs[index], Instant::now());
             for address in [config.api_listen_address, config.raft_listen_address] {
                 while TcpStream::connect_timeout(&address, TEST_TIMEOUT).is_ok() && !std::thread::panicking() {

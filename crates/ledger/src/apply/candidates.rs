@@ -11,7 +11,8 @@ use crate::{
     Submission, UsedUpload, check_gate, is_fleet_check, update_step_scale,
 };
 
-/// False evaluators can raise a published version's fleet score by this much, so a smaller lead does not make it the best.
+/// The most by which a minority of false evaluators can raise a fleet score. A version with a smaller lead over the
+/// best version does not replace it.
 const MAX_MINORITY_SHIFT: f64 = 0.01;
 
 impl Ledger<'_> {
@@ -49,7 +50,7 @@ impl Ledger<'_> {
             .or_else(|| check_unpaired_score(&mut run, &mut baselines, score, submission.unpaired_previous_score?));
         if is_fleet_check(&check_id) && self.has_version_3_rules() {
             match find_best_loss(&run, score).filter(|_| reason.is_none() && submission.is_trained) {
-                // The publication then makes the candidate the best.
+                // With `run.best` cleared, `save_publication` makes the candidate the run's best version.
                 Some(loss) => (run.best, run.best_loss) = (None, loss),
                 None => limit_lead_over_release(&mut run, earlier_scores),
             }
@@ -84,7 +85,8 @@ impl Ledger<'_> {
         run.baselines = Some(baselines);
         let refusal = Refusal { reason, detail: Some(detail), candidate_score: Some(score), rejected };
         let round = self.save_refusal(&mut run, round, refusal, now_ms)?;
-        // New scores have put the parent itself outside the gate. Only a longer step can return from there.
+        // A refused improvement means that new scores have put the parent itself over 2% below the best version. Only a
+        // longer step can close that gap, so the step scale grows as after a publication.
         if is_improvement {
             run.step_scale = update_step_scale(step_scale, true);
         }
@@ -119,7 +121,8 @@ impl Ledger<'_> {
         }
         let first =
             get_existing_version(self.store, self.state.next_version - u64::from(run.published_count))?.manifest;
-        // A gap in the units of a replaced check says nothing, and no site influences a command's scores.
+        // A gap in the units of a replaced check is not comparable. The new check is a command, whose scores no site
+        // influences.
         if first.check_id != check_id {
             return Ok(f64::INFINITY);
         }
@@ -171,8 +174,9 @@ impl Ledger<'_> {
     }
 }
 
-/// Replays entries from before version 5, in which a loss of the candidate's own fleet score that remained at the
-/// shortest step exempted the rest of the run. Since then, the gate has refused such a candidate before this call.
+/// Compares the candidate's fleet score with its parent's unpaired score, as ledger versions before 5 did. If the loss
+/// remained at `MIN_STEP_SCALE`, it sets `has_false_evaluators`, which skips the comparison for the rest of the run.
+/// Since version 5, the gate has refused such a candidate before this call.
 fn check_unpaired_score(
     run: &mut Run,
     baselines: &mut Baselines,
@@ -190,8 +194,9 @@ fn check_unpaired_score(
 
 /// Returns the new [`Run::best_loss`] if a candidate with a fleet `score` is to replace the run's best version.
 ///
-/// The check levels off where the policy leaves the logged actions, and cannot rank versions within a minority's shift.
-/// Of those, the later one has had more training. It must still beat the release.
+/// The fleet score is flat where the policy leaves the logged actions, and cannot rank versions that differ by less
+/// than `MAX_MINORITY_SHIFT`. Among those, the later version is preferred for its longer training, if it scores at
+/// least as high as the release.
 fn find_best_loss(run: &Run, score: f64) -> Option<f64> {
     let Some(best) = run.best else { return Some(0.0) };
     let loss = (run.best_loss + best.score - score).max(0.0);
@@ -199,8 +204,9 @@ fn find_best_loss(run: &Run, score: f64) -> Option<f64> {
     (score >= best.score || (loss < MAX_MINORITY_SHIFT && reaches_release_score)).then_some(loss)
 }
 
-/// Only a comparison with the candidate allows for false evaluators. So the run's best version leads the released one by
-/// no more than it did as the candidate. `earlier_scores` are those of both versions before this round.
+/// Raises the released version's score, so that the run's best version leads it by no more than in the previous round.
+/// Only the candidate's score is corrected for false evaluators, who could otherwise widen that lead afterwards.
+/// `earlier_scores` are those of both versions before this round.
 fn limit_lead_over_release(run: &mut Run, earlier_scores: Option<(ScoredVersion, ScoredVersion)>) {
     if let (Some(best), Some(released), Some((earlier_best, earlier_released))) =
         (run.best, &mut run.released_baseline, earlier_scores)

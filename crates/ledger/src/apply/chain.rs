@@ -117,7 +117,8 @@ fn append_record(
 ///
 /// The state refers to the other rows, and so comes last.
 fn list_checkpoint_pages(store: &dyn Store) -> StoreResult<Vec<Vec<Row>>> {
-    // Such a backup can have a schedule that was cleared since.
+    // A backup from before ledger version 5 can have a schedule that was cleared since, so the checkpoint deletes it
+    // first.
     let mut rows = vec![(SCHEDULE.encode_key(&()), None)];
     rows.extend(list_decision_rows(store)?);
     rows.sort_by_key(|(key, _)| *key == DECIDED_STATE.encode_key(&()));
@@ -168,7 +169,8 @@ impl Ledger<'_> {
         self.save_registry_entry(site, position)
     }
 
-    /// Gives a ledger from before version 5 its site registry. `index` is that of the checkpoint, or 0 for an earlier backup.
+    /// Gives a ledger from before version 5 its site registry. `index` is that of the checkpoint, or 0 for an earlier
+    /// backup.
     pub(super) fn create_registry(&mut self, index: u64) -> Outcome<()> {
         if self.state.chain == ChainHead::default() {
             for site in SITES.list_all(self.store)? {

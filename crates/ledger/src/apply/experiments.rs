@@ -1,7 +1,8 @@
 //! Experiments. Their versions continue the task's one chain, since the sites verify it and accept no older number.
 //!
 //! An experiment begins with a copy of the released version. The next production run begins with a copy of the version
-//! that production had reached, and gets its best version and its merge state back. So no model descends from an experiment.
+//! that production had reached, and gets its best version and its merge state back. So no model descends from an
+//! experiment.
 
 use super::{Ledger, Outcome, require};
 use crate::queries::get_existing_version;
@@ -50,7 +51,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// The copy keeps the run and the score of `source`, so that the driver tests whether the check still gives that score.
+    /// The copy keeps the run and the score of `source`, so that the driver tests whether the check still gives that
+    /// score.
     fn append_copy(&mut self, source: u64, experiment: Option<String>, now_ms: u64) -> Outcome<()> {
         let manifest = Manifest {
             kind: VersionKind::Initial,

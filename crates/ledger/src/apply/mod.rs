@@ -71,7 +71,7 @@ pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Re
 
 struct Ledger<'a> {
     store: &'a mut TaskView<&'a mut dyn Store>,
-    /// That of the task in `store`. Written back when the command succeeds.
+    /// The state of the task in `store`. It is written back when the command succeeds.
     state: LedgerState,
     /// The tasks that `run_in_task` has selected.
     visited_tasks: BTreeSet<TaskId>,
@@ -137,7 +137,7 @@ impl Ledger<'_> {
             (Command::ForTask { .. }, _) => Ok(()),
             (Recovery(RecoveryCommand::Start { .. } | RecoveryCommand::RecordLostDecision(_)), _) => Ok(()),
             (_, Some(lost)) => Err(CommandError::Outdated(lost.to_string()).into()),
-            // A returned record could overwrite it.
+            // During a recovery, a record that a site returns could overwrite the schedule or the task.
             (SetSchedule { .. } | Task(_), _) if self.state.restore.is_some() => Err(CommandError::Restoring.into()),
             _ => Ok(()),
         }

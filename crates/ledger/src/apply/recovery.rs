@@ -42,7 +42,8 @@ fn find_judged_run(store: &impl ReadStore) -> Outcome<Option<Run>> {
 }
 
 impl Ledger<'_> {
-    /// A recovery covers all tasks, and reads the stored keys of the chain's rows, which only the first task's view shows.
+    /// A recovery covers all tasks, and reads the stored keys of the chain's rows, which only the first task's view
+    /// shows.
     pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) -> Outcome<()> {
         if self.store.task != TaskId::FIRST && !matches!(command, RecoveryCommand::AdoptModel { .. }) {
             return self.run_in_task(TaskId::FIRST, |ledger| ledger.apply_recovery_command(command));
@@ -91,7 +92,7 @@ impl Ledger<'_> {
         self.run_in_each_task(|ledger| ledger.interrupt_task(now_ms))?;
         self.create_registry(0)?;
         REPORTS.take_all(self.store)?;
-        // An unfinished recovery passes on what it has learned.
+        // If an earlier recovery is unfinished, the new one keeps its best head and its committed count.
         let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
         let (committed_count, disk_position) = match source {
             SourceKind::Disk(position) => (0, position),
@@ -103,7 +104,7 @@ impl Ledger<'_> {
             disk_position,
             ..Recovery::default()
         });
-        // An epoch in between may have continued the same source.
+        // A sealed archive is complete only for the directly following epoch: another epoch may have continued from it.
         let is_complete =
             source == SourceKind::SealedArchive && epoch == self.state.epoch + 1 && self.state.restore.is_none();
         RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
@@ -129,7 +130,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Takes back the record of the recovery's end, whose rows the next end records.
+    /// Resumes the last recovery. It deletes the record of that recovery's end, and marks the record's rows as
+    /// unrecorded, so that the next end records them again.
     fn reopen_recovery(&mut self, head: ChainHead, now_ms: u64) -> Outcome<()> {
         let recovery = RECOVERY.get_record(self.store, &())?.unwrap_or_default();
         let (Some(chain), true) = (recovery.continued_chain, self.store.can_reopen_recovery(&head)?) else {
@@ -217,7 +219,8 @@ impl Ledger<'_> {
         for number in undone_numbers.clone() {
             restored_rows.extend(REPLACED_ROWS.get_existing(self.store, &number)?);
         }
-        // A chain's checkpoint follows no record, so only the versions show whether it continues this ledger.
+        // A checkpoint has no parent record, so only a comparison of the manifests shows whether its chain continues
+        // this ledger.
         for (key, value) in
             records.iter().flat_map(|(record, _)| &record.rows).filter(|(key, _)| MANIFESTS.has_key(key))
         {
@@ -288,7 +291,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Returns the row as the chain had it.
+    /// Writes or deletes the row `key`, and returns its previous value in the chain, which omits unrecorded changes.
     fn replace_row(&mut self, (key, value): Row) -> Outcome<Row> {
         let earlier_value = match UNRECORDED_ROWS.get_record(self.store, &key)? {
             Some((_, value)) => UNRECORDED_ROWS.delete_record(self.store, &key).map(|()| value)?,
@@ -306,7 +309,8 @@ impl Ledger<'_> {
         self.update_recovery(|recovery| recovery.has_fork = true)
     }
 
-    /// Keeps the rows that can only restrict, until it is known whether their generation was replaced.
+    /// Keeps the revocations and withdrawals among the rows of a discarded chain. They are applied later, unless a
+    /// rotation has replaced their generation.
     pub(super) fn abandon_rows(&mut self, generation: Generation, rows: Vec<Row>) -> Outcome<()> {
         for (key, value) in rows {
             if let Some(value) = value.filter(|_| is_restriction_key(&key) || SITE_HOLDS.has_key(&key)) {
@@ -330,7 +334,8 @@ impl Ledger<'_> {
         self.apply_abandoned_rows(now_ms)
     }
 
-    /// A rotation follows a theft. Since it continues the same chain, it makes nothing of its predecessor's necessary.
+    /// Tells whether a rotation has replaced `generation`. Its key may then be stolen, and the rotated authority
+    /// continued the same chain, so none of the discarded decisions of `generation` is applied.
     fn is_generation_replaced(&self, generation: Generation) -> Outcome<bool> {
         Ok(GENERATIONS.get_record(self.store, &generation.epoch)?.is_some_and(|latest| latest > generation))
     }
@@ -418,7 +423,7 @@ impl Ledger<'_> {
             return Ok(());
         };
         let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
-            // Only another key ends a revocation.
+            // With the same key, a revocation applies whatever its position, since only a new key ends one.
             true => lost.status == SiteStatus::Revoked,
             false => lost.position > known.position,
         };

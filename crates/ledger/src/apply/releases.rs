@@ -128,7 +128,7 @@ impl Ledger<'_> {
         let release = self.state.epoch * EPOCH_STRIDE;
         match self.store.get_withdrawal()?.filter(|withdrawal| withdrawal.release >= release) {
             Some(withdrawal) => Ok(withdrawal),
-            // It names no version, since the recovery can still replace any.
+            // The withdrawal names no version, since the recovery can still replace any version.
             None => {
                 let next = self.create_next_record(now_ms);
                 self.append_release(Release { release: release.max(next.release), is_withdrawal: true, ..next })
@@ -136,8 +136,8 @@ impl Ledger<'_> {
         }
     }
 
-    /// It names `default_version` if nothing was released. After a restore, plants can hold a release whose record is
-    /// lost, even if no version is left.
+    /// Returns a withdrawal of the last released version, or of `default_version` if nothing was released. After a
+    /// restore it may name no version, since plants can hold a release whose record is lost.
     fn create_withdrawal(&self, default_version: Option<u64>, now_ms: u64) -> Outcome<Release> {
         let released_version = self.store.list_releases(None, 1)?.pop().and_then(|last| last.get_named_version());
         let release = match released_version.or(default_version) {
@@ -148,7 +148,8 @@ impl Ledger<'_> {
         Ok(Release { is_withdrawal: true, ..release })
     }
 
-    /// Returns the result of an earlier attempt of an administrator's command, or checks that `number` can be released now.
+    /// Returns the result of an earlier attempt of an administrator's command, or checks that `number` can be released
+    /// now.
     pub(super) fn find_repeated_release(
         &self,
         number: u64,

@@ -1,5 +1,6 @@
-//! An administrator's request takes effect at most once, only on the state that its sender saw, and only while its sender
-//! is authorized. The check is part of the entry, so it holds however long the request or its proposal was delayed.
+//! An administrator's request takes effect at most once, only on the state that its sender saw, and only while its
+//! sender is authorized. The check is part of the entry, so it holds however long the request or its proposal was
+//! delayed.
 
 use super::{Failure, Ledger, Outcome, require};
 use crate::tables::{ANSWERED_REQUESTS, REVISIONS, SEQUENCE, SUBJECT_SEQUENCES};
@@ -20,12 +21,13 @@ impl Ledger<'_> {
         let is_node_request = matches!(*command, Command::RecordNodeRequest { .. });
         let answer = id.map(|id| ANSWERED_REQUESTS.get_record(self.store, &id)).transpose()?.flatten();
         if let Some((sequence, response)) = answer
-            // The consensus layer carries out a node request after each answer, so only the newest may get one.
+            // Each answer to a node request makes the consensus layer carry it out again, so only the newest request
+            // about a node may get its stored answer.
             && (changed_at <= sequence || !is_node_request)
         {
             return Ok(response);
         }
-        // A release number that is taken changes nothing: the command returns that release, or is refused for good.
+        // A command with a used release number changes nothing: it returns that release, or is refused permanently.
         let is_settled = command.get_release_number().is_some_and(|number| number <= self.state.last_release);
         let Some(subject) = subject.filter(|_| !is_settled) else {
             return self.apply_change(administrator, *command, now_ms);
@@ -64,7 +66,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Covers a hold that no request sets, such as the one at the end of a restore.
+    /// Outdates the requests about the release hold if a command has started a hold by itself, as the end of a restore
+    /// does.
     pub(super) fn outdate_requests_on_new_hold(&mut self, previous_state: &LedgerState) -> StoreResult<()> {
         let get_hold = |state: &LedgerState| (state.hold_reason, state.restore.is_some());
         if get_hold(&self.state) != get_hold(previous_state) {

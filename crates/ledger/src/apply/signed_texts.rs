@@ -1,5 +1,5 @@
-//! What a site has from release 0.2.0 or 0.3.0 in place of the chain: signed manifests, and a signed list of revocations,
-//! withdrawals and rollbacks. A recovery needs them if the cluster was lost before its upgrade.
+//! What a site has from release 0.2.0 or 0.3.0 in place of the chain: signed manifests, and a signed list of
+//! revocations, withdrawals and rollbacks. A recovery needs them if the cluster was lost before its upgrade.
 
 use pessimist_types::Release;
 use serde::Deserialize;
@@ -20,7 +20,8 @@ struct SignedList {
 }
 
 impl Ledger<'_> {
-    /// Ignores a text that lacks the signature of any of the ledger's keys, since it is older than the ledger, or forged.
+    /// Ignores a text that lacks the signature of any of the ledger's keys, since it is older than the ledger, or
+    /// forged.
     pub(super) fn offer_signed_texts(&mut self, texts: Vec<String>, now_ms: u64) -> Outcome<()> {
         let Some(keys) = Keyring::load_keys(self.store)? else { return Ok(()) };
         for text in texts.into_iter().filter(|text| keys.verify_json(text.as_bytes())) {

@@ -27,7 +27,8 @@ impl Ledger<'_> {
 
     /// Records what the merge of `round` found. It has `effect_signs` only if it had at least three voters.
     ///
-    /// A smaller merge keeps an earlier clearance, and can end a flag, but clears no site.
+    /// A merge of fewer sites can end a site's flag, and keeps the site's earlier `effect_signs`, but gives it no new
+    /// ones.
     pub(super) fn save_judgements(
         &mut self,
         round: u64,

@@ -61,7 +61,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Removes the unused tokens that `operator` has issued. Each would let its holder replace a site's key.
+    /// Removes the unused tokens that `administrator` has issued. Each would let its holder replace a site's key.
     pub(super) fn invalidate_administrator_tokens(&mut self, administrator: &str) -> Outcome<()> {
         let changes = self.store.list_changes(None, usize::MAX)?;
         for site in SITES.list_all(self.store)?.into_iter().filter(|site| site.token.is_some()) {

@@ -10,7 +10,8 @@ use crate::{
     TaskId, TaskQueries,
 };
 
-/// Each task has its own background loops on every node, and every site stores the decisions of all.
+/// The most tasks in a cluster. Each task has its own background loops on every node, and every site stores the
+/// decisions of all.
 const MAX_TASK_COUNT: usize = 32;
 const MAX_NAME_BYTES: usize = 200;
 

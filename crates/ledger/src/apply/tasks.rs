@@ -11,7 +11,7 @@ use crate::{
     TaskRevision,
 };
 
-/// Every site checks each proposal, and reports on it in its heartbeats.
+/// The most proposals that wait at a time. Every site checks each proposal, and reports on it in its heartbeats.
 const MAX_PROPOSAL_COUNT: usize = 8;
 
 impl Ledger<'_> {
@@ -138,8 +138,8 @@ impl Ledger<'_> {
         Ok(conflict)
     }
 
-    /// Activates the task of a version that is being released, so that the next run continues it. An administrator's choice
-    /// since the start of that version's run stays.
+    /// Activates the task of a version that is being released, so that the next run continues it. An administrator's
+    /// choice since the start of that version's run stays.
     pub(super) fn activate_released_task(&mut self, version: u64) -> Outcome<()> {
         let Some((bundle, run)) = self.find_version_bundle(version)? else { return Ok(()) };
         let active = self.store.get_task_activation()?;

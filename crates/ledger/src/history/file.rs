@@ -1,7 +1,7 @@
 //! The format of a history file: [`MAGIC`], an index, and blocks of sorted rows that are compressed with DEFLATE.
 //!
-//! The ledger has the hash of the index, and the index has that of each block. A lookup thus reads and verifies only the
-//! index and one block.
+//! The ledger has the hash of the index, and the index has that of each block. A lookup thus reads and verifies only
+//! the index and one block.
 
 use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::{Entry, StoreError, StoreResult, decode_value, encode_value};
 
 /// The first bytes of a history file. Those of no other blob are equal to them.
 pub const MAGIC: [u8; 8] = *b"PESSHIS1";
-/// A block ends before it exceeds this, unless it has only one row.
+/// The size limit of a block, unless it has only one row.
 const BLOCK_BYTES: usize = 32 << 10;
 const COMPRESSION_LEVEL: u8 = 1;
 

@@ -19,10 +19,12 @@ use crate::{
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
 const REPLAN_INTERVAL_MS: u64 = 250;
-/// The seal time is computed at most once in a millisecond for each this many sites, which takes about a tenth of a core.
+/// The seal time is recomputed after one millisecond for each `SCANNED_SITES_PER_MS` active sites, so that its scan of
+/// the sites takes about a tenth of a core.
 const SCANNED_SITES_PER_MS: u32 = 100;
 const DAY_MS: u64 = 86_400_000;
-/// Older starts are not recorded as missed, which bounds the runs that a wrong cluster clock adds.
+/// The age of the oldest scheduled start that is recorded as missed. It bounds the runs that a wrong cluster clock
+/// adds.
 const MISSED_START_HORIZON_MS: u64 = 366 * DAY_MS;
 
 /// What the driver does next. Afterwards it plans again, whether the action succeeded or not.

@@ -2,9 +2,9 @@
 //! journal/decisions/cluster/straggler-policy.md.
 //!
 //! A site's cycle is its time to download, train and upload. Its work stays usable for three publications, so the wait
-//! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum for
-//! sites that are about to report, and never for a site that cannot arrive. A large fleet always has some very slow sites, and
-//! waits for those only until each is merged once in the run.
+//! for a slow site is spread evenly over the rounds that remain for it. The round also waits a little past its quorum
+//! for sites that are about to report, and never for a site that cannot arrive. A large fleet always has some very slow
+//! sites, and waits for those only until each is merged once in the run.
 
 use std::collections::BTreeSet;
 
@@ -18,14 +18,18 @@ use crate::{MAX_STALENESS, ReadStore, Round, RoundStatus, Run, SiteStatus, Store
 
 /// The most rounds that one cycle can span.
 const ROUNDS_PER_CYCLE: u64 = MAX_STALENESS + 1;
-/// The pace aims to merge every live site in one of this many rounds of a run.
+/// The target interval, in rounds, between two merges of each live site.
 const ROUNDS_PER_MERGE: u32 = 3;
-/// A site that misses this percentage of a run at its start can still reach that share.
+/// The percentage of a run's rounds, from its start, that need not wait for slow first cycles. A site that misses these
+/// rounds can still reach `ROUNDS_PER_MERGE`.
 const UNPACED_ROUND_PERCENT: u64 = 20;
-/// Those rounds go on without the first cycles of this percentage of the sites.
+/// The largest percentage of the active sites whose first cycles those early rounds do not wait for.
 const UNPACED_SITE_PERCENT: u32 = 10;
-/// One in this many sites is an outlier. Rounds wait for it only in the second half of a run that has not merged it.
+/// The number of active sites for each outlier, which is one of the slowest sites. A round waits for an outlier only in
+/// the second half of a run that has not merged it.
 const SITES_PER_OUTLIER: u32 = 200;
+/// A round's wait for stragglers may use `1 / SPARE_TIME_DIVISOR` of the time that the run can spare before its
+/// finish-by time.
 const SPARE_TIME_DIVISOR: u64 = 4;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
@@ -77,7 +81,8 @@ struct Straggler {
     expiry_ms: u64,
     /// The rounds that can merge its work, this one included.
     remaining_round_count: u64,
-    /// Its estimate comes from a complete cycle of this run. Otherwise it is often too low, so half a round is reserved.
+    /// Whether the site's estimate comes from a complete cycle of this run. Otherwise it is often too low, so half a
+    /// round is reserved.
     has_uploaded: bool,
     is_merge_due: bool,
 }
@@ -101,8 +106,8 @@ pub(super) fn compute_seal_time(
 ) -> StoreResult<u64> {
     let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
     let quorum_ms = to_round_time(clock.quorum_at_ms.unwrap_or(input.now_ms));
-    // No slow site is worth a lost round. A wait spends only a part of the time that the run could spare at this round's
-    // speed, since later rounds can be slower.
+    // Waiting must not cost the run a round before its finish-by time. So a wait uses only a part of the time that the
+    // run could spare at this round's speed, since later rounds can be slower.
     let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
     let needed_ms = (quorum_ms + clock.merge_ms)
         .saturating_add(grace_ms)
@@ -113,7 +118,8 @@ pub(super) fn compute_seal_time(
     );
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
-    // A quorum of two gives no clearance, so a run's last round waits for a third site that is working.
+    // A merge of fewer than `MIN_VOTER_COUNT` sites clears no site's policy for use, so a run's last round waits for a
+    // further site that is working.
     let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
 
     let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
@@ -136,7 +142,8 @@ pub(super) fn compute_seal_time(
         let progress = activity.and_then(|activity| activity.progress);
         let Some(progress) = progress.filter(|progress| Some(progress.round) > site.statistics.last_upload_round)
         else {
-            // Nothing is known about its work, so it may report at any moment. After an upload in this run, it is working.
+            // Nothing is known about its work, so it may report at any moment. After an upload in this run, it is
+            // working.
             seal_ms = seal_ms.max(if needs_voter && has_uploaded { expiry_ms } else { min_grace_end_ms });
             continue;
         };
@@ -144,13 +151,13 @@ pub(super) fn compute_seal_time(
             2 * round.index_in_run >= *round_count && site.statistics.last_merged_version <= Some(first_base_version);
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(heartbeat_age_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
-        // Such work would go stale even if every round ran to its cap.
+        // Work with so long a cycle would go stale even if every round lasted until `cap_ms`.
         if cycle_ms / ROUNDS_PER_CYCLE > cap_ms {
             continue;
         }
-        // A first cycle has no estimate, so a wait for its end has no bound. It only sets the pace, even when it is
-        // stale, so that the run does not use up its rounds before the site can take part. It can be an endless loop, so
-        // it does that for one cap in all.
+        // A site's first cycle has no `remaining_ms`, so a wait for its end would be unbounded. Its elapsed time only
+        // lengthens the rounds, even if its work is stale, so that the run does not use up its rounds before the site
+        // can take part. The site may hang, so this stops once the cycle exceeds `quorum_ms + straggler_cap_ms`.
         if progress.remaining_ms.is_none() && cycle_ms <= quorum_ms.saturating_add(timing.straggler_cap_ms) {
             first_cycles.push((cycle_ms, is_merge_due));
         }

@@ -109,7 +109,8 @@ impl LedgerState {
 pub struct ClusterVersion {
     /// The version of the ledger's records, commands and rules.
     pub ledger: u8,
-    /// The version of the learner's uploads, scores and default settings. Absent until a new cluster's first leader sets it.
+    /// The version of the learner's uploads, scores and default settings. Absent until a new cluster's first leader
+    /// sets it.
     pub learner: Option<u32>,
 }
 

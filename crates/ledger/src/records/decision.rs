@@ -1,7 +1,7 @@
 //! The chain of decisions, from which a recovery replays what its backup lacks.
 //!
-//! A command is a *decision* if it writes a table that `tables::is_decision_key` names, or changes a site's status, key or
-//! hold. Each decision extends one hash chain, whose head the nodes sign. The sites keep it in two forms, so that
+//! A command is a *decision* if it writes a table that `tables::is_decision_key` names, or changes a site's status, key
+//! or hold. Each decision extends one hash chain, whose head the nodes sign. The sites keep it in two forms, so that
 //! what one of them stores does not depend on how many there are:
 //!
 //! - Every site keeps every [`DecisionRecord`], which holds the rows that concern the whole fleet.
@@ -17,11 +17,13 @@ use crate::{
     encode_value,
 };
 
-/// If half of the sites are unreachable at random, a recovery loses a revocation with probability 2^-16.
+/// The number of other enrolled sites that keep a site's registry entry. If half of the sites are unreachable at
+/// random, a recovery loses a revocation with probability 2^-16.
 pub const WITNESS_COUNT: usize = 16;
-/// Bounds a site's entries in a site registry that has mostly revoked sites, which keep nothing.
+/// The most registry entries that one site keeps. It applies if most sites are revoked, since those keep nothing.
 const MAX_WITNESSED_COUNT: usize = 4 * WITNESS_COUNT;
-/// A page of records, and a record of the first checkpoint, ends after this size. That takes 10 s at 50 kbit/s.
+/// The size after which a page of records, or a record of the first checkpoint, ends. Its download takes 10 s at 50
+/// kbit/s.
 pub const RECORD_PAGE_BYTES: usize = 48 << 10;
 
 /// A key of the ledger with its value, which is absent after a deletion.
@@ -92,7 +94,8 @@ impl RegistryEntry {
         self.certificate.map(|certificate| certificate.key_hash)
     }
 
-    /// Orders the entries of one site. A revocation from a list of release 0.3.0 has the position of the backup's entry.
+    /// Orders the entries of one site. A revocation from a list of release 0.3.0 has the position of the backup's
+    /// entry.
     pub(crate) fn get_rank(&self) -> ((Generation, u64), bool) {
         (self.position, self.status == SiteStatus::Revoked)
     }

@@ -13,10 +13,11 @@ use crate::{
     RegistryEntry, Row, RunStatus, StoreResult, TaskId, TaskQueries,
 };
 
-/// After a recovery that may have missed a number, versions, rounds and releases continue at its epoch times this.
-/// At 50 rounds a night, a cluster needs 54 years to use that many.
+/// After a recovery that may have missed a number, versions, rounds and releases continue at `epoch * EPOCH_STRIDE`. At
+/// 50 rounds a day, a cluster needs 54 years to use that many numbers.
 pub const EPOCH_STRIDE: u64 = 1_000_000;
-/// Keeps the numbers below `Manifest::MAX_NUMBER`. Earlier releases used the Unix time as the epoch.
+/// The highest epoch, which keeps `epoch * EPOCH_STRIDE` below `Manifest::MAX_NUMBER`. Earlier releases used the Unix
+/// time as the epoch.
 pub const MAX_EPOCH: u64 = 1 << 32;
 
 /// The end of a replica's log. A log with a later position has every committed entry of one with an earlier position.
@@ -31,11 +32,11 @@ pub struct LogPosition {
 /// What a recovery starts from.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum SourceKind {
-    /// It has only committed entries.
+    /// A backup, which has only committed entries.
     Backup,
-    /// It has every commit of its epoch.
+    /// An archive that no replica can extend any more, and that has every commit of its epoch.
     SealedArchive,
-    /// Its log can end with entries that were never committed.
+    /// A replica's disk, whose log can end with entries that were never committed.
     Disk(LogPosition),
 }
 
@@ -164,7 +165,7 @@ pub struct RecoveryProgress {
     pub has_lost_numbers: bool,
     /// A site has seen a round that no record implies, as one of a run after a backup of release 0.3.0.
     pub has_lost_rounds: bool,
-    /// The unreachable sites have nothing that the ledger lacks.
+    /// The sites that have not reported have nothing that the ledger lacks.
     pub is_source_complete: bool,
     pub wait_ms: u64,
     pub(crate) registry: Vec<RegistryEntry>,

@@ -124,7 +124,8 @@ pub struct Baselines {
     /// The released version, if its task permits what this run's forbids. Any trained version replaces it.
     #[serde(default, with = "since_format_3")]
     pub forbidden_version: Option<u64>,
-    /// Before ledger version 5, if the check changed during the run: the run's best version at that time, with its new score.
+    /// Before ledger version 5, if the check changed during the run: the run's best version at that time, with its new
+    /// score.
     #[serde(default, with = "since_format_3")]
     pub run_best: Option<ScoredVersion>,
     /// With `run_best`: the released version's new score, since no further round may compute it.

@@ -10,7 +10,8 @@ pub(crate) const SITE_HOLDS: Table<SiteId, SiteHold> = Table::new(70);
 /// Oldest first. A task has a second entry only if the last run that judged the site was under that task.
 pub(crate) const JUDGEMENTS: Table<SiteId, Vec<Judgement>> = Table::new(71);
 
-/// A site can install a release while its poll waits. So the lease also covers the newest ones, which it did not name.
+/// The number of newest releases that a lease covers although the site did not name them. A site can install a release
+/// while its poll waits.
 const RECENT_RELEASE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

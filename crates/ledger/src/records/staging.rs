@@ -40,7 +40,8 @@ pub enum StagingCommand {
         release: u64,
         now_ms: u64,
     },
-    /// Like `Promote`, but refused during a hold, and if the pilots have changed since the ledger had `revocation_count`.
+    /// Like `Promote`, but refused during a hold, and if the pilots have changed since the ledger had
+    /// `revocation_count`.
     PromoteOnEvidence {
         release: u64,
         revocation_count: u64,

@@ -8,8 +8,8 @@ use utoipa::ToSchema;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
-    /// A new start: version 0, or the first after a change of the task or its check, or around an experiment. Its score is not comparable with its
-    /// parent's, and it is never released.
+    /// A new start: version 0, or the first after a change of the task or its check, or around an experiment. Its score
+    /// is not comparable with its parent's, and it is never released.
     #[default]
     Initial,
     Merged,

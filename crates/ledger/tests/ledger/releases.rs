@@ -5,7 +5,7 @@ use pessimist_types::Release;
 
 use crate::harness::*;
 
-/// Runs a run of one round, whose candidate `edit_submission` changes.
+/// Completes a run of one round, whose candidate `edit_submission` changes.
 fn complete_edited_run(
     ledger: &mut Harness,
     task_text: &str,

@@ -17,7 +17,7 @@ use pessimist_report::inspect_nodes;
 use super::values::NodeAddress;
 use super::{RETRY_TIMEOUT, run_to_completion};
 
-/// A node whose clock is ahead by less than this accepts the query's certificate.
+/// The lifetime of the temporary certificate for a query. A node whose clock is ahead by less than this accepts it.
 const QUERY_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(24);
 
 pub struct Members {

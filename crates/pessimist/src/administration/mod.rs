@@ -29,7 +29,7 @@ use pessimist_protocol::{Client, ClientOptions};
 
 use crate::output::Output;
 
-/// Long enough for an election, and short enough for a person at a terminal.
+/// How long a call is retried: long enough for an election, and short enough for a person at a terminal.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 

@@ -10,7 +10,8 @@ use pessimist_report::{NodeReport, format_gigabytes, inspect_nodes};
 use super::values::NodeAddress;
 use crate::output::{Output, format_option, format_table, format_variant};
 
-/// Without a quorum the membership cannot be read, and the list shows the last one that the nodes know.
+/// The timeout for reading the membership. Without a quorum the membership cannot be read, and the list shows the last
+/// one that the nodes know.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]

@@ -21,7 +21,7 @@ use super::run_to_completion;
 use super::values::{NodeAddress, parse_duration};
 use crate::output::Output;
 
-/// Prometheus cannot renew a certificate, and this one can only read metrics.
+/// The lifetime of a monitor's certificate. Prometheus cannot renew it, and it can only read metrics.
 const MONITOR_LIFETIME: Duration = Duration::from_hours(20 * 365 * 24);
 /// The ledger imports this file of the nodes' directories once.
 const INITIAL_TASK_FILE: &str = "initial-task.tar";

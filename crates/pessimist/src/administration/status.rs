@@ -22,10 +22,10 @@ use super::tasks::format_tasks;
 use super::webhook::describe_webhook;
 use crate::output::{Output, format_table};
 
-/// A weekly export is not late before this age.
+/// The age above which a site's log is reported as old. A weekly export does not exceed it.
 const MAX_LOG_AGE_DAYS: u32 = 7;
 const MAX_PRINTED_OLD_LOG_COUNT: usize = 20;
-/// `sites list` has the problems of all sites.
+/// The most sites in each list of `status`. `sites list` has the problems of all sites.
 const MAX_LISTED_SITE_COUNT: usize = 200;
 
 #[derive(Serialize)]

@@ -24,11 +24,13 @@ use super::process_group::{ProcessKind, ProcessSpec};
 use super::shards::SHARD_NAME_PREFIX;
 use super::task_directory::TaskDirectory;
 
-/// Below the kernel's ephemeral range, so that no outgoing connection takes the port of a restarting replica.
+/// The nodes' ports. They are below the kernel's ephemeral range, so that no outgoing connection takes the port of a
+/// restarting replica.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
-/// Each site of an alliance of 120 can be killed or paused alone. More processes would all hold an import's memory at once.
+/// The largest fleet with one process for each site, which can then be killed or paused alone. More processes would all
+/// hold an import's memory at once.
 const MAX_SEPARATE_SITE_COUNT: usize = 128;
-/// One job computes while the other waits for the disk.
+/// The concurrent site jobs for each core: one computes while the other waits for the disk.
 const JOBS_PER_CORE: usize = 2;
 const MEMBERSHIP_FORMAT_VERSION: u32 = 1;
 // The configs name these by relative paths, so that a command in a copy of OUT does not act on the original.

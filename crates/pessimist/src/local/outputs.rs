@@ -44,7 +44,7 @@ pub struct Outputs {
 }
 
 impl Outputs {
-    /// `run_number` is this run's run. If it has not started, no earlier run is reported as this run's.
+    /// `run_number` is the run that `local` has started, if any. No earlier run is reported instead.
     pub async fn fetch_from_cluster(client: &Client, layout: &Layout, run_number: Option<u64>) -> Result<Self> {
         let (mut snapshot, ledger) =
             (ClusterSnapshot::fetch_from_cluster(client).await?, client.export_ledger().await?);

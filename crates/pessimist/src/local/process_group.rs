@@ -21,11 +21,12 @@ use crate::agent::REVOKED_EXIT_STATUS;
 
 const CLUSTER_FORMAT_VERSION: u32 = 1;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the processes get to exit before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A process that exits by itself this many times in a row, each within `STARTUP_DURATION`, will not recover.
 const MAX_STARTUP_FAILURE_COUNT: u32 = 10;
 const STARTUP_DURATION: Duration = Duration::from_secs(5);
-/// Sites have their own machines in a deployment. Here they must not starve Raft or scoring.
+/// The nice value of the site processes. They share this machine with Raft and scoring, which they must not starve.
 const SITE_NICE_VALUE: i32 = 15;
 
 pub enum ProcessKind {

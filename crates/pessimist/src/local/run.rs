@@ -24,9 +24,10 @@ use super::site_results::wait_for_site_policies;
 use super::summary::PendingSummary;
 use super::task_directory::TaskDirectory;
 
-/// Dead replicas are restarted, so only paused ones can keep the cluster unavailable for this long.
+/// How long a call to the cluster is retried. Dead replicas are restarted, so only paused ones can cause so long an
+/// outage.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(600);
-/// Bounds the time from Ctrl-C to the exit when no replica answers.
+/// The longest time from Ctrl-C to the exit when no replica answers.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_MIN_GRACE: Duration = Duration::from_millis(200);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);

@@ -18,6 +18,7 @@ use super::progress::Progress;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A site without a heartbeat for this long is paused, and is not awaited.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(20);
+/// How long `local` waits for the sites to derive their policies from the release.
 const DERIVATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// An entry of `sites` in summary.json.

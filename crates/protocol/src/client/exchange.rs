@@ -1,6 +1,6 @@
 //! One request to one node, with stall detection.
 //!
-//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is unreachable for a moment starts
+//! No fixed timeout suits both a paused replica and a 1 Mbit/s link. So a request that is idle for a moment starts
 //! pings, and is abandoned only when another node answers several pings and this node none. A slow link delays all
 //! pings alike, and a busy node still answers its own. See journal/decisions/cluster/client-failover.md.
 
@@ -22,31 +22,36 @@ use crate::compression::decompress_reply;
 use crate::pki::Role;
 use crate::wire::{AVOID_HEADER, ApiError, ErrorCode};
 
+/// The idle time of a request after which the client pings its node.
 const PING_DELAY: Duration = Duration::from_secs(1);
-/// For a request that has only just started, since a needless failover costs it little.
+/// Replaces `PING_DELAY` for a request that has only just started, since a needless failover costs it little.
 const MIN_PING_DELAY: Duration = Duration::from_millis(400);
-/// Limits a whole fleet to 2,500 pings a second, which would otherwise add to the overload that causes them.
+/// The least ping delay for each active site. It limits a whole fleet to 2,500 pings a second, which would otherwise
+/// add to the overload that causes them.
 const PING_DELAY_PER_SITE: Duration = Duration::from_micros(400);
+/// A fleet whose size gives a longer ping delay sends no pings, since their handshakes keep a congested node congested.
 const MAX_FLEET_PING_DELAY: Duration = Duration::from_secs(8);
-/// A fleet whose share exceeds that sends no pings, since their handshakes keep a congested node congested. It abandons a
-/// request after this much silence, and after as much more for each node that it has abandoned lately.
+/// The idle time after which a client that sends no pings abandons a request. Each recently abandoned node adds as much
+/// again.
 const IDLE_TIMEOUT_WITHOUT_PINGS: Duration = Duration::from_secs(12);
-/// A ping on a new connection takes three round trips, so the series must take longer even on an open connection.
+/// The number of pings that another node must answer for a failover. A ping on a new connection takes three round
+/// trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
+/// The most other nodes that are pinged at a time.
 const MAX_COMPARED_NODE_COUNT: usize = 2;
-/// Bounds a request to a node that answers pings but never finishes it. An administrator's call can take minutes.
+/// The idle timeout of a request to a node that answers pings. An administrator's call can take minutes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// A site makes no long call. With the longest poll, a stalled connection is noticed within 30 s.
+/// Replaces `IDLE_TIMEOUT` for a site, which makes no long call. With the longest poll, a stall is noticed within 30 s.
 const SITE_IDLE_TIMEOUT: Duration = Duration::from_secs(18);
 
 #[derive(Clone, Copy, PartialEq)]
 struct IdlePeriod {
     start: Instant,
-    /// How long buffered bytes may need to reach the node. It extends the silence timeout, but does not delay pings.
+    /// How long buffered bytes may need to reach the node. It extends the idle timeout, but does not delay pings.
     drain_time: Duration,
 }
 
-/// Tracks the time from which a request counts as unreachable.
+/// Tracks the time from which a request counts as idle.
 #[derive(Clone)]
 pub(super) struct Activity(Arc<Mutex<IdlePeriod>>);
 

@@ -22,8 +22,9 @@ use crate::tls::{create_http_client_builder, create_multiplexed_client_builder};
 use crate::wire::{ApiError, ErrorCode, TaskQuery};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// In a fleet of this size, a site's requests share one connection, since a node lacks the descriptors for three of each
-/// site. In a smaller one they do not, so that no heartbeat queues behind an upload on a slow link.
+/// The number of active sites from which a site's requests share one connection, since a node lacks the descriptors for
+/// three of each site. A smaller fleet uses separate connections, so that no heartbeat queues behind an upload on a
+/// slow link.
 const MIN_MULTIPLEXED_SITE_COUNT: u32 = 1000;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -103,11 +104,11 @@ pub struct Client {
     retry_timeout: Duration,
     login_refusal: Arc<Mutex<Option<proxy::LoginRefusal>>>,
     failed_at: Arc<Mutex<BTreeMap<String, Instant>>>,
-    /// When each node was last abandoned for its silence, unless it has answered a ping since.
+    /// When each node was last abandoned for a stalled request, unless it has answered a ping since.
     stalled_at: Arc<Mutex<BTreeMap<String, Instant>>>,
-    /// The address of each node that is abandoned for its silence.
+    /// The address of each node that is abandoned for a stalled request.
     stall_events: broadcast::Sender<String>,
-    /// These two are from the last poll.
+    /// From the last poll, like `shard_addresses`.
     active_site_count: Arc<AtomicU32>,
     shard_addresses: Arc<Mutex<Vec<String>>>,
     patch_bases: Arc<Mutex<transfer::PatchBases>>,
@@ -199,7 +200,8 @@ impl Client {
         Self { retry_timeout: Duration::ZERO, pinned_address: Some(address.to_owned()), ..self.clone() }
     }
 
-    /// Nodes that have not failed lately come first, and among them shards, in an order that spreads clients evenly (rendezvous hashing).
+    /// Nodes that have not failed lately come first, and among them shards, in an order that spreads clients evenly
+    /// (rendezvous hashing).
     fn rank_addresses(&self) -> Vec<String> {
         let name = self.credentials.get_identity().name;
         let mut addresses = self.credentials.get_replica_addresses();

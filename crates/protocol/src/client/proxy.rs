@@ -8,7 +8,8 @@ use tokio::time::Instant;
 
 use super::{Client, ClientError, Failure};
 
-/// Gives at most four logins in the first hour, which is below common lockout thresholds.
+/// The pauses after consecutive refused proxy logins. They allow four logins in the first hour, which is below common
+/// lockout thresholds.
 const LOGIN_BACKOFF_MINUTES: [u64; 4] = [1, 4, 16, 60];
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 

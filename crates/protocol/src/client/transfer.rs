@@ -17,6 +17,7 @@ use super::{Client, ClientError, Failure};
 use crate::patch::{self, apply_patch, create_patch};
 use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
+/// The unit in which a request body shows progress.
 const CHUNK_BYTES: usize = 64 * 1024;
 /// The slowest supported link for large uploads, 1 Mbit/s.
 const MIN_BYTES_PER_SECOND: u64 = 125_000;

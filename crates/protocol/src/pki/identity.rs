@@ -17,6 +17,7 @@ use crate::runtime::{convert_to_ms, get_now_ms};
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Site,
+    /// An administrator of the cluster. Certificates, commands and JSON call this role `operator`.
     Operator,
     /// A replica or a worker.
     Node,
@@ -71,7 +72,7 @@ pub struct CertificateInfo {
     pub(super) public_key_der: Vec<u8>,
 }
 
-/// Certificates are backdated, so that a peer whose clock is behind accepts a new one.
+/// How far certificates are backdated, so that a peer whose clock is behind accepts a new one.
 pub(super) const CLOCK_SKEW_ALLOWANCE: jiff::SignedDuration = jiff::SignedDuration::from_hours(24);
 
 impl CertificateInfo {

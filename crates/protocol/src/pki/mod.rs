@@ -1,7 +1,7 @@
 //! The cluster's certificates.
 //!
-//! One authority signs a certificate for every site, administrator and node. The subject carries the role (OU) and the name
-//! (CN). Renewal signs the same key again, so a key never moves and its hash identifies one enrolment.
+//! One authority signs a certificate for every site, administrator and node. The subject carries the role (OU) and the
+//! name (CN). Renewal signs the same key again, so a key never moves and its hash identifies one enrolment.
 //!
 //! Every replica holds the authority's key. A root key, which none holds, signs each authority with its [`Generation`],
 //! and a holder only ever moves to a later one.

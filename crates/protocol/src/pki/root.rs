@@ -10,7 +10,8 @@ use super::trust::{DECISION_PREFIX, ROOT_UNIT, TrustBundle, format_generation};
 use super::{Authority, BackupKey, Generation, PkiError, PrecedingDecision, create_directory, generate_key, read_text};
 
 const KEY_FILE: &str = "root-key.pem";
-/// Bounds a node's handshake, which has each certificate that a predecessor has signed.
+/// The length of the authority history from which a predecessor no longer signs a new authority. It bounds a node's
+/// handshake, which has each certificate that a predecessor has signed.
 const MAX_CROSS_SIGNED_HISTORY: usize = 32;
 
 pub struct Root {

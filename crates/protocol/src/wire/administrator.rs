@@ -17,7 +17,8 @@ pub const REVISION_HEADER: &str = "Pessimist-Revision";
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TaskQuery {
-    /// The task's name. The default is the task of the site in the path, or else the first task. A site always gets its own.
+    /// The task's name. The default is the task of the site in the path, or else the first task. A site always gets its
+    /// own.
     pub task: Option<String>,
 }
 

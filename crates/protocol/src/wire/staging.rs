@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::{MAX_WAIT_MS, SiteReport};
 
-/// An older heartbeat may lack an alarm.
+/// The age of the oldest pilot's heartbeat that counts toward a promotion. An older one may lack an alarm.
 const MAX_HEARTBEAT_AGE_MS: u64 = 2 * MAX_WAIT_MS;
 
 /// The body of `POST /v1/site-tags`.
@@ -97,8 +97,8 @@ mod tests {
 
     const NOW_MS: u64 = 1_000_000;
 
-    /// `p`assed, `w`aiting for time, in `s`hadow mode, `q`uiet, on an `e`arlier candidate, with a spent `b`udget, with an
-    /// `a`larm, suspended and quiet (`u`) or with an alarm (`v`), or with an alarm but `n`o pilot.
+    /// `p`assed, `w`aiting for time, in `s`hadow mode, `q`uiet, on an `e`arlier candidate, with a spent `b`udget, with
+    /// an `a`larm, suspended and quiet (`u`) or with an alarm (`v`), or with an alarm but `n`o pilot.
     fn create_report(kind: char) -> SiteReport {
         let usage = CandidateUsage {
             release: if kind == 'e' { 1 } else { 2 },

@@ -21,7 +21,8 @@ fn upgrade_ledger(mut ledger: Harness) -> Harness {
     ledger
 }
 
-/// Returns the manifests and the list of a history with version 3, its withdrawal, and revocations of site 2 and a node.
+/// Returns the manifests and the list of a history with version 3, its withdrawal, and revocations of site 2 and a
+/// node.
 fn create_lost_texts(backup: &Harness) -> (Harness, Vec<String>) {
     let mut lost = backup.clone();
     lost.complete_fleet_run(&[103.0]);

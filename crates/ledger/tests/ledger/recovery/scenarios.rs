@@ -14,7 +14,8 @@ fn list_rollback_versions(ledger: &Harness) -> Vec<Option<u64>> {
     targets.iter().map(|target| (!target.is_withdrawal).then_some(target.version)).collect()
 }
 
-/// Returns `backup` after a recovery to which the sites 0 and 1 have reported, and that has ended unless site 2 is awaited.
+/// Returns `backup` after a recovery to which the sites 0 and 1 have reported, and that has ended unless site 2 is
+/// awaited.
 fn recover_without_site_2(backup: &Harness, is_late: bool) -> Harness {
     let mut ledger = backup.start_recovery(1);
     ledger.return_copies(&poll_sites(backup, 0..2), true);

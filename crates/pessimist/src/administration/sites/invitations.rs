@@ -15,7 +15,7 @@ use super::site_list::SiteList;
 use crate::administration::values::parse_duration;
 use crate::output::Output;
 
-/// Concurrent requests share the ledger's commits.
+/// The number of concurrent token requests, which share the ledger's commits.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 #[derive(clap::Args)]

@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use crate::output::format_table;
 
-/// An idle agent hears of a proposal and reports on it within two polls, and imports its log in between.
+/// How long the sites' checks of a proposal are awaited. An idle agent hears of a proposal and reports on it within two
+/// polls, and imports its log in between.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const UNCHECKED_REASON: &str = "not checked yet: its agent is offline, outdated, importing the log, or in a run";
