@@ -29,7 +29,6 @@ pub struct Heartbeat {
     pub age_ms: u64,
     pub progress: Option<SiteProgress>,
     pub health: SiteHealth,
-    #[serde(default)]
     pub instance_id: Option<u32>,
 }
 

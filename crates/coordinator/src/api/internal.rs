@@ -49,7 +49,7 @@ async fn answer_ping(
         heartbeats,
         heartbeat_cursor: Some(cursor),
         scoring_thread_count: coordinator.scoring_pool.get_thread_count(),
-        clock: Some(ClockReading::read_own_clocks()),
+        clock: ClockReading::read_own_clocks(),
         reachable_names: coordinator.peers.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
         is_shard: coordinator.config.shard,
     })

@@ -88,10 +88,8 @@ impl Peers {
         let readings = voters.into_iter().map(|voter| {
             let peer = self.get_member_peer(&voter);
             let ping = peer.last_ping.lock();
-            let reading = ping.as_ref().filter(|ping| ping.answered_at.elapsed() < max_age).map(|ping| {
-                // A replica that sends no reading must not stop the schedule during a rolling upgrade.
-                ping.clock.map_or(own_reading, |reading| reading.add_duration(ping.answered_at.elapsed()))
-            });
+            let recent_ping = ping.as_ref().filter(|ping| ping.answered_at.elapsed() < max_age);
+            let reading = recent_ping.map(|ping| ping.clock.add_duration(ping.answered_at.elapsed()));
             (voter.peer.name, if self.is_own_peer(&peer) { Some(own_reading) } else { reading })
         });
         readings.collect()
@@ -144,7 +142,7 @@ impl Peers {
             let reply =
                 peer.send_ping(PingQuery { max_age_ms: 0, heartbeat_cursor: None }, FETCH_TIMEOUT).await.ok()?;
             let validity_ms = reply.health.certificate_starts_at_ms..=reply.health.certificate_expires_at_ms;
-            Some((reply.clock.filter(|_| reply.health.name == peer.name)?, Instant::now(), validity_ms))
+            (reply.health.name == peer.name).then(|| (reply.clock, Instant::now(), validity_ms))
         };
         let replies = join_all(replicas.iter().map(fetch_reading)).await.into_iter().flatten();
         let mut readings = Vec::new();

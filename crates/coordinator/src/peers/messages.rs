@@ -24,9 +24,8 @@ pub struct PingReply {
     pub heartbeats: Vec<Heartbeat>,
     pub heartbeat_cursor: Option<u64>,
     pub scoring_thread_count: usize,
-    pub clock: Option<ClockReading>,
+    pub clock: ClockReading,
     /// The nodes to which this one can relay a copy.
-    #[serde(default)]
     pub reachable_names: Vec<String>,
     pub is_shard: bool,
 }
@@ -36,7 +35,6 @@ pub struct CopyQuery {
     pub size_bytes: u64,
     /// The name of another node that is to store the copy.
     pub relay_to: Option<String>,
-    #[serde(default)]
     pub is_segment: bool,
 }
 

@@ -81,7 +81,7 @@ pub struct AnsweredPing {
     /// The middle of the round trip.
     pub answered_at: Instant,
     pub health: NodeHealth,
-    pub clock: Option<ClockReading>,
+    pub clock: ClockReading,
     pub reachable_names: Vec<String>,
     pub is_shard: bool,
 }
