@@ -210,7 +210,11 @@ impl BlobReplicator {
         let counts_as_lost = has_known_holders
             && self.ledger.consensus.get_archive_status().is_some()
             && failure_count
-                <= self.ledger.consensus.count_unreachable_voters(&holders, LAST_HOLDER_TIMEOUT).min(required_count - 1);
+                <= self
+                    .ledger
+                    .consensus
+                    .count_unreachable_voters(&holders, LAST_HOLDER_TIMEOUT)
+                    .min(required_count - 1);
         Err(if failure_count == 0 || counts_as_lost {
             Error::new(ErrorCode::NotFound, format!("no node has a valid copy of blob {}", key.hash))
         } else {

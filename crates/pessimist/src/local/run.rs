@@ -44,14 +44,12 @@ pub fn execute_run(arguments: &LocalArguments, prints_rounds: bool) -> Result<Ou
     let _lock = lock_output_directory(output_directory)?;
     let pending_summary = PendingSummary::write_file(output_directory)?;
     inputs
-        .and_then(|(overrides, task_directory)| {
-            execute_cluster_run(arguments, overrides, task_directory, prints_rounds)
-        })
+        .and_then(|(overrides, task_directory)| execute_on_cluster(arguments, overrides, task_directory, prints_rounds))
         .inspect_err(|error| pending_summary.record_failure(error))
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn execute_cluster_run(
+async fn execute_on_cluster(
     arguments: &LocalArguments,
     overrides: String,
     task_directory: TaskDirectory,
