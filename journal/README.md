@@ -439,6 +439,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-loses-withdrawal](bugs/fixed/site/bug-restore-loses-withdrawal.md): A restore lost a withdrawal, and a plant installed the withdrawn release
 - [resume-after-crash-lifts-veto](bugs/fixed/site/bug-resume-after-crash-lifts-veto.md): After a crash between `released/` and `latest/`, a hold and `resume` lifted a veto
 - [resume-during-restore](bugs/fixed/site/bug-resume-during-restore.md): `releases resume` succeeded during a restore, without effect
+- [resume-replaced-by-earlier-hold](bugs/fixed/site/bug-resume-replaced-by-earlier-hold.md): `policy resume` could succeed and leave the site held
 - [resume-without-effect](bugs/fixed/site/bug-resume-without-effect.md): `policy resume` succeeded without ending the hold
 - [retrained-upload-removes-policy](bugs/fixed/site/bug-retrained-upload-removes-policy.md): An agent takes its own earlier upload for another agent's
 - [returned-withdrawal-waits-for-silent-site](bugs/fixed/site/bug-returned-withdrawal-waits-for-silent-site.md): A returned withdrawal reached no plant while a restore waited

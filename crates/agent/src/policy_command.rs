@@ -26,6 +26,16 @@ pub async fn run_policy_command(
             (result, _) => result.map(|()| None)?,
         };
         let Some(hold) = store.states.select_reported_hold() else { return local_error.map_or(Ok(None), Err) };
+        // All changes between two confirmations share a sequence number. So if the agent has just received the
+        // confirmation of an earlier hold, that hold has replaced this command's, and the command must be repeated.
+        let is_replaced = match command {
+            PolicyCommand::Resume => hold.is_held,
+            PolicyCommand::Approve(_) => hold.withdrawn_at_ms.is_some(),
+            PolicyCommand::Hold | PolicyCommand::Withdraw => false,
+        };
+        if is_replaced {
+            continue;
+        }
         let is_applied = hold.withdrawn_at_ms.is_some() || hold.is_held && command == PolicyCommand::Hold;
         if let Some(error) = local_error.as_ref().filter(|_| !is_applied) {
             bail!("{error:#}");
