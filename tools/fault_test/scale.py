@@ -2,7 +2,7 @@
 
 python -m tools.fault_test.scale /tmp/scale --binary target/release/pessimist
 
-Each campaign needs about eight idle cores. It ends by planting violations, which the checker must report.
+Each campaign needs about ten idle cores. It ends by planting violations, which the checker must report.
 """
 
 import argparse
@@ -143,6 +143,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="FAULT",
         help="instead of each campaign's own",
     )
+    parser.add_argument("--fault-count", type=int, help="run only each campaign's first faults; 9 cover every kind")
     parser.add_argument("--check-only", action="store_true", help="check the histories in the directory again")
     return parser.parse_args()
 
@@ -156,7 +157,7 @@ def create_campaign(arguments: argparse.Namespace, name: str) -> Campaign:
         replica_count=replica_count,
         score_sign=-1 if arguments.seed % 2 else 1,
         site_count=arguments.sites,
-        fault_names=arguments.faults or fault_names,
+        fault_names=(arguments.faults or fault_names)[: arguments.fault_count],
         power_loss_probability=0.5,
         has_archive=has_archive,
         second_task_site_count=arguments.second_task,

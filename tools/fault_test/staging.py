@@ -1,4 +1,4 @@
-"""A task whose pilots have a candidate during every fault, and which alternates production runs and experiments."""
+"""A task whose pilots have a candidate almost all the time, and which alternates production runs and experiments."""
 
 import itertools
 
