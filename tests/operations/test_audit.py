@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import zlib
 
 from blake3 import blake3
@@ -9,6 +10,7 @@ from deployment import SITE_CONFIG
 from intermediaries import Relay
 
 from tools.harness.cluster import wait_until
+from tools.harness.https import TIMEOUT_SECONDS
 
 
 def alter_manifest(version, rewrites_chain=False):
@@ -82,6 +84,18 @@ def test_outage_during_the_model_downloads_is_no_violation(cluster):
         result = cluster.run_process("audit", "--credentials", "auditor")
     assert result.returncode == 1 and "no replica answered" in result.stderr, result.stdout + result.stderr
     assert "the model of version" not in result.stdout
+
+
+def test_audit_waits_for_a_replica_that_stalls_briefly(cluster):
+    follower = cluster.processes[min(set("abc") - {cluster.wait_for_leader()})]
+    follower.send_signal(signal.SIGSTOP)
+    cluster.environments["."] = {"RUST_LOG": "pessimist_protocol=debug"}
+    cluster.start_process(".", "audit")
+    audit = cluster.processes["."]
+    # The first failure can be that of the status request, which goes on to another replica.
+    wait_until(lambda: audit.poll() or cluster.read_output(".").count("request failed") > 1, "two failed attempts")
+    follower.send_signal(signal.SIGCONT)
+    assert audit.wait(TIMEOUT_SECONDS) == 0, cluster.read_output(".")
 
 
 def test_site_audit_detects_a_rewritten_chain_and_a_changed_receipt(cluster):

@@ -134,11 +134,12 @@ def test_killed_agent_resumes_and_wiped_agent_rejoins(cluster):
     cluster.start_run(10_000)
     for is_wiped in [False, False, True]:
         cluster.wait_for_rounds(3)
-        if is_wiped:
-            cluster.wait_for_receipts("north", 12)
         cluster.kill_process("north")
         if is_wiped:
-            assert cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"] >= 12
+            upload_count = len(cluster.run_command("uploads", "--site", "north", "--limit", 1000))
+            receipt_count = cluster.run_command("audit", "--config", "site.toml", machine="north")["upload_count"]
+            # The kill can precede the receipt of the last upload.
+            assert upload_count >= 12 and receipt_count >= upload_count - 1
             shutil.rmtree(cluster.root / "north/data")
         cluster.start_agent("north")
     cluster.wait_for_rounds(3)

@@ -243,7 +243,8 @@ impl<'a> Audit<'a> {
     }
 
     async fn compare_replica(&mut self, name: &str, address: &str) {
-        let client = self.client.pin_address(address);
+        // A stall of one second, or an election, ends a single attempt.
+        let client = self.client.pin_address_with_retries(address);
         match Audit::load_chain(&client, self.epoch).await {
             Ok(other) => {
                 let get_other_hash = |number| other.versions.get(number).map(|version| version.hash);

@@ -9,9 +9,9 @@ use pessimist_types::SiteHold;
 
 use crate::create_client;
 
-/// The wait for the cluster's confirmation. The command has already taken effect at the plant, and the agent repeats
-/// the request.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The wait for the cluster's confirmation. It covers an election and a failover, since a command that no local disk
+/// can store fails without that confirmation.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Succeeds if the data directory or the cluster has stored the command. Returns the failure of the other one.
 pub async fn run_policy_command(

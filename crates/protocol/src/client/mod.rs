@@ -197,7 +197,12 @@ impl Client {
 
     /// Returns a client that asks only the node at `address`, and does not retry.
     pub fn pin_address(&self, address: &str) -> Self {
-        Self { retry_timeout: Duration::ZERO, pinned_address: Some(address.to_owned()), ..self.clone() }
+        Self { retry_timeout: Duration::ZERO, ..self.pin_address_with_retries(address) }
+    }
+
+    /// Returns a client that asks only the node at `address`, until `retry_timeout` has passed.
+    pub fn pin_address_with_retries(&self, address: &str) -> Self {
+        Self { pinned_address: Some(address.to_owned()), ..self.clone() }
     }
 
     /// Nodes that have not failed lately come first, and among them shards, in an order that spreads clients evenly
