@@ -254,6 +254,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
 - [moved-replica-votes-twice](bugs/fixed/cluster/bug-moved-replica-votes-twice.md): A moved replica and its original both voted
+- [moved-replica-yields-to-original](bugs/fixed/cluster/bug-moved-replica-yields-to-original.md): A moved replica took itself for a copy of its superseded original
 - [new-policy-skips-gate](bugs/fixed/cluster/bug-new-policy-skips-gate.md): A new policy's first version skipped the 2% gate
 - [newer-backup-refuses-restored-history](bugs/fixed/cluster/bug-newer-backup-refuses-restored-history.md): A newer backup refused a restored cluster's history (newer-backup-refuses-restored-history)
 - [night-without-better-candidate](bugs/fixed/cluster/bug-night-without-better-candidate.md): A night without a better candidate failed

@@ -62,6 +62,7 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
             None => Ok(requests.next().await),
         };
         match result {
+            Ok(Some(Ok(report))) if has_superseded(node, &report) => {}
             Ok(Some(Ok(report))) => {
                 let generations = report.known_generations.clone();
                 node.directory.runtime_record.update_state(|state| state.merge_generations(generations));
@@ -79,6 +80,14 @@ pub async fn poll_until(node: &Node, is_sufficient: impl Fn(&Poll) -> bool) -> P
             Err(_) => return poll,
         }
     }
+}
+
+/// Whether `report` is from the original of this node's moved directory, which the peers refuse since this node recovered.
+fn has_superseded(node: &Node, report: &NodeReport) -> bool {
+    node.directory.runtime_record.read_state(|state| {
+        let is_earlier = report.generation.is_some_and(|generation| generation < state.generation);
+        state.is_recovered && report.node_id == state.node_id && is_earlier
+    })
 }
 
 impl Poll {

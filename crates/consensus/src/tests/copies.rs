@@ -95,6 +95,30 @@ async fn original_that_returns_after_its_directory_has_moved_joins_no_quorum() {
     assert_eq!(Vec::from_iter(cluster.read_sites(moved).await), ["first", "second", "third"]);
 }
 
+#[tokio::test]
+async fn moved_replica_restarts_beside_its_superseded_original_while_another_replica_is_down() {
+    let mut cluster = TestCluster::start_voters(3).await;
+    cluster.keeps_runtime_records = true;
+    let [leader, follower, original] = cluster.sort_by_leadership().await[..] else { unreachable!() };
+    let moved = cluster.add_config(Role::Voter);
+    cluster.configs[moved].node.name = cluster.configs[original].node.name.clone();
+    cluster.isolate_node(original);
+    cluster.commit_site(leader, "first").await;
+    let is_isolated = || !cluster.get_node(original).get_contact().has_quorum;
+    cluster.wait_until("the original has no quorum", async || is_isolated().then_some(())).await;
+    replace_directory(&cluster.get_state_directory(original), &cluster.get_state_directory(moved));
+    cluster.blocked_links.push((moved, original));
+    cluster.start_node(moved);
+    cluster.wait_for_status(moved, Status::is_ready).await;
+
+    cluster.stop_node(follower).await;
+    cluster.stop_node(moved).await;
+    cluster.blocked_links.clear();
+    cluster.start_node(moved);
+    cluster.commit_site(moved, "second").await;
+    assert_eq!(Vec::from_iter(cluster.read_sites(leader).await), ["first", "second"]);
+}
+
 /// Otherwise a partition at that moment would leave the original a quorum.
 #[tokio::test]
 async fn every_peer_has_superseded_the_original_before_its_copy_resumes() {

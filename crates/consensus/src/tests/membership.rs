@@ -105,7 +105,10 @@ async fn damaged_replica_rejoins_after_all_its_configured_peers_were_replaced() 
     for replaced in [1, 2] {
         let index = cluster.add_config(Role::Voter);
         cluster.wait_until_all_ready().await;
-        cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.unwrap();
+        // A request is refused if the restarted node's registration changes the membership meanwhile.
+        let admit_node =
+            async || cluster.get_node(0).admit_node(cluster.configs[index].node.clone(), Role::Voter).await.ok();
+        cluster.wait_until("the admission commits", admit_node).await;
         cluster.start_node(index);
         cluster.wait_for_complete_membership().await;
         cluster.stop_node(replaced).await;

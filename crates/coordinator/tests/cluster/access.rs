@@ -126,7 +126,11 @@ async fn replica_and_worker_renew_their_certificates_without_a_restart() {
     for (index, first_expiry) in [0, 1].map(get_expiry).into_iter().enumerate() {
         wait_until("the certificate is renewed", async || (get_expiry(index) > first_expiry).then_some(())).await;
         cluster.wait_until_ready(index).await;
-        let health = cluster.administrator.get_node_health(cluster.get_address(index)).await.unwrap();
-        assert!(health.certificate_expires_at_ms > first_expiry.as_millisecond() as u64);
+        // The node stores the certificate before it uses it.
+        wait_until("the node uses the new certificate", async || {
+            let health = cluster.administrator.get_node_health(cluster.get_address(index)).await.unwrap();
+            (health.certificate_expires_at_ms > first_expiry.as_millisecond() as u64).then_some(())
+        })
+        .await;
     }
 }
