@@ -97,18 +97,16 @@ def test_notifications_outlast_the_receivers_outage_and_the_leader_and_keep_the_
 
 
 def test_stale_archive_and_its_return_are_reported(deployment, receiver):
-    # A write in progress would recreate a renamed directory. It cannot recreate a removed link.
-    link, directory = deployment.root / "archive", deployment.root / "storage"
+    directory = deployment.root / "archive"
     directory.mkdir()
-    link.symlink_to(directory)
     deployment.start_cluster()
-    deployment.run_command("archive", "attach", f"file://{link}")
+    deployment.run_command("archive", "attach", directory.as_uri())
     deployment.run_command("webhook", "set", receiver.url)
     receiver.wait_for_event("webhook_set")
-    link.unlink()
+    hidden_directory = directory.rename(deployment.root / "hidden")
     deployment.run_command("releases", "hold")
     receiver.wait_for_event("archive_stale")
-    link.symlink_to(directory)
+    hidden_directory.rename(directory)
     receiver.wait_for_event("archive_current")
 
 
