@@ -133,6 +133,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [promise-check](measurements/promise-check.md): The promises and the known cases, checked on the unreleased 0.3.0
 - [races-in-operations-tests](measurements/races-in-operations-tests.md): Races in the operations tests
 - [races-in-other-tests](measurements/races-in-other-tests.md): Races in the tests outside `tests/operations`
+- [scenario-coverage](measurements/scenario-coverage.md): The regression scenarios of 0.2.0 and 0.3.0 on release 0.4.0
 - [second-reading-of-gate-and-recovery](measurements/second-reading-of-gate-and-recovery.md): Second reading of the tests of the gate, the task bundle and `recover`
 - [second-reading-of-import-gate-and-smoother](measurements/second-reading-of-import-gate-and-smoother.md): Second reading of import, the gate and the loss smoother
 - [second-reading-of-resampler-and-learner](measurements/second-reading-of-resampler-and-learner.md): Second reading of the resampler's and the learner's tests

@@ -57,6 +57,16 @@ fn rules_of_released_versions_are_unchanged() {
     assert_eq!(hashes, ["b96d88223781", "76d356595f74", "718728c613da", "718728c613da"]);
 }
 
+/// Data directories and backups of ledger versions 3 and 4 hold this record after a rotation, which no fixture has had.
+#[test]
+fn record_of_the_rotated_keys_is_unchanged() {
+    let (mut ledger, key, access_hash) = (create_sample(), SigningKey([2; 32]), hash_text("access"));
+    ledger.apply_valid(crate::upgrade::create_upgrade(3));
+    ledger.apply_valid(Command::SetSigningKey { key: SigningKey([1; 32]) });
+    ledger.apply_valid(Command::RotateSigningKey { key, access_hash });
+    assert_eq!(ledger.store.get_value(&[0]).unwrap(), Some(encode_value(&(Some(access_hash), vec![key]))));
+}
+
 #[test]
 fn newer_format_is_reported_and_not_misread() {
     let mut bytes = encode_value(&Command::SetReleaseHold { held: true });

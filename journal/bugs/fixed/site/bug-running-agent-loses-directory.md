@@ -30,4 +30,4 @@ a missing data directory again, in the way of its return; it now only reads.
 Rejected: installing after any loss that left no copy of a hold beside the credentials. Those can be outdated or read-only, and the lost budgets
 and advised periods would let the next policy move further. So a stopped agent's loss, and that of a plant with live advice, still cause a hold.
 
-The test is `test_running_agent_rebuilds_a_deleted_directory_unless_the_plant_had_state_in_it`.
+[The lease](../../../decisions/site/site-lease.md) has since replaced this rebuilding and its test: a deleted directory now always causes a hold.
