@@ -9,6 +9,8 @@ use pessimist_import::{Limits, LocalTime, LogFormat, PlantConfig};
 use pessimist_source::SourceConfig;
 use pessimist_supervisor::{SupervisorConfig, TrialConfig};
 use pessimist_task::{Signals, Task, read_text_file};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::history::HISTORY_FILE;
@@ -192,9 +194,9 @@ impl SiteConfig {
     }
 }
 
+/// Uses the PEM decoder of `Credentials`, so that every file with which an agent can run counts.
 fn has_certificate(credentials_directory: &Path) -> bool {
-    let text = std::fs::read(credentials_directory.join("certificate.pem")).unwrap_or_default();
-    x509_parser::pem::parse_x509_pem(&text).is_ok_and(|(_, pem)| pem.parse_x509().is_ok())
+    CertificateDer::from_pem_file(credentials_directory.join("certificate.pem")).is_ok()
 }
 
 fn has_csv_file(directory: &Path) -> bool {
@@ -246,6 +248,18 @@ mod tests {
         std::fs::write(root.join("copy/state/membership.toml"), "").unwrap();
         assert_eq!(load_directories(&original), join_directories(&copy));
         assert_eq!(load_directories(&root.join("disk")), join_directories(&root.join("disk")));
+    }
+
+    #[test]
+    fn a_certificate_marks_an_enrolled_site_wherever_it_is_in_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = SiteConfig { credentials_directory: directory.path().into(), ..SiteConfig::default() };
+        let format_section = |label| format!("-----BEGIN {label}-----\nMAA=\n-----END {label}-----\n");
+        let [key, certificate] = ["PRIVATE KEY", "CERTIFICATE"].map(format_section);
+        for (text, expected) in [(String::new(), false), (key.clone(), false), (key + &certificate, true)] {
+            std::fs::write(directory.path().join("certificate.pem"), &text).unwrap();
+            assert_eq!(config.is_enrolled(), expected, "{text}");
+        }
     }
 
     #[test]

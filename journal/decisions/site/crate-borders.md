@@ -33,7 +33,7 @@ No stored format changed, and no old path is re-exported.
 
 - A feed's row reports the previous step's setpoints and reward even if that step had no row, whereas the polls know when they missed it. Each front
   end states which case applies with `PreviousStep`. Treating polls like a feed would have given a reward to steps that they did not observe.
-- `SiteConfig::is_enrolled` parsed the certificate's subject with `protocol`. It now accepts any X.509 certificate in `certificate.pem`. A foreign
+- `SiteConfig::is_enrolled` parsed the certificate's subject with `protocol`. It now accepts any certificate section in `certificate.pem`. A foreign
   one makes the site count as enrolled, so that its policy needs a lease.
 
 ## Check
