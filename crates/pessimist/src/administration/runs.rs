@@ -201,8 +201,13 @@ pub fn describe_schedule(schedule: Option<&Schedule>) -> String {
     if let Err(error) = schedule.validate_fields() {
         return format!("The schedule starts no run: {error}.");
     }
+    // A stored schedule keeps research settings, so the administrator must be able to see them.
+    let settings = match schedule.spec.learner_settings.trim() {
+        "{}" => String::new(),
+        overrides => format!(", with the settings {overrides}"),
+    };
     format!(
-        "{} rounds run daily from {}{} in {}. The next start is {}.",
+        "{} rounds run daily from {}{} in {}{settings}. The next start is {}.",
         schedule.spec.round_count,
         schedule.start_time,
         schedule.finish_by_time.as_ref().map_or_else(String::new, |time| format!(" to at most {time}")),
@@ -297,4 +302,34 @@ pub fn format_runs(runs: &[Run]) -> String {
         ]
     });
     format_table(["run", "started", "rounds", "refused", "best score", "released version", "status"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use pessimist_ledger::RunSpec;
+    use pessimist_types::Hash;
+
+    use super::*;
+
+    #[test]
+    fn a_schedule_is_described_with_its_learner_settings() {
+        for (settings, expected_text) in [
+            ("{}", "in UTC. The next start"),
+            (r#"{"method":"fedavg"}"#, r#"in UTC, with the settings {"method":"fedavg"}. The next start"#),
+        ] {
+            let spec = RunSpec {
+                task_text: String::new(),
+                task_hash: Hash::digest_bytes(b""),
+                learner_settings: settings.into(),
+                model_signature: String::new(),
+                round_count: 30,
+                timing: RoundTiming::default(),
+                bundle: None,
+            };
+            let (start_time, time_zone) = ("01:00".into(), "UTC".into());
+            let schedule = Schedule { start_time, finish_by_time: None, time_zone, effective_from_ms: 0, spec };
+            let text = describe_schedule(Some(&schedule));
+            assert!(text.contains(expected_text), "{text}");
+        }
+    }
 }
