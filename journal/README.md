@@ -120,6 +120,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [baseline](measurements/baseline.md): The baseline commit
 - [build-time](measurements/build-time.md): Build time
+- [check-of-the-crate-borders](measurements/check-of-the-crate-borders.md): The new crate borders and the shorter manual, checked on the binary
 - [ci-time](measurements/ci-time.md): The time of CI
 - [figures-of-0-4-0](measurements/figures-of-0-4-0.md): The figures of 0.4.0
 - [figures-of-earlier-builds](measurements/figures-of-earlier-builds.md): Figures of earlier builds
