@@ -33,6 +33,9 @@ The diffs of the upload type, the coordinator's state and the download errors we
 These limits were in the manual of 128a7247, and were restored: the bounds on `control.clock`, the wait for `state.json`, that `PESSIMIST_CLOCK=feed` does not sync the journal, that a backup lacks pending uploads,
 that `--force` still waits for every replica, that a task's links are followed, that outdated sites count toward the quorum, and what read-only credentials need after a lost disk.
 
+A second pass compared the guarantees, the pages on recovery and security, and the changelog's upgrade steps. No promise and no numbered upgrade step was missing. It restored that the assumptions for restarts
+also apply while the archive is behind, that an upgraded cluster's backups are unencrypted before its first rotation, and a few conditions of a recovery. These sentences come from the earlier manual, and were not tested again.
+
 ## Not checked
 
 `control` ran against no OPC UA server: the manual's OPC UA examples were only loaded. The demo, the packages, the systemd units, an S3 archive, `recover --force` and `--abandon` were not run.
