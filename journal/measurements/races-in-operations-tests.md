@@ -9,19 +9,19 @@ assumes? The tests also ran under two preloaded libraries that stall threads at 
 | Stalls | Tests | Failures |
 |---|---|---|
 | Agents: up to 400 ms after 3 to 40% of fsyncs. Nodes: up to 150 ms | 380 | 3 |
-| Every process: up to 1.5 s at 0.4% of I/O calls and 6% of file operations, after the first fixes | 290 | 4 |
+| Every process: up to 1.5 s at 0.4% of I/O calls and 6% of file operations, after the first fixes | 386 | 5 |
 
 ## Two timeouts of the product
 
 - **`audit` gave each replica one attempt.** A client abandons a request after 0.6 s if another node answers pings, and this client had no other
-  node to ask. So a brief stall made the audit "incomplete", which failed two tests under stalls; about 25 run an audit. It now retries for the
+  node to ask. So a brief stall made the audit "incomplete", which failed three tests under stalls, and many run an audit. It now retries for the
   command's usual 10 s, which a dead replica therefore adds. `test_audit_waits_for_a_replica_that_stalls_briefly` failed before the change.
 - **`policy hold` and `withdraw` waited 3 s for the cluster.** Without a writable disk they fail after that, and four tests need the
   confirmation. Under stalls such commands took up to 3.7 s. The timeout is now 10 s.
 
 ## Causes in the tests
 
-"Seen" means that the test failed under stalls. The others follow from the code, and were not reproduced.
+"Seen" means that the test failed under stalls. Those without a mark follow from the code, and were not reproduced.
 
 | Assumption | What really happens | Change |
 |---|---|---|
@@ -39,6 +39,7 @@ assumes? The tests also ran under two preloaded libraries that stall threads at 
 | The first heartbeat after a restart is the new process's | The cluster keeps the previous one | The previous one is made distinguishable |
 | An idle connection is closed before 25 more are accepted | Another task closes it, and can lag | The client waits for the descriptor count. Without the closing, that wait times out |
 | One replica at a time runs the reference command | A second one could read its score file between creation and write | The file is only appended to |
+| Removing a link hides the archive. **Failed always** after cbce5954 | The link is now resolved once, and no write creates the directory | The webhook's test renames the directory |
 
 None of these assumptions is a documented promise. A second reader found each change as strict as before, except a wait for 12 receipts
 that a continuing run always satisfied. That test now compares the receipts with the cluster's uploads.
@@ -67,3 +68,4 @@ that a continuing run always satisfied. That test now compares the receipts with
 | No semaphore in libfaketime; the lock around the copy of a release | Yes: both concern only the set-up |
 | A wrong clock lasts 6 to 7 s instead of 3 to 4 | Stricter: it has more time to start a run |
 | The planted loss of a lease also sets the installed hash | Yes: the checker must report the same violation |
+| A refused admission is repeated; the wait for a node's new certificate | Yes: the refusal is a retryable error, and both still fail if the result never comes |
