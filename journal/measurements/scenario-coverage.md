@@ -1,7 +1,7 @@
 # The regression scenarios of 0.2.0 and 0.3.0 on release 0.4.0
 
 Testers of those releases left 164 scenarios, which drive the real binary and are not in this repository. A reader who wrote none of the code ran
-them on a development build of e3fda24b, three at a time on a saturated machine, with `PESSIMIST_CLOCK=feed`. **None showed a regression.**
+them on development builds of e3fda24b and, in a first pass, of a slightly earlier commit, three at a time on a saturated machine, with `PESSIMIST_CLOCK=feed`. **None showed a regression.**
 Their controls, which omit the trigger, were not run. Instead, the output of the passing scenarios was read: six passed without reaching their trigger, and count as adapted.
 
 | Release | Group | Scenarios | Pass as written | Pass with an adapted set-up | Only an equivalent test |
@@ -17,8 +17,8 @@ Their controls, which omit the trigger, were not run. Instead, the output of the
 | | import | 9 | 9 | 0 | 0 |
 | | operator | 9 | 7 | 2 | 0 |
 | | plant | 9 | 9 | 0 | 0 |
-| | scale | 4 | 3 | 0 | 1 |
-| Total | | 164 | 126 | 28 | 10 |
+| | scale | 4 | 3 | 1 | 0 |
+| Total | | 164 | 126 | 29 | 9 |
 
 `trial-moves-unfollowed-advice` passes, but proves less than it did. Ignored advice now starts up to 23 K from the heating curve, against 3.7 K in 0.3.0, since the trust region opens toward a
 [constraint's limit](../../docs/constraints.md). `plant_operators_who_vary_their_setpoint_and_ignore_the_advice_widen_no_trust_region` also has a task without a constraint.
@@ -38,7 +38,6 @@ The first two report their bug, because the intended behaviour has changed. The 
 | `rollback-fails-during-upgrade` | It mixes replicas of 0.1.0 with new ones, which is no longer supported | `test_next_night_continues_the_chain_and_can_be_rolled_back` rolls back after the upgrade |
 | `rollback-revives-version-after-upgrade` | It upgrades one replica at a time | `rollback_skips_what_a_rollback_of_version_1_undid` |
 | `upgrade-drops-column-consent` | The same | `test_directory_of_release_0_1_0_shares_only_the_columns_that_it_trained_on` |
-| `snapshot-loop` | The registration of 330,000 sites got a 503 on the saturated machine, so the transfer was not reached | `leader_keeps_the_entries_after_a_snapshot_until_its_receiver_has_them` |
 
 ## Pass with an adapted set-up
 
@@ -62,6 +61,7 @@ No assertion was changed, but see the note on the drill. An asterisk marks the s
 | `init-guesses-wrong-unit` * | The template of 0.2.0, which asks for no prices | `test_a_unit_that_the_range_does_not_settle_is_a_question_and_gives_no_limit_example` |
 | `init-hold-corrupts-jittered-log` * | The same | `test_draft_uses_each_row_of_a_jittered_log_once` |
 | `check-log-misses-unshared-column` * | Removes the column that `enrol` now lists | `test_enrol_lists_the_tasks_columns_and_check_log_names_any_other` |
+| `snapshot-loop` | Registers 1,000 sites a request, since batches of 10,000 got a 503 on the saturated machine. The follower caught up in 100 s | `leader_keeps_the_entries_after_a_snapshot_until_its_receiver_has_them` |
 | `recopied-node-reverts-task` | `tasks activate` | None is needed: a node's directory no longer selects the task |
 | `release-after-restore-removes-policy` | `tasks activate` and `recover` | `test_release_whose_task_the_restore_lost_keeps_its_policy` |
 | `backup-overwrites-complete-history` | `recover` | `test_backup_is_not_replaced_by_a_cluster_that_has_only_its_manifests` |
