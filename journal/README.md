@@ -267,6 +267,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-disk-of-sole-replica](bugs/fixed/cluster/bug-old-disk-of-sole-replica.md): The old disk of a cluster that grew from one replica elected itself
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
+- [one-way-links-stall-scoring](bugs/fixed/cluster/bug-one-way-links-stall-scoring.md): Two replicas that could not call the others stalled rounds for 40 s
 - [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
 - [outdated-root-refuses-sites](bugs/fixed/cluster/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refused the sites
 - [outdated-task-on-node](bugs/fixed/cluster/bug-outdated-task-on-node.md): One node's outdated task.toml changed the cluster's task

@@ -33,6 +33,7 @@ nights under stalls had identical scores and estimated gains. Tests of kills, in
 | A node uses a certificate once its file has changed. **Seen** | It stores it first | The test waits for the node's health |
 | An admission right after a restart succeeds. **Seen** | It is refused as unavailable if the membership changes meanwhile | The test repeats it, as a client does |
 | A moved replica keeps running. **Seen** | [A bug of the product](../bugs/fixed/cluster/bug-moved-replica-yields-to-original.md) | Fixed |
+| Rounds continue beside two replicas with one-way API links. **Seen** twice | [A bug of the product](../bugs/fixed/cluster/bug-one-way-links-stall-scoring.md) | Fixed |
 | A free port stays free until `local` binds it | Another `local` can choose it; roughly estimated at 1% of CI runs | `local` reserves the number with a UDP socket |
 | A second read of a heartbeat is no older than the first | Replicas exchange them with a delay, and each command picks a replica | Five page tests use one replica |
 | A page lists no problem after a run | It lists a site that the run missed | `--min-grace` |
@@ -46,7 +47,7 @@ nights under stalls had identical scores and estimated gains. Tests of kills, in
 ## Suspects without a finding
 
 - The expected failure on `building` scores -27.00488 against -25.11461 with both 2 and 3 threads, to the last digit.
-- In one run of all campaigns, `two_tasks` included, the slowest wait took 27% of its timeout.
+- In one run of all campaigns, `two_tasks` included, the slowest wait took 27% of its timeout. That run missed the stall of `impaired_minority`.
 - `test_only_rows_of_the_present_get_setpoints` held at 400 random times within 90 days.
 - After a leader's pause, `status` showed both other replicas ready in 25 of 25 trials.
 - In 9 `fleet` campaigns, the adopting plant gave at least 30 setpoints, which seven planted violations need.
@@ -62,4 +63,5 @@ nights under stalls had identical scores and estimated gains. Tests of kills, in
 | [The operations tests](races-in-operations-tests.md): waits before a kill or a read, `wait_for_leader`, the texts of problems | As strict. No expected value changed |
 | `require_all_sites` in the clearance tests | As strict for clearances. The last round's wait for a third site now has only the ledger's test |
 | The returned revocation, and `test_idle_connections_make_room_for_a_new_client` | They now wait, for what is promised only eventually. A burst faster than the node's closing is no longer tested |
-| `test_killed_agent_resumes_and_wiped_agent_rejoins` | **Weaker at first:** the run went on until 12 receipts existed, so lost ones went unnoticed |
+| `test_killed_agent_resumes_and_wiped_agent_rejoins` | **Weaker at first:** the run went on until 12 receipts existed, so lost ones went unnoticed. It now allows only the last receipt to be missing, which is as strict |
+| ce7b9864, the audit beside a paused replica | A new test, which waits for conditions only |

@@ -121,7 +121,21 @@ async fn compute_scores(
     if coordinator.read_ledger(|ledger| ledger.get_round(key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
-    let round = coordinator.scorer.get_round_scores(&key, coordinator.load_run_inputs(key.run)).await?;
+    // The round's model may be only on nodes that this one cannot call. The leader would wait long for the scores, since
+    // its own pings succeed.
+    let status = coordinator.consensus.get_status();
+    let leader = status.members.iter().find(|member| Some(member.id) == status.leader);
+    let wait_for_lost_leader = async {
+        match leader {
+            Some(leader) => coordinator.peers.get_member_peer(leader).health.wait_until_unreachable().await,
+            None => std::future::pending().await,
+        }
+    };
+    let round = tokio::select! {
+        biased;
+        round = coordinator.scorer.get_round_scores(&key, coordinator.load_run_inputs(key.run)) => round?,
+        () = wait_for_lost_leader => return Err(Error::new(ErrorCode::Unavailable, "it cannot reach the leader")),
+    };
     let compute_reply = async |request: &ScoreRequest| -> ScoreReply {
         coordinator.scorer.compute_scores(&round, request).await.map_err(|error| error.to_string())
     };
