@@ -26,6 +26,8 @@ REAL_TIME_CRATES = {
     "round",
     "site-store",
 }
+# A worker's cluster uses several cores in bursts. More workers delay the sites' and replicas' low-priority threads.
+PYTEST_WORKER_COUNT = max(1, CORE_COUNT * 3 // 8)
 IDLE_PRIORITY_COMMAND = ["chrt", "--idle", "0"]
 
 
@@ -66,7 +68,7 @@ def main() -> None:
     rust_jobs = list_rust_jobs()
     # Each test runs a cluster of several processes, which would each start a thread for every core.
     thread_limits = ["env", "RAYON_NUM_THREADS=4", "TOKIO_WORKER_THREADS=2", "OMP_NUM_THREADS=2"]
-    pytest_options = ["-rfEs", f"--numprocesses={CORE_COUNT // 2}", "--dist=loadgroup", *sys.argv[1:]]
+    pytest_options = ["-rfEs", f"--numprocesses={PYTEST_WORKER_COUNT}", "--dist=loadgroup", *sys.argv[1:]]
     pytest_job = Job("pytest", [*thread_limits, sys.executable, "-m", "pytest", *pytest_options])
     with ThreadPoolExecutor(max(1, CORE_COUNT // 4)) as executor:
         futures = [executor.submit(run_job, job) for job in [pytest_job, *rust_jobs]]
