@@ -68,7 +68,7 @@ def format_settings(**settings: object) -> list[str]:
     return ["--settings", json.dumps(settings)]
 
 
-# Each baseline runs with several values of its most sensitive setting, and its best result counts.
+# Values of each baseline's most sensitive setting. The best result among those in `REPORTED` counts.
 BASELINE_GRIDS: dict[str, tuple[str, list[float]]] = {
     "fedavg": ("step_size", [0.25, 1, 4]),
     "fedora": ("value_temperature", [2, 6, 15]),
@@ -123,23 +123,19 @@ class Experiment(NamedTuple):
         return []
 
 
-FIRST_HELD_OUT_SEED = 500
+FIRST_HELD_OUT_SEED = 64001
 # The problems, the variants and the number of seeds behind docs/results.md, with the slowest first.
 REPORTED = [
-    (["hard", "field", "standard"], ["no-check"], 3),
-    (["standard"], ["default", *BASELINES], 2),
-    (["standard-30-four-nights", "district-60", "district-60-held"], ["no-check"], 3),
-    (["hopper", "pendulum"], ["default"], 3),
-    ([*UNLIKE_FLEETS, *ALLIANCES, *SIMULATORS], ["no-check"], 3),
-    *(
-        row
-        for site_count, seed_count in [(120, 5), (24, 40), (12, 40)]
-        for row in [
-            ([f"dominant-wrong-meter-{site_count}"], ["no-check", "no-check-honest-only"], seed_count),
-            ([f"dominant-mild-meter-{site_count}"], ["no-check"], seed_count),
-        ]
-    ),
-    (["dominant-wrong-meter-24"], ["no-check-no-diagnosis"], 3),
+    (["standard", "no-poor"], ["single-site", "fedora-6", "fedora-15", "fedavg-1"], 3),
+    (["standard", "no-poor"], ["ensemble-min-2", "ensemble-mean-2"], 3),
+    (["standard"], ["fedavg-0.25"], 3),
+    (["hard", "standard", "dominant-wrong-meter-120"], ["no-check"], 3),
+    (["unlike-pandapipes", "unlike-independent", "unlike-alliance"], ["default"], 2),
+    (["field", "field-12", "field-6"], ["default"], 3),
+    (SIMULATORS, ["no-check"], 3),
+    (["poor-largest-12", "dominant-wrong-meter-12", "dominant-unmetered-shortfall-12"], ["no-check"], 16),
+    (["poor-exploring-12"], ["no-check-three-absent"], 16),
+    (["standard", "no-poor"], ["pooled", "pooled-large", "pooled-large-ensemble"], 3),
 ]
 
 

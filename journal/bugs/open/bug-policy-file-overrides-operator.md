@@ -1,7 +1,9 @@
 # A policy file overrides an operator's reaction to a fault (open)
 
-**Known issue (harm to a plant).** A policy file that runs by itself overrides an operator's reaction to a fault, which added up to 1.2 points of violations. Run it through
+**Known issue (harm to a plant).** A policy file that runs by itself overrides an operator's reaction to a fault, which adds violations. Run it through
 `advise` or `control`.
+
+**Earlier measurements.** A policy file that runs by itself overrides an operator's reaction to a fault, which added up to 1.2 points of violations.
 
 Found by the developer of the [site policies](../../decisions/learner/own-log-policies.md).
 

@@ -3,8 +3,9 @@
 **Known issue (a worse policy).** A quarter of the sites whose rewards err only near the optimum, for example by omitting unmet
 demand, is not flagged. The policy can end below the best operator if those sites have the best operators and ordinary
 exploration, or if many honest sites are absent. More than a quarter can make it ruinous. The fleet check does not see that loss,
-so use a reference check that counts it. The guards against this also limit an honest minority that explores widely: by up to 12
-points of 100 on heating, and up to 29 on `reactor`.
+so use a reference check that counts it. The guards against this also limit an honest minority that explores widely.
+
+**Earlier measurements.** The guards against this also limit an honest minority that explores widely: by up to 12 points of 100 on heating, and up to 29 on `reactor`.
 
 Found by [a reader of the documents](../fixed/cluster/bug-documents-contradict-each-other.md) of release 0.2.0.
 

@@ -1,7 +1,9 @@
 # The shared policy loses on unlike plants (partly open)
 
-**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scores 15 to 30 points of 100 less than with one, and in one small fleet 112 less, so
-run the site policies. The shared policy can lose to the best operator on `building`, Hopper and PID logs.
+**Known issue (a worse policy).** At unlike plants the shared policy needs declared constraints. `policy.onnx` has no context, and scored up to 46 points of 100 less than with one, so
+run the site policies. The shared policy lost to the best operator on one of three seeds each of `building`, `greenhouse` and `mill`, and can lose on Hopper and PID logs.
+
+**Earlier measurements.** `policy.onnx` has no context, and scores 15 to 30 points of 100 less than with one, and in one small fleet 112 less, so run the site policies.
 
 With its context, it beats the best operator in every fleet that was run. The file without one now [errs to the safe side of the limits](../../decisions/learner/nearest-sites-and-sensor-noise.md#the-file-without-a-context),
 and `test_the_policy_without_a_context_beats_the_best_operator` passes. `building` scores -2 and -15 on two seeds, and its expected failure is `test_the_shared_policy_beats_the_best_operator_of_an_office_building`.

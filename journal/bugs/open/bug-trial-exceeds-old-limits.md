@@ -1,8 +1,9 @@
 # A trial moves faster and further than the tests of 0.2.0 allowed (open)
 
-**Known issue (harm to a plant).** A trial can move a setpoint by about twice its amplitude on the first day. It finds a limit
-that only the reward shows again in each operating condition: a test plant's shortfall is about 100, where the tests of 0.2.0 allowed
-30.
+**Known issue (harm to a plant).** A trial can move a setpoint well beyond its amplitude on the first day. It finds a limit
+that only the reward shows again in each operating condition, and so causes more shortfall than the tests of 0.2.0 allowed.
+
+**Earlier measurements.** It finds a limit that only the reward shows again in each operating condition: a test plant's shortfall is about 100, where the tests of 0.2.0 allowed 30.
 
 **Found by** the [second reader](../../measurements/second-reading.md) of the changed tests. A developer ran the old limits.
 

@@ -1,7 +1,9 @@
 # A trial at a plant without variation saves nothing before the next night (open)
 
 **Known issue (a worse policy).** If no log has varied a setpoint, a trial saves nothing until a night has learned from its
-dither. In 20 days without a night, a test plant lost 0.06%, where 0.2.0 saved 6%.
+dither. Release 0.2.0 saved without a night.
+
+**Earlier measurements.** In 20 days without a night, a test plant lost 0.06%, where 0.2.0 saved 6%.
 
 **Found by** the [second reader](../../measurements/second-reading.md) of the changed tests. A developer ran the old workload. It is a regression from 0.2.0.
 

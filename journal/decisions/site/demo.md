@@ -21,6 +21,7 @@ Each cell is one run of `pessimist demo --seed N` in the dev profile, on a busy 
 ## Decision
 
 One trial of 180 days between two nights. The learner, the simulator, the estimator and the fleets are unchanged.
+On [five new seeds](../../measurements/figures-of-0-4-0.md#the-demo), the lowest bound is 3.0%, and the longest run takes 210 s.
 
 The longer trial also raises the mean. Probably the first days, with their small trust region and full dither, weigh less; the seasons differ too, and the two were not separated.
 On seed 0, one of eight plants has no figure from day 120 on, and the demo states the number of plants in its mean.
