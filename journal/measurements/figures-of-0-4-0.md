@@ -3,7 +3,7 @@
 ## Method
 
 The manual's figures predated the last changes of the learner, so all were measured again or [removed](figures-of-earlier-builds.md). These are the raw results.
-The runs used release builds on 32 otherwise idle AMD EPYC cores: first of 789d72d7, and then of 65ba6dd7 with the demo's longer trial. Only refactoring separates their learners from
+The runs used release builds on 32 otherwise idle AMD EPYC cores: 789d72d7, 65ba6dd7 with the demo's longer trial, and 25828240. Only refactoring separates their learners from
 the final one, which gave the same scores on `field-6` with seed 64001. The seeds, from 64001, were chosen before the runs, and no run is omitted.
 
 Each row is `python -m benchmarks.learning.run OUT --problems PROBLEM --variants VARIANT --seeds 64001 64002 64003`. Scores are 0 at the best operator and 100 at the oracle.
@@ -21,11 +21,11 @@ Each row is `python -m benchmarks.learning.run OUT --problems PROBLEM --variants
 | `fedora-15` | 24.1, 48.4, 47.9 | 15, 2, 11 | -7.6, 26.1, 44.5 | 20, 9, 17 |
 | `fedavg-0.25` | -32.1, -20.1, -12.7 | 24, 25, 24 | | |
 | `fedavg-1` | -32.1, -20.1, -12.7 | 28, 27, 25 | -9.0, -20.0, -12.7 | 26, 27, 26 |
-| `ensemble-min-2` | -26.3, -20.1, -12.6 | 0, 0, 0 | | |
-| `ensemble-mean-2` | -13.4, -20.1, -12.7 | 17, 21, 22 | | |
+| `ensemble-min-2` | -26.3, -20.1, -12.6 | 0, 0, 0 | -2.6, -18.7, 8.6 | 0, 0, 0 |
+| `ensemble-mean-2` | -13.4, -20.1, -12.7 | 17, 21, 22 | 22.8, -5.9, 39.0 | 9, 1, 15 |
 | `pooled` | -146.9, -101.3, -95.4 | 0, 0, 0 | -192.0, -91.5, -73.2 | 0, 0, 0 |
-| `pooled-large` | -109.2, -90.8, -79.0 | 0, 0, 0 | -97.0 | 0 |
-| `pooled-large-ensemble` | -138.2, -107.4, -88.5 | 4, 2, 4 | -100.0 | 5 |
+| `pooled-large` | -109.2, -90.8, -79.0 | 0, 0, 0 | -97.0, -71.6, -66.8 | 0, 0, 0 |
+| `pooled-large-ensemble` | -138.2, -107.4, -88.5 | 4, 2, 4 | -100.0, -89.0, -87.1 | 5, 1, 2 |
 | The own operators | -308.8, -248.9, -237.8 | | -235.0, -183.1, -175.6 | |
 | The default's site policies, cost in % | -2.07, -2.15, -2.14 | | -3.19, -3.18, -3.18 | |
 | The best operator, cost in % | -21.45, -20.45, -20.73 | | -17.21, -15.90, -16.18 | |
@@ -33,7 +33,7 @@ Each row is `python -m benchmarks.learning.run OUT --problems PROBLEM --variants
 
 `hard` with `no-check` scores 53.8, 62.4 and 56.6, and its first fleet flags one honest site. No other run flagged any. A night takes 1,300 to 2,100 CPU seconds and 14 to 18 GB.
 
-`fedavg` and the two ensembles often end at the same score, which is probably the first policy's. A pooled run has only 40 to 90 CPU seconds, even with the larger budget.
+`fedavg` and the two ensembles often end at the same score, which is probably the first policy's. A pooled run has only 40 to 110 CPU seconds, even with the larger budget.
 It fits one behavior model to all operators, so it cannot prefer the skilled ones. It is this learner on pooled rows, and no bound on what pooled data could give.
 
 ## Unlike plants
