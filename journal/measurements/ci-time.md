@@ -65,3 +65,6 @@ at a hung address lasts for the client's connect timeout of 30 s. With three pau
 | Prometheus reported a lagging replica | Debian's build keeps its series in `/var/lib`, so the alert compared with the cluster of the previous run, minutes earlier | The test has its own storage path |
 | A held site kept a withdrawn policy after two forced recoveries | The only other site had applied the withdrawal, but was still searching for the point where its chain diverged when all replicas were destroyed, so it had stored no record. A delay of 2 s in that search reproduced it every time | The test waits for the stored record, which is what the promise covers. Acting only after the search would delay a withdrawal, and a full disk must not |
 | One of 96 concurrent changes was not logged | A later request raised the operator's high-water mark past a change that was applied but not yet logged | The node keeps the set of logged changes |
+
+**After a search for further races** ([operations](races-in-operations-tests.md), [other tests](races-in-other-tests.md)), pytest has 12 workers instead of 16, which leaves the sites' and replicas' low-priority threads more CPU time.
+That change's effect on failures was not measured by itself. The next three cold runs passed, in 709, 607 and 556 s. In the first, a probe's 10 ms of CPU time took at most 126 ms, and its `fsync` at most 172 ms.

@@ -83,8 +83,18 @@ The variant is `no-check`. One honest site of `building` 64003 was flagged.
 |---|---|---|---|---|---|---|
 | 82.1, 73.5, 55.6 | 67.6, 62.2, 72.8 | 62.0, 62.3, 42.2 | 17.6, 5.9, 11.2 | -35.1, 39.2, 31.1 | 14.1, -12.9, 33.1 | -30.0, 35.1, 15.2 |
 
-[Earlier builds](figures-of-earlier-builds.md#other-tasks) scored 50 to 72 on `mill`, 31 to 39 on `greenhouse` and 17 to 31 on `reactor`, on other seeds. Whether the seeds or the learner
-explain the difference was not tested.
+[Earlier builds](figures-of-earlier-builds.md#other-tasks) scored 50 to 72 on `mill`, 31 to 39 on `greenhouse` and 17 to 31 on `reactor`, on other seeds. On `mill` and `greenhouse`
+the seeds explain the difference. These are raw scores of release builds on the fleets of seeds 64001 to 64003, from `pessimist compare --no-check --json`.
+The learner's seed is 0, and not the fleet's as above, which by itself changes the fleets that end below the best operator.
+
+| Task | Best operator | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| `mill` | -16.80, -16.43, -16.60 | -16.97, -16.61, -16.09 | -16.49, -16.59, -15.95 |
+| `greenhouse` | 72.4, 72.4, 73.1 | 77.5, 69.0, 77.4 | 77.9, 69.2, 77.7 |
+| `reactor` | 72.3, 76.9, 76.3 | 87.9, 88.8, 85.4 | 89.3, **85.6**, **80.9** |
+| `building` | -25.71, -26.76, -24.95 | -25.96, -24.93, -27.33 | **-26.47**, **-25.68**, -25.42 |
+
+0.4.0 is worse on two of three fleets of `reactor` and of `building`. With the generation of the logs, it used 21% more CPU time.
 
 ## Buildings
 

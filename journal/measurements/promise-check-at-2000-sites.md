@@ -36,6 +36,7 @@ The second task alternates runs and experiments, and promotes or rolls back each
 | The same | 1 | 1,500 + 500 | 3 | 40 | 1,992,822 | 311,902 | 354 | 7.2 s | Passed |
 | The same | 2 | 5,000 + 1,000 | 1 | 9 | 1,468,644 | 209,260 | 78 | 8.2 s | Passed |
 | 37ae8a93 | 3 | 1,500 + 500 | 3 | 27 | 1,307,564 | 201,820 | 237 | 8.1 s | Passed |
+| 25828240, the last code | 4 | 1,500 + 500 | 3 | 27 | 1,356,506 | 209,297 | 241 | 7.2 s | Passed |
 
 One failure was the archive's bug. The other alarm, in both campaigns, was the checker's: `GET /v1/status` omits a round's `missing_sites` above 1,000, by design but until then undocumented.
 The checker now accepts exactly that omission. Shorter lists are compared as before, and longer ones must be equal in all other replies.
@@ -47,7 +48,7 @@ The pilots had a candidate in 111 of the 116 faults after the fixes, and in ever
 
 ## Promises
 
-The counts are those of the ten campaigns after the fixes.
+The counts are those of seeds 0 to 3 after the fixes. Seed 4 ran on the development machine after the last change of the code. It broke no promise, and its 39 planted violations were reported.
 
 | Promise | Result |
 |---|---|
@@ -72,6 +73,7 @@ The counts are those of the ten campaigns after the fixes.
 
 - efb3bc6b takes libfaketime's semaphore from the nodes. Accepted: it changes no assertion, and the planted wrong clocks still test that the offsets apply.
 - b77e891d holds a wrong clock for 6 to 7 s instead of 3 to 4, and plants a lost lease with the last release's hash. Accepted: the first is stricter for the product, and the second requires the same message.
+- The checker's bound on `missing_sites` had another reader. Accepted: a status that omits a list of at most 1,000 sites still differs from the round's other replies.
 
 ## Not covered
 

@@ -101,3 +101,9 @@ By hand, with each of the two builds:
 - A site that was restored from its earlier backup had the same policy file, hold and number of receipts, and its policy gave advice.
 - After `local` and a trial of 15 days, the saving of the earlier build was measured again; for 0.3.0, every figure was equal. Advice and the next night continued, with the earlier ledger and blocks.
 - `control` continued the policy, the supervisor's state and the pending row, and import read all 599 recorded rows.
+
+## On the last code
+
+On 25828240, 149 scripts passed: the scenarios above that pass and have a script, and three checks of 0.3.0's files. `snapshot-loop` and the import cases without a script were not repeated.
+
+`restore-drill-destroys-cluster` now deletes the empty state that a new node may discard before `nodes add`. A second reader accepted that: it precedes the drill, so the drill's own discard is still found.
