@@ -1,4 +1,4 @@
-"""Writes journal/README.md and docs/known-issues.md from the journal's files. With --check, only compares them."""
+"""Writes journal/README.md and the README's known issues from the journal's files. With --check, only compares them."""
 
 import argparse
 import os
@@ -29,10 +29,11 @@ INDEX_HEADER = """# Journal
 One file for each design decision, measurement and bug, with the options that were tried and their numbers.
 `python -m tools.journal.index` generates this page.
 """
-KNOWN_ISSUES_HEADER = """# Known issues
+KNOWN_ISSUES_SECTION_PATTERN = re.compile(r"^## Known issues\n.*?(?=^## )", re.MULTILINE | re.DOTALL)
+KNOWN_ISSUES_HEADER = """## Known issues
 
+<!-- `python -m tools.journal.index` generates this section from journal/bugs/open. -->
 The worst category comes first. Each link gives the cause, and the test that is expected to fail.
-`python -m tools.journal.index` generates this page from the open bugs' "Known issue" paragraphs.
 """
 
 
@@ -52,7 +53,7 @@ def format_index(journal: Path) -> str:
 
 
 def format_known_issues(journal: Path) -> str:
-    docs = journal.parent / "docs"
+    root = journal.parent
     lines_by_category: dict[str, list[str]] = {category: [] for category in CATEGORIES}
     for path in sorted((journal / "bugs").rglob("*.md")):
         match = KNOWN_ISSUE_PATTERN.search(path.read_text())
@@ -61,11 +62,11 @@ def format_known_issues(journal: Path) -> str:
         if match:
             if match[1] not in CATEGORIES:
                 raise ValueError(f"{path} has the category '{match[1]}', expected one of {CATEGORIES}")
-            text = re.sub(r"\]\((?!\w+:)", f"]({os.path.relpath(path.parent, docs)}/", " ".join(match[2].split()))
-            text = re.sub(r"\]\((\.[^)]*)\)", lambda link: f"]({os.path.relpath(docs / link[1], docs)})", text)
-            lines_by_category[match[1]].append(f"- {text} ([details]({os.path.relpath(path, docs)}))\n")
-    sections = [f"\n## {name.capitalize()}\n\n{''.join(lines)}" for name, lines in lines_by_category.items() if lines]
-    return KNOWN_ISSUES_HEADER + "".join(sections)
+            text = re.sub(r"\]\((?!\w+:)", f"]({os.path.relpath(path.parent, root)}/", " ".join(match[2].split()))
+            text = re.sub(r"\]\((journal/[^)]*)\)", lambda link: f"]({os.path.normpath(link[1])})", text)
+            lines_by_category[match[1]].append(f"- {text} ([details]({os.path.relpath(path, root)}))\n")
+    sections = [f"\n### {name.capitalize()}\n\n{''.join(lines)}" for name, lines in lines_by_category.items() if lines]
+    return KNOWN_ISSUES_HEADER + "".join(sections) + "\n"
 
 
 def main() -> None:
@@ -73,9 +74,11 @@ def main() -> None:
     parser.add_argument("--check", action="store_true")
     is_check = parser.parse_args().check
     journal = REPOSITORY / "journal"
+    readme_path = REPOSITORY / "README.md"
+    before, after = KNOWN_ISSUES_SECTION_PATTERN.split(readme_path.read_text())
     pages = {
         journal / "README.md": format_index(journal),
-        REPOSITORY / "docs/known-issues.md": format_known_issues(journal),
+        readme_path: before + format_known_issues(journal) + after,
     }
     for path, text in pages.items():
         if not is_check:
