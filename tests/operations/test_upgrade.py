@@ -116,7 +116,7 @@ def test_next_night_continues_the_chain_and_can_be_rolled_back(released_fleet, s
 
     def is_upgraded():
         state = fleet.run_command("status")["state"]
-        return state["version"]["ledger"] == 5 and state["restore"] is None
+        return state["version"]["ledger"] == 6 and state["restore"] is None
 
     wait_until(is_upgraded, "the upgrade")
     if source == "backup":

@@ -1,30 +1,25 @@
-//! The binary format of stored records, commands and responses: one version byte, then postcard.
+//! The binary format of stored records, commands and responses, which `pessimist_types::field_format` implements.
 //!
-//! Postcard is positional, so an enum may only gain variants at its end, and a new field needs a new format version.
-//! Values are written in the newest format, and read in any.
+//! An enum may only gain variants at its end, and a new field must be an `AddedField`. Neither needs a new version.
 
-use pessimist_types::field_format::run_in_format;
-use serde::Serialize;
+pub use pessimist_types::field_format::encode_value;
+use pessimist_types::field_format::{NEWEST_FORMAT, decode_body};
 use serde::de::DeserializeOwned;
 
 use crate::{StoreError, StoreResult};
 
 /// The newest version of the records, commands and rules that this build implements.
 ///
-/// Any change to the effect of an existing command needs a new version, and must depend on `LedgerState::version`,
-/// because a replica that was killed before an upgrade applies the end of its log again.
-pub const FORMAT_VERSION: u8 = 5;
-
-pub fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
-    run_in_format(FORMAT_VERSION, || postcard::to_extend(value, vec![FORMAT_VERSION]))
-        .expect("ledger types have sequences of known length")
-}
+/// A replica that was killed before an upgrade applies the end of its log again, so an entry that a release can have
+/// written must keep its effect. A new rule therefore depends on `LedgerState::version`, which needs a new version, or
+/// on an added field or a new variant of its command, which does not.
+pub const FORMAT_VERSION: u8 = 6;
 
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> StoreResult<T> {
     match bytes {
-        [format @ 1..=FORMAT_VERSION, body @ ..] => run_in_format(*format, || postcard::from_bytes(body))
+        [format @ 1..=NEWEST_FORMAT, body @ ..] => decode_body(*format, body)
             .map_err(|error| StoreError::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>()))),
         [] | [0, ..] => Err(StoreError::Corrupt("a record has no format version".into())),
-        [found, ..] => Err(StoreError::NewerFormat { found: *found, supported: FORMAT_VERSION }),
+        [found, ..] => Err(StoreError::NewerFormat { found: *found, supported: NEWEST_FORMAT }),
     }
 }

@@ -120,6 +120,10 @@ impl Ledger<'_> {
         self.state.version.ledger >= 5
     }
 
+    fn has_version_6_rules(&self) -> bool {
+        self.state.version.ledger >= 6
+    }
+
     /// Refuses what a stopped or recovering cluster must not decide.
     fn check_permitted(&self, command: &Command) -> Outcome<()> {
         use Command::{

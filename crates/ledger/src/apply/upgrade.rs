@@ -41,7 +41,10 @@ impl Ledger<'_> {
             }
             Ok(())
         })?;
-        if let Some((schedule, spec)) = self.store.get_schedule()?.zip(schedule_spec) {
+        if let Some((schedule, mut spec)) = self.store.get_schedule()?.zip(schedule_spec) {
+            if self.has_version_6_rules() {
+                spec.bundle = schedule.spec.bundle;
+            }
             SCHEDULE.put_record(self.store, &(), &Schedule { spec, ..schedule })?;
         }
         Ok(())

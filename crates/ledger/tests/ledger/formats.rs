@@ -70,8 +70,8 @@ fn record_of_the_rotated_keys_is_unchanged() {
 #[test]
 fn newer_format_is_reported_and_not_misread() {
     let mut bytes = encode_value(&Command::SetReleaseHold { held: true });
-    bytes[0] = 6;
-    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 6, supported: 5 }));
+    bytes[0] = 7;
+    assert_eq!(decode_value::<Command>(&bytes), Err(StoreError::NewerFormat { found: 7, supported: 6 }));
 }
 
 #[test]
