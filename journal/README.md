@@ -9,6 +9,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [archive](decisions/cluster/archive.md): An archive decides what the history is
 - [batched-admission](decisions/cluster/batched-admission.md): Batched admission
 - [blob-durability](decisions/cluster/blob-durability.md): Copies, hedging and deletion of blobs
+- [caller-budgets](decisions/cluster/caller-budgets.md): Bounds on commands, callers and blocked threads
 - [certificates](decisions/cluster/certificates.md): Enrolment, renewal and revocation
 - [client-failover](decisions/cluster/client-failover.md): When a client gives up on a replica
 - [cluster-clock](decisions/cluster/cluster-clock.md): The cluster's clock, and what a node reports
@@ -20,6 +21,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
 - [ledger-design](decisions/cluster/ledger-design.md): The ledger's state and formats
 - [library-assumptions](decisions/cluster/library-assumptions.md): Assumptions about libraries
+- [liveness-and-leadership](decisions/cluster/liveness-and-leadership.md): Pings carry no data, and an impaired leader yields
 - [long-history](decisions/cluster/long-history.md): Years of history at 15,000 sites
 - [membership](decisions/cluster/membership.md): Membership changes, and models that a restore lacks
 - [operator-changes](decisions/cluster/operator-changes.md): Who changed what
@@ -222,10 +224,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [from-backup-issues-revoked-operator](bugs/fixed/cluster/bug-from-backup-issues-revoked-operator.md): `cluster create --from-backup` issued credentials under a revoked name
 - [full-copy-on-write-disk](bugs/fixed/cluster/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (a limit after a snapshot)
 - [full-disk-test-timed-out](bugs/fixed/cluster/bug-full-disk-test-timed-out.md): A test of the full disk's recovery timed out once (cause not established)
+- [full-leader-disk-stalls-run](bugs/fixed/cluster/bug-full-leader-disk-stalls-run.md): A leader's full disk stalled a run
 - [hang-in-first-cycle-slows-rounds](bugs/fixed/cluster/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds
 - [held-site-misses-withdrawal-after-forced-restore](bugs/fixed/cluster/bug-held-site-misses-withdrawal-after-forced-restore.md): A held site missed a withdrawal whose number a forced restore used again
 - [hidden-row](bugs/fixed/cluster/bug-hidden-row.md): A flipped bit hid a row on a running replica (J10)
 - [hidden-voter](bugs/fixed/cluster/bug-hidden-voter.md): `worker = true` left a hidden voter
+- [hung-archive-directory-exhausts-threads](bugs/fixed/cluster/bug-hung-archive-directory-exhausts-threads.md): A hung archive directory stopped every replica after 47 minutes
 - [hung-check-timeouts](bugs/fixed/cluster/bug-hung-check-timeouts.md): A hung check cost more than two timeouts in a task's first round
 - [hung-disk-goes-unreported](bugs/fixed/cluster/bug-hung-disk-goes-unreported.md): A leader with a hung disk kept its term (leader-on-hung-network-volume, low-space-hides-hung-leader-disk)
 - [hung-follower-check-stalls-run](bugs/fixed/cluster/bug-hung-follower-check-stalls-run.md): A command that hung on one follower delayed every run
@@ -236,12 +240,15 @@ One file for each design decision, measurement and bug, with the options that we
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
 - [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
+- [large-heartbeat-stalls-cluster](bugs/fixed/cluster/bug-large-heartbeat-stalls-cluster.md): One site's large heartbeat stalled the cluster, even after its revocation
 - [large-heartbeat](bugs/fixed/cluster/bug-large-heartbeat.md): One large heartbeat broke the replicas' pings
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
 - [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [leader-inbound-blocked-stall](bugs/fixed/cluster/bug-leader-inbound-blocked-stall.md): A leader that accepted no connections kept the leadership
 - [leader-keeps-outdated-check](bugs/fixed/cluster/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose
 - [leader-loses-large-packets](bugs/fixed/cluster/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term
+- [leader-without-archive-keeps-leadership](bugs/fixed/cluster/bug-leader-without-archive-keeps-leadership.md): A leader that could not use the archive kept the leadership
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
@@ -274,7 +281,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [override-forgets-awaited-sites](bugs/fixed/cluster/bug-override-forgets-awaited-sites.md): An override during a restore forgot the awaited sites that the backup lacked
 - [override-omits-slow-survivor](bugs/fixed/cluster/bug-override-omits-slow-survivor.md): An override omitted a survivor that answered late
 - [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
+- [oversized-entry-stalls-cluster](bugs/fixed/cluster/bug-oversized-entry-stalls-cluster.md): One oversized request stopped all commits, also after a restart
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
+- [ping-backlog-never-drains](bugs/fixed/cluster/bug-ping-backlog-never-drains.md): After one missed ping, the replicas kept counting each other as unreachable
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
@@ -286,6 +295,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
 - [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
+- [refused-savings-exhaust-replica-memory](bugs/fixed/cluster/bug-refused-savings-exhaust-replica-memory.md): One site's refused requests exhausted every replica's memory
 - [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
 - [released-agent-misses-second-rotation](bugs/fixed/cluster/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation
@@ -343,6 +353,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
+- [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
 - [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links
 - [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
@@ -366,7 +377,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
 - [uncommitted-record-wins-recovery](bugs/fixed/cluster/bug-uncommitted-record-wins-recovery.md): An uncommitted record displaced a confirmed one in a recovery
 - [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests
+- [unfinished-bodies-exhaust-node-memory](bugs/fixed/cluster/bug-unfinished-bodies-exhaust-node-memory.md): One site's unfinished request bodies exhausted a node's memory
 - [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
+- [unread-replies-block-other-sites](bugs/fixed/cluster/bug-unread-replies-block-other-sites.md): One site's unread replies kept other sites out of every run
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost

@@ -5,6 +5,7 @@
 mod directory;
 mod encryption;
 mod location;
+mod requests;
 mod store;
 
 pub use encryption::Key;

@@ -81,9 +81,13 @@ fn read_variable(name: &str) -> Option<String> {
 }
 
 impl Location {
+    pub(crate) fn find_directory(&self) -> Option<PathBuf> {
+        self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file")
+    }
+
     /// Creates the client of the location's backend, and resolves its path if it is a directory. This can block.
     pub(crate) fn open_backend(&self) -> Result<(Arc<dyn ObjectStore>, Option<PathBuf>)> {
-        if let Some(path) = self.0.to_file_path().ok().filter(|_| self.0.scheme() == "file") {
+        if let Some(path) = self.find_directory() {
             let root = path.canonicalize().ok().filter(|root| root.is_dir());
             let root = root.ok_or_else(|| Error::Unavailable(format!("{} is no directory", path.display())))?;
             let backend =

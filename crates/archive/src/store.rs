@@ -2,26 +2,23 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::task::spawn_blocking;
 
 use crate::directory::write_file;
+use crate::requests::{MIN_BYTES_PER_SECOND, RequestRunner};
 use crate::{Error, Key, Location, Result};
-
-/// The timeout of a request without a body. A body adds its size divided by `MIN_BYTES_PER_SECOND`.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// The lowest transfer rate at which a request to the archive does not time out.
-const MIN_BYTES_PER_SECOND: u64 = 500_000;
 
 /// A directory of an archive. With a key, its objects are encrypted.
 #[derive(Clone)]
 pub struct Store {
     backend: Arc<dyn ObjectStore>,
+    runner: RequestRunner,
     /// Absent for a bucket.
     root_directory: Option<PathBuf>,
     /// Empty, or ends with a slash.
@@ -29,27 +26,19 @@ pub struct Store {
     key: Option<Key>,
 }
 
-async fn run_request<T>(
-    name: &str,
-    size_bytes: u64,
-    request: impl Future<Output = object_store::Result<T>>,
-) -> Result<T> {
-    let timeout = REQUEST_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_SECOND);
-    match tokio::time::timeout(timeout, request).await {
-        Ok(Ok(value)) => Ok(value),
-        Ok(Err(object_store::Error::AlreadyExists { .. })) => Err(Error::AlreadyExists(name.into())),
-        Ok(Err(object_store::Error::NotFound { .. })) => Err(Error::NotFound(name.into())),
-        Ok(Err(error)) => Err(Error::Unavailable(error.to_string())),
-        Err(_) => Err(Error::Unavailable(format!("no reply within {} s", timeout.as_secs()))),
-    }
+type Items<T> = BoxStream<'static, object_store::Result<T>>;
+
+/// Owns the stream during the read, which can outlast its caller.
+async fn read_next_item<T>(mut items: Items<T>) -> object_store::Result<Option<(T, Items<T>)>> {
+    Ok(items.try_next().await?.map(|item| (item, items)))
 }
 
 impl Store {
     pub async fn open_location(location: &Location) -> Result<Self> {
-        let location = location.clone();
-        let (backend, root_directory) =
-            run_request("", 0, async { Ok(spawn_blocking(move || location.open_backend()).await?) }).await??;
-        Ok(Self { backend, root_directory, prefix: String::new(), key: None })
+        let (runner, location) = (RequestRunner::new(location), location.clone());
+        let open_backend = async { Ok(spawn_blocking(move || location.open_backend()).await?) };
+        let (backend, root_directory) = runner.run_request("", 0, open_backend).await??;
+        Ok(Self { backend, runner, root_directory, prefix: String::new(), key: None })
     }
 
     pub fn open_directory(&self, name: &str) -> Self {
@@ -78,20 +67,24 @@ impl Store {
         let (key, encrypted_path) = (self.key, path.clone());
         let encrypt_object =
             move || key.map_or_else(|| contents.clone(), |key| key.encrypt_object(&encrypted_path, &contents).into());
-        let request = async {
-            let (object, location): (Bytes, _) = (spawn_blocking(encrypt_object).await?, Path::from(&*path));
-            match self.root_directory.clone() {
+        let object: Bytes =
+            spawn_blocking(encrypt_object).await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let (backend, root_directory, location) =
+            (self.backend.clone(), self.root_directory.clone(), Path::from(&*path));
+        let request = async move {
+            match root_directory {
                 Some(root) => spawn_blocking(move || write_file(&root, &location, &object, &mode)).await?,
-                None => self.backend.put_opts(&location, object.into(), mode.into()).await.map(drop),
+                None => backend.put_opts(&location, object.into(), mode.into()).await.map(drop),
             }
         };
-        run_request(&path, size_bytes, request).await
+        self.runner.run_request(&path, size_bytes, request).await
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes> {
         let path = self.get_path(name);
-        let reply = run_request(&path, 0, self.backend.get(&Path::from(&*path))).await?;
-        let object = run_request(&path, reply.meta.size, reply.bytes()).await?;
+        let (backend, location) = (self.backend.clone(), Path::from(&*path));
+        let reply = self.runner.run_request(&path, 0, async move { backend.get(&location).await }).await?;
+        let object = self.runner.run_request(&path, reply.meta.size, reply.bytes()).await?;
         let Some(key) = self.key else { return Ok(object) };
         let decrypt_object = move || key.decrypt_object(&path, object.into()).ok_or(Error::Damaged(path));
         spawn_blocking(decrypt_object).await.map_err(|error| Error::Unavailable(error.to_string()))?.map(Bytes::from)
@@ -99,7 +92,8 @@ impl Store {
 
     pub async fn has_object(&self, name: &str) -> Result<bool> {
         let path = self.get_path(name);
-        match run_request(&path, 0, self.backend.head(&Path::from(&*path))).await {
+        let (backend, location) = (self.backend.clone(), Path::from(&*path));
+        match self.runner.run_request(&path, 0, async move { backend.head(&location).await }).await {
             Err(Error::NotFound(_)) => Ok(false),
             result => result.map(|_| true),
         }
@@ -116,32 +110,38 @@ impl Store {
             Some(name) => self.backend.list_with_offset(Some(&prefix), &Path::from(self.get_path(name))),
             None => self.backend.list(Some(&prefix)),
         };
-        while let Some(object) = run_request(&self.prefix, 0, async { objects.next().await.transpose() }).await? {
-            names.extend(object.location.as_ref().strip_prefix(&self.prefix).map(str::to_owned));
+        while let Some((ObjectMeta { location, .. }, rest)) =
+            self.runner.run_request(&self.prefix, 0, read_next_item(objects)).await?
+        {
+            names.extend(location.as_ref().strip_prefix(&self.prefix).map(str::to_owned));
+            objects = rest;
         }
         names.sort_unstable();
         Ok(names)
     }
 
     pub async fn list_directories(&self) -> Result<Vec<String>> {
-        let path = Path::from(&*self.prefix);
-        let listing = run_request(&self.prefix, 0, self.backend.list_with_delimiter(Some(&path)));
+        let (backend, path) = (self.backend.clone(), Path::from(&*self.prefix));
+        let listing =
+            self.runner.run_request(&self.prefix, 0, async move { backend.list_with_delimiter(Some(&path)).await });
         Ok(listing.await?.common_prefixes.iter().filter_map(|path| path.filename().map(str::to_owned)).collect())
     }
 
     /// A missing object is no error.
     pub async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
         let paths: Vec<_> = names.iter().map(|name| Ok(Path::from(self.get_path(name)))).collect();
-        let mut results = self.backend.delete_stream(stream::iter(paths).boxed());
-        loop {
-            // One request deletes up to 1,000 objects.
-            match run_request(&self.prefix, 60 * MIN_BYTES_PER_SECOND, async { results.next().await.transpose() }).await
-            {
-                Ok(None) => return Ok(()),
-                Ok(Some(_)) | Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-            }
+        let results = self.backend.delete_stream(stream::iter(paths).boxed());
+        let ignore_absence = |result: object_store::Result<Path>| match result {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result.map(drop),
+        };
+        let mut results = results.map(ignore_absence).boxed();
+        // One request deletes up to 1,000 objects.
+        let size_bytes = 60 * MIN_BYTES_PER_SECOND;
+        while let Some(((), rest)) = self.runner.run_request(&self.prefix, size_bytes, read_next_item(results)).await? {
+            results = rest;
         }
+        Ok(())
     }
 }
 

@@ -21,6 +21,8 @@ pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
 /// The time spent applying entries after which the ledger is made durable. It bounds the replay after a crash, since
 /// the cost of an entry grows with the number of sites.
 const CHECKPOINT_APPLY_DURATION: Duration = Duration::from_secs(1);
+/// The size of the applied commands at which the ledger is made durable. It bounds the log, which is in memory.
+const CHECKPOINT_BYTES: usize = 16 << 20;
 /// The most entries that the log keeps before the last checkpoint. A node that needs an earlier one receives a
 /// snapshot.
 pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
@@ -66,10 +68,13 @@ pub async fn compact_periodically(node: &Node, session: &Session) -> Infallible 
     let mut compacted_checkpoint = None;
     loop {
         sleep(CHECK_INTERVAL).await;
-        if session.storage.state_machine.get_replay_duration() >= CHECKPOINT_APPLY_DURATION {
+        let metrics = session.get_metrics();
+        let replayed_indexes = metrics.snapshot.next_index()..=metrics.last_applied.index().unwrap_or(0);
+        if session.storage.state_machine.get_replay_duration() >= CHECKPOINT_APPLY_DURATION
+            || session.storage.log.count_bytes(replayed_indexes) >= CHECKPOINT_BYTES
+        {
             session.raft.trigger().snapshot().await.ok();
         }
-        let metrics = session.get_metrics();
         if std::mem::replace(&mut compacted_checkpoint, metrics.snapshot) != metrics.snapshot
             && let Some(index) = node.log_pins.find_first_needed_index(&session.storage.log, &metrics).checked_sub(1)
         {

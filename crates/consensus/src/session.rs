@@ -11,9 +11,9 @@ use serde_bytes::ByteBuf;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::network::{Call, ProposalResult, handle_call};
+use crate::network::{Call, MAX_MESSAGE_BYTES, ProposalResult, handle_call};
 use crate::node::{HEARTBEAT_INTERVAL, Node};
-use crate::storage::Storage;
+use crate::storage::{MAX_BATCH_BYTES, Storage};
 use crate::types::{Identity, Proposal, Raft, TypeConfig};
 use crate::{Error, Member};
 
@@ -27,6 +27,10 @@ const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// `journal/decisions/cluster/leader-failover.md`.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
 const MAX_BATCH_PROPOSALS: usize = 256;
+/// The size limit of a command. The largest valid one is a round's result, with about 100 bytes for each site.
+pub const MAX_COMMAND_BYTES: usize = 32 << 20;
+// A leader that has appended an entry which no message can hold commits nothing ever again.
+const _: () = assert!(MAX_COMMAND_BYTES + 2 * MAX_BATCH_BYTES <= MAX_MESSAGE_BYTES);
 
 pub struct Session {
     pub storage: Storage,
@@ -156,13 +160,20 @@ impl Session {
     /// Returns the encoded response when this node has applied the proposal. The future must not be cancelled,
     /// because it also sends the proposals of other callers.
     pub async fn commit_proposal(&self, node: &Node, proposal: Proposal) -> Result<ByteBuf, Error> {
+        let (size_bytes, nonce) = (proposal.command.len(), proposal.nonce);
+        if size_bytes > MAX_COMMAND_BYTES {
+            let message = format!("the command has {size_bytes} bytes, but the limit is {MAX_COMMAND_BYTES}");
+            return Err(Error::InvalidRequest(message));
+        }
         let (sender, mut receiver) = oneshot::channel();
         self.queued_proposals.lock().expect("no holder panics").push((proposal, sender));
         let result = tokio::select! {
             biased;
             result = &mut receiver => result,
             permit = self.batch_permits.acquire() => {
-                self.send_proposal_batch(node).await;
+                while self.is_queued(nonce) {
+                    self.send_proposal_batch(node).await;
+                }
                 drop(permit);
                 receiver.await
             }
@@ -172,15 +183,22 @@ impl Session {
         Ok(reply.response)
     }
 
+    fn is_queued(&self, nonce: u64) -> bool {
+        self.queued_proposals.lock().expect("no holder panics").iter().any(|(proposal, _)| proposal.nonce == nonce)
+    }
+
     async fn send_proposal_batch(&self, node: &Node) {
         let (proposals, senders): (Vec<_>, Vec<_>) = {
             let mut queue = self.queued_proposals.lock().expect("no holder panics");
-            let count = queue.len().min(MAX_BATCH_PROPOSALS);
+            let mut byte_count = 0;
+            let has_space = |(proposal, _): &&(Proposal, _)| {
+                let has_space = byte_count < MAX_BATCH_BYTES;
+                byte_count += proposal.command.len();
+                has_space
+            };
+            let count = queue.iter().take(MAX_BATCH_PROPOSALS).take_while(has_space).count();
             queue.drain(..count).unzip()
         };
-        if senders.is_empty() {
-            return;
-        }
         let reply = self.call_leader::<Vec<ProposalResult>>(node, Call::Propose(proposals)).await;
         let results = reply.unwrap_or_else(|error| vec![Err(error); senders.len()]);
         for (sender, result) in senders.into_iter().zip(results) {

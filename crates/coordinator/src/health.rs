@@ -187,8 +187,14 @@ fn find_consensus_problem(status: &Status, contact: &Contact) -> Option<NodeProb
     if let Some(cause) = &contact.registration_refusal {
         return create_problem(NotJoined, cause);
     }
+    let leader = status.members.iter().find(|member| Some(member.id) == status.leader);
     match status.phase {
-        Phase::Ready if contact.has_quorum && status.leader.is_some() => None,
+        Phase::Ready if contact.has_quorum && status.leader.is_some() => {
+            // A follower that only receives the leader's heartbeats can neither read nor commit.
+            let name =
+                leader.map(|leader| &leader.peer.name).filter(|name| contact.unreachable_names.contains(name))?;
+            create_problem(NoQuorum, format!("cannot connect to the leader {name}"))
+        }
         Phase::Ready if contact.has_quorum => create_problem(NotJoined, "no leader is known"),
         Phase::Ready => create_problem(NoQuorum, "no contact with a quorum of replicas"),
         Phase::Recovering { .. } if is_waiting => {

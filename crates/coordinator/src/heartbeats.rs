@@ -1,7 +1,7 @@
 //! The last heartbeat of each site.
 //!
-//! Heartbeats are not in the ledger. Nodes exchange them with their pings, so every node can answer an administrator,
-//! and a new leader knows at once which sites are live.
+//! Heartbeats are not in the ledger. Nodes fetch them from each other in pages, so every node can answer an
+//! administrator, and a new leader knows at once which sites are live.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -20,6 +20,8 @@ const MIN_DUPLICATE_RETURN_COUNT: u32 = 3;
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The number of recent instance IDs that are kept for each site.
 const MAX_INSTANCE_COUNT: usize = 8;
+/// The most heartbeats in one `HeartbeatPage`. A usual heartbeat has 500 bytes.
+const PAGE_SIZE: usize = 256;
 
 /// A heartbeat in transit between nodes. It holds an age, so clock skew does not matter.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,8 +34,24 @@ pub struct Heartbeat {
     pub instance_id: Option<u32>,
 }
 
-#[derive(Default)]
+/// A position among the heartbeats that sites have sent to one process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeartbeatCursor {
+    process_id: u64,
+    sequence_number: u64,
+}
+
+/// The last heartbeats of some sites, in the order of their arrival.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HeartbeatPage {
+    pub heartbeats: Vec<Heartbeat>,
+    pub next_cursor: HeartbeatCursor,
+    pub has_more: bool,
+}
+
 pub struct Heartbeats {
+    /// A random number. Sequence numbers start again when the node restarts.
+    process_id: u64,
     table: Mutex<Table>,
     /// The planner's own copy, so that no poll waits for its scan of the fleet.
     planner_activity: Mutex<BTreeMap<SiteId, SiteActivity>>,
@@ -44,6 +62,8 @@ struct Table {
     /// What `planner_activity` lacks.
     new_activity: BTreeMap<SiteId, SiteActivity>,
     direct_count: u64,
+    /// The sites whose last heartbeat was sent to this node, by its sequence number.
+    direct_sites: BTreeMap<u64, SiteId>,
     details: BTreeMap<SiteId, Detail>,
 }
 
@@ -51,10 +71,20 @@ struct Detail {
     task: TaskId,
     seen_at: Instant,
     activity: SiteActivity,
-    /// Numbers the heartbeats that sites sent to this node, from 1.
-    sequence_number: Option<u64>,
+    source: Source,
     health: SiteHealth,
     instances: InstanceHistory,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    /// The heartbeats that sites send to this node are numbered from 1.
+    Site {
+        sequence_number: u64,
+    },
+    Node {
+        process_id: u64,
+    },
 }
 
 /// Tells a restart, after which the previous instance never returns, from agents that run at the same time.
@@ -87,45 +117,74 @@ impl InstanceHistory {
     }
 }
 
-impl Heartbeats {
-    /// Records `heartbeat`, unless a newer one is known.
-    pub fn record_heartbeat(&self, heartbeat: Heartbeat, is_direct: bool) {
+impl Table {
+    /// Records `heartbeat`, whose age counts back from `reference_time`, unless a newer one is known.
+    fn insert_heartbeat(&mut self, heartbeat: Heartbeat, source: Source, reference_time: Instant) {
         let Heartbeat { site, task, age_ms, progress, mut health, instance_id } = heartbeat;
-        health.truncate_texts();
-        let mut table = self.table.lock();
-        let Some(seen_at) = Instant::now().checked_sub(Duration::from_millis(age_ms)) else { return };
-        if table.details.get(&site).is_none_or(|detail| detail.seen_at <= seen_at) {
-            let activity = SiteActivity { seen_at_ms: get_now_ms().saturating_sub(age_ms), progress };
-            table.new_activity.insert(site.clone(), activity);
-            table.direct_count += u64::from(is_direct);
-            let sequence_number = is_direct.then_some(table.direct_count);
-            let mut instances = table.details.remove(&site).map(|detail| detail.instances).unwrap_or_default();
-            instances.record_instance(instance_id, seen_at);
-            table.details.insert(site, Detail { task, seen_at, activity, sequence_number, health, instances });
+        let Some(seen_at) = reference_time.checked_sub(Duration::from_millis(age_ms)) else { return };
+        // One node's heartbeats arrive in order, although a delayed request makes them seem older.
+        if self.details.get(&site).is_some_and(|detail| detail.seen_at > seen_at && detail.source != source) {
+            return;
         }
+        health.truncate_texts();
+        let seen_at_ms = get_now_ms().saturating_sub(seen_at.elapsed().as_millis() as u64);
+        let activity = SiteActivity { seen_at_ms, progress };
+        self.new_activity.insert(site.clone(), activity);
+        let previous = self.details.remove(&site);
+        if let Some(Detail { source: Source::Site { sequence_number }, .. }) = &previous {
+            self.direct_sites.remove(sequence_number);
+        }
+        if let Source::Site { sequence_number } = source {
+            self.direct_sites.insert(sequence_number, site.clone());
+        }
+        let mut instances = previous.map(|detail| detail.instances).unwrap_or_default();
+        instances.record_instance(instance_id, seen_at);
+        self.details.insert(site, Detail { task, seen_at, activity, source, health, instances });
+    }
+}
+
+impl Default for Heartbeats {
+    fn default() -> Self {
+        Self { process_id: rand::random(), table: Mutex::default(), planner_activity: Mutex::default() }
+    }
+}
+
+impl Heartbeats {
+    /// Records a heartbeat that a site has sent to this node.
+    pub fn record_heartbeat(&self, heartbeat: Heartbeat) {
+        let mut table = self.table.lock();
+        table.direct_count += 1;
+        let source = Source::Site { sequence_number: table.direct_count };
+        table.insert_heartbeat(heartbeat, source, Instant::now());
     }
 
-    /// Returns the heartbeats that sites sent to this node within `max_age` and after `cursor`, and the next cursor.
-    pub fn list_direct_heartbeats(&self, max_age: Duration, cursor: Option<u64>) -> (Vec<Heartbeat>, u64) {
-        let (table, now) = (self.table.lock(), Instant::now());
-        // A higher cursor is from before a restart of this node.
-        let cursor = cursor.filter(|cursor| *cursor <= table.direct_count);
-        if max_age.is_zero() || cursor == Some(table.direct_count) {
-            return (Vec::new(), table.direct_count);
+    /// Records another node's page. The ages count back from `requested_at`, so that a slow transfer never makes a
+    /// heartbeat seem newer than it is.
+    pub fn record_page(&self, page: HeartbeatPage, requested_at: Instant) {
+        let (mut table, source) = (self.table.lock(), Source::Node { process_id: page.next_cursor.process_id });
+        page.heartbeats.into_iter().for_each(|heartbeat| table.insert_heartbeat(heartbeat, source, requested_at));
+    }
+
+    /// Returns the first heartbeats that sites sent to this node after `cursor`.
+    pub fn read_page(&self, cursor: HeartbeatCursor) -> HeartbeatPage {
+        let (table, process_id) = (self.table.lock(), self.process_id);
+        let mut sequence_number = if cursor.process_id == process_id { cursor.sequence_number } else { 0 };
+        let mut sites = table.direct_sites.range(sequence_number.saturating_add(1)..);
+        let mut heartbeats = Vec::new();
+        for (&number, site) in sites.by_ref().take(PAGE_SIZE) {
+            let detail = &table.details[site];
+            heartbeats.push(Heartbeat {
+                site: site.clone(),
+                task: detail.task,
+                age_ms: detail.seen_at.elapsed().as_millis() as u64,
+                progress: detail.activity.progress,
+                health: detail.health.clone(),
+                instance_id: detail.instances.instance_ids.first().copied(),
+            });
+            sequence_number = number;
         }
-        let recent = table
-            .details
-            .iter()
-            .filter(|(_, detail)| detail.sequence_number > cursor && now - detail.seen_at <= max_age);
-        let heartbeats = recent.map(|(site, detail)| Heartbeat {
-            site: site.clone(),
-            task: detail.task,
-            age_ms: (now - detail.seen_at).as_millis() as u64,
-            progress: detail.activity.progress,
-            health: detail.health.clone(),
-            instance_id: detail.instances.instance_ids.first().copied(),
-        });
-        (heartbeats.collect(), table.direct_count)
+        let next_cursor = HeartbeatCursor { process_id, sequence_number };
+        HeartbeatPage { heartbeats, next_cursor, has_more: sites.next().is_some() }
     }
 
     pub fn read_activity<T>(&self, read: impl FnOnce(&BTreeMap<SiteId, SiteActivity>) -> T) -> T {
@@ -159,7 +218,7 @@ impl Heartbeats {
 
 #[cfg(test)]
 mod tests {
-    use pessimist_types::ViolationRise;
+    use serde_json::json;
 
     use super::*;
 
@@ -175,15 +234,61 @@ mod tests {
         }
     }
 
+    fn list_sites(page: &HeartbeatPage) -> Vec<&str> {
+        page.heartbeats.iter().map(|heartbeat| heartbeat.site.as_str()).collect()
+    }
+
     #[test]
     fn forwarded_heartbeat_has_a_bounded_size() {
-        let mut heartbeat = create_heartbeat("a", 0, "");
-        let rise = ViolationRise { constraint: "€".repeat(10_000), baseline_percent: 0.0, recent_percent: 1.0 };
-        heartbeat.health.violation_rises = vec![rise; 1000];
-        let heartbeats = Heartbeats::default();
-        heartbeats.record_heartbeat(heartbeat, true);
-        let (forwarded, _) = heartbeats.list_direct_heartbeats(Duration::from_secs(60), None);
-        assert!(serde_json::to_vec(&forwarded[0].health).unwrap().len() < 10_000);
+        let (text, hash) = ("€".repeat(10_000), pessimist_types::Hash::default());
+        let rise = json!({"constraint": text, "baseline_percent": 0, "recent_percent": 1});
+        let savings = json!({
+            "percent": {"mean": 0, "lower": 0, "upper": 0},
+            "standard_error_percent": 0, "baseline_block_count": 0, "trial_days": 0,
+            "quantities": vec![json!({"name": text, "unit": text, "months": []}); 100],
+        });
+        for (field, value) in [
+            ("violation_rises", json!(vec![rise; 1000])),
+            ("task_checks", json!(vec![json!({"bundle": hash, "problem": text}); 1000])),
+            ("measured_savings", savings),
+            ("agent_version", json!(text)),
+        ] {
+            let (heartbeats, health) = (Heartbeats::default(), serde_json::from_value(json!({field: value})).unwrap());
+            heartbeats.record_heartbeat(Heartbeat { health, ..create_heartbeat("a", 0, "") });
+            let page = heartbeats.read_page(HeartbeatCursor::default());
+            assert_eq!(list_sites(&page), ["a"]);
+            assert!(serde_json::to_vec(&page).unwrap().len() < 10_000, "{field}");
+        }
+    }
+
+    #[test]
+    fn backlog_drains_in_bounded_pages_also_after_a_restart_of_the_source() {
+        let (receiver, mut cursor) = (Heartbeats::default(), HeartbeatCursor::default());
+        for (prefix, expected_count) in [("a", 1000), ("b", 2000)] {
+            let source = Heartbeats::default();
+            (0..3000).for_each(|index| {
+                source.record_heartbeat(create_heartbeat(&format!("{prefix}{}", index % 1000), 0, ""))
+            });
+            for page_number in 1..=4 {
+                let page = source.read_page(cursor);
+                assert!(page.heartbeats.len() <= PAGE_SIZE);
+                assert_eq!(page.has_more, page_number < 4);
+                cursor = page.next_cursor;
+                receiver.record_page(page, Instant::now());
+            }
+            assert_eq!(receiver.count_live_sites(TaskId::FIRST, Duration::MAX), expected_count);
+        }
+    }
+
+    #[test]
+    fn slow_transfer_neither_refreshes_a_heartbeat_nor_reorders_those_of_one_node() {
+        let (source, receiver) = (Heartbeats::default(), Heartbeats::default());
+        for (problem, delay) in [("first", Duration::ZERO), ("second", Duration::from_secs(20))] {
+            source.record_heartbeat(create_heartbeat("a", 0, problem));
+            receiver.record_page(source.read_page(HeartbeatCursor::default()), Instant::now() - delay);
+        }
+        assert_eq!(receiver.count_live_sites(TaskId::FIRST, Duration::from_secs(19)), 0);
+        assert_eq!(receiver.table.lock().details.values().next().unwrap().health.problem.as_deref(), Some("second"));
     }
 
     #[test]
@@ -203,17 +308,17 @@ mod tests {
 
     #[test]
     fn only_the_newest_direct_heartbeats_are_forwarded() {
-        let heartbeats = Heartbeats::default();
-        heartbeats.record_heartbeat(create_heartbeat("a", 0, &"€".repeat(1000)), true);
-        heartbeats.record_heartbeat(create_heartbeat("a", 3_600_000, "older"), false);
-        heartbeats.record_heartbeat(create_heartbeat("b", 0, "relayed"), false);
-        heartbeats.record_heartbeat(create_heartbeat("c", 3_600_000, "silent"), true);
+        let (heartbeats, other_node) = (Heartbeats::default(), Heartbeats::default());
+        heartbeats.record_heartbeat(create_heartbeat("a", 0, &"€".repeat(1000)));
+        heartbeats.record_heartbeat(create_heartbeat("b", 10_000, "replaced"));
+        other_node.record_heartbeat(create_heartbeat("a", 10_000, "older"));
+        other_node.record_heartbeat(create_heartbeat("b", 0, "relayed"));
+        heartbeats.record_page(other_node.read_page(HeartbeatCursor::default()), Instant::now());
 
-        let list_heartbeats = |cursor| heartbeats.list_direct_heartbeats(Duration::from_secs(1800), cursor);
-        let (forwarded, cursor) = list_heartbeats(None);
-        assert_eq!([cursor, cursor + 1].map(|cursor| list_heartbeats(Some(cursor)).0.len()), [0, 1]);
-        assert_eq!(forwarded.len(), 1);
-        assert_eq!(forwarded[0].health.problem, Some("€".repeat(333)));
+        let page = heartbeats.read_page(HeartbeatCursor::default());
+        assert_eq!(list_sites(&page), ["a"]);
+        assert_eq!(page.heartbeats[0].health.problem, Some("€".repeat(333)));
+        assert!(heartbeats.read_page(page.next_cursor).heartbeats.is_empty());
         assert_eq!(heartbeats.count_live_sites(TaskId::FIRST, Duration::from_secs(1800)), 2);
     }
 }

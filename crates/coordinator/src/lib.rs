@@ -31,6 +31,7 @@ mod maintenance;
 mod metrics;
 mod patches;
 mod peers;
+mod refusal;
 mod replicator;
 mod run_context;
 mod run_inputs;

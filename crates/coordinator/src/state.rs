@@ -23,6 +23,7 @@ use crate::ingest::IngestBatchers;
 use crate::ledger_reader::{LedgerReader, TaskLedger, wait_for_change};
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::refusal::find_refusal;
 use crate::replicator::BlobReplicator;
 use crate::run_context::{Reference, RunContext};
 use crate::scoring::{Scorer, ScoringPool};
@@ -193,7 +194,14 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
-        Ok(self.consensus.propose_command(command.with_task(self.task)).await?.into_result()?)
+        let command = command.with_task(self.task);
+        let read_refusal = || self.consensus.read_ledger(|ledger| find_refusal(ledger, &command));
+        if read_refusal()?.is_some() {
+            // The local ledger may be outdated.
+            self.consensus.wait_for_read_barrier().await?;
+            read_refusal()?.map_or(Ok(()), Err)?;
+        }
+        Ok(self.consensus.propose_command(command).await?.into_result()?)
     }
 
     pub fn get_version(&self, version: u64) -> Result<Version> {

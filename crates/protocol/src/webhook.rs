@@ -22,8 +22,9 @@ fn describe_error(error: reqwest::Error) -> String {
 
 /// Succeeds only with a status of 2xx. A redirect would turn the request into a `GET` without the notification.
 pub async fn send_notification(url: &WebhookUrl, notification: &Notification) -> Result<(), String> {
-    // It fails only if the process has its provider already.
-    rustls::crypto::CryptoProvider::clone(&crate::tls::create_provider()).install_default().ok();
+    // It fails only if the process has its provider already. The archive's client shares it, so it keeps all curves.
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds far faster than aws-lc")]
+    rustls::crypto::ring::default_provider().install_default().ok();
     let client = reqwest::Client::builder().redirect(Policy::none()).timeout(REQUEST_TIMEOUT).build();
     let request = client.map_err(describe_error)?.post(parse_webhook_url(url)?).json(notification);
     let status = request.send().await.map_err(describe_error)?.status();

@@ -92,19 +92,48 @@ impl SiteHealth {
         const MAX_TEXT_BYTES: usize = 1000;
         const MAX_VIOLATION_RISE_COUNT: usize = 32;
         const MAX_CONSTRAINT_NAME_BYTES: usize = 128;
-        let texts = [
-            &mut self.problem,
-            &mut self.live_problem,
-            &mut self.source_problem,
-            &mut self.decline_reason,
-            &mut self.spent_budget,
-        ];
-        let alarm = self.candidate_usage.as_mut().map(|usage| &mut usage.alarm);
-        let texts = texts.into_iter().chain(alarm).flatten().chain([&mut self.agent_version]);
-        let texts = texts.map(|text| (text, MAX_TEXT_BYTES));
-        self.violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
-        self.violation_rises.shrink_to_fit();
-        let names = self.violation_rises.iter_mut().map(|rise| (&mut rise.constraint, MAX_CONSTRAINT_NAME_BYTES));
+        // The active task and 8 proposals.
+        const MAX_TASK_CHECK_COUNT: usize = 9;
+        const MAX_TASK_PROBLEM_BYTES: usize = 900;
+        // The pattern has no `..`, so that a new field cannot compile without a decision on its size.
+        let Self {
+            agent_version,
+            source_problem,
+            problem,
+            live_problem,
+            spent_budget,
+            decline_reason,
+            candidate_usage,
+            measured_savings,
+            violation_rises,
+            task_checks,
+            learner_version: _,
+            transition_count: _,
+            log_age_days: _,
+            release: _,
+            adoption: _,
+            is_held: _,
+            is_withdrawn: _,
+            mode: _,
+            has_trial: _,
+            shares_costs: _,
+            estimated_gain_percent: _,
+            estimated_gain: _,
+        } = self;
+        if let Some(savings) = measured_savings {
+            savings.quantities = Vec::new();
+        }
+        violation_rises.truncate(MAX_VIOLATION_RISE_COUNT);
+        violation_rises.shrink_to_fit();
+        task_checks.truncate(MAX_TASK_CHECK_COUNT);
+        task_checks.shrink_to_fit();
+        let texts = [problem, live_problem, source_problem, decline_reason, spent_budget];
+        let alarm = candidate_usage.as_mut().map(|usage| &mut usage.alarm);
+        let texts = texts.into_iter().chain(alarm).flatten().chain([agent_version]).map(|text| (text, MAX_TEXT_BYTES));
+        let problems =
+            task_checks.iter_mut().filter_map(|check| Some((check.problem.as_mut()?, MAX_TASK_PROBLEM_BYTES)));
+        let texts = texts.chain(problems);
+        let names = violation_rises.iter_mut().map(|rise| (&mut rise.constraint, MAX_CONSTRAINT_NAME_BYTES));
         for (text, max_bytes) in texts.chain(names) {
             *text = text[..text.floor_char_boundary(max_bytes)].to_owned();
         }

@@ -25,6 +25,8 @@ use crate::types::Entry;
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// The number of blobs that are written to the archive at a time.
 const BLOB_CONCURRENCY: usize = 4;
+/// How long the blobs of one segment may take before the archive counts as slow.
+const BLOB_DELAY_LIMIT: Duration = Duration::from_secs(5);
 const MAX_SEGMENT_ENTRIES: u64 = 1024;
 /// The least replay cost of a segment: reading a small one takes about as long as reading this much of a snapshot.
 const SEGMENT_COST_BYTES: u64 = 32 << 10;
@@ -172,7 +174,16 @@ impl Leadership<'_> {
         if first_index + (entries.len() as u64) <= last_index {
             return Err(ArchiveError::Other("it is further behind than the log reaches".into()));
         }
-        let blob_bytes = self.write_blobs(history, list_named_blobs(&entries)).await?;
+        // The timeout of a large blob is minutes, and every later entry waits for it unless the archive is suspended.
+        let report_delay = async {
+            sleep(BLOB_DELAY_LIMIT).await;
+            self.record_failure(ArchiveError::Slow);
+            pending::<Infallible>().await
+        };
+        let blob_bytes = tokio::select! {
+            result = self.write_blobs(history, list_named_blobs(&entries)) => result?,
+            never = report_delay => match never {},
+        };
         let mut head = Head { number, cluster: storage.identity.cluster, ..previous.clone() };
         let mut entry_bytes = 0;
         for entry in &entries {

@@ -21,7 +21,7 @@ use crate::storage::{Fault, LedgerView, Row, StagedLedger, StorageResult};
 
 /// The version of the messages. Nodes with different values refuse each other, so a cluster never mixes such builds.
 const PROTOCOL_VERSION: u8 = 3;
-const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// The timeout for sending or receiving one chunk of a ledger.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 const QUEUED_CHUNK_COUNT: usize = 4;

@@ -6,6 +6,7 @@ mod raft_client;
 mod service;
 mod transport;
 
+pub use connection::MAX_MESSAGE_BYTES;
 pub use message::{BarrierReply, Call, MembershipChange, NodeBarrier, NodeReport, ProposalResult};
 pub use raft_client::RaftClientFactory;
 pub use service::{handle_call, serve_connections};

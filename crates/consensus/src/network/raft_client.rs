@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::Call;
 use crate::node::Node;
-use crate::storage::{Snapshot, SnapshotData};
+use crate::storage::{Snapshot, SnapshotData, count_command_bytes};
 use crate::types::{Cluster, Identity, NodeRecord, TypeConfig, Vote};
 use crate::{Error, Peer};
 
@@ -24,6 +24,8 @@ use crate::{Error, Peer};
 const RAFT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a call with entries, which also waits for the follower's fsync.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rate at which the size of its entries lengthens that timeout. Otherwise a large entry never passes a slow link.
+const MIN_APPEND_BYTES_PER_SECOND: usize = 125_000;
 
 type CallResult<T> = Result<T, RPCError<TypeConfig>>;
 
@@ -69,7 +71,9 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
-        let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT };
+        let size_bytes: usize = request.entries.iter().map(count_command_bytes).sum();
+        let transfer_time = Duration::from_secs((size_bytes / MIN_APPEND_BYTES_PER_SECOND) as u64);
+        let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT + transfer_time };
         let released = self.node.find_storage().and_then(|storage| storage.get_gate().get_released());
         let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request, released), duration).await?;
         Ok(result.map_err(Into::into))

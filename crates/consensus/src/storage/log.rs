@@ -27,8 +27,8 @@ const PURGED_KEY: &[u8] = b"purged";
 /// The random IDs of the last two transactions. A process can die after a commit, before it updates the runtime record.
 const TRANSACTION_IDS_KEY: &[u8] = b"transaction-ids-v1";
 const ENTRY_PREFIX: u8 = 0;
-/// The size limit of a replication message, whose entries vary from 100 bytes to a few hundred kilobytes.
-const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The size of the commands at which a message takes no further one. Most have 100 bytes to a few hundred kilobytes.
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct LogContents {
@@ -50,7 +50,7 @@ fn has_commit_proof(entries: &BTreeMap<u64, Entry>, index: u64) -> bool {
     entries.range(index..).any(|(_, entry)| is_proof(entry))
 }
 
-fn count_command_bytes(entry: &Entry) -> usize {
+pub fn count_command_bytes(entry: &Entry) -> usize {
     if let EntryPayload::Normal(proposal) = &entry.payload { proposal.command.len() } else { 0 }
 }
 
@@ -158,6 +158,12 @@ impl LogStore {
             byte_count > max_bytes
         };
         self.lock_contents().entries.range(..end_index).rfind(exceeds_limit).map_or(0, |(index, _)| index + 1)
+    }
+
+    pub fn count_bytes(&self, indexes: RangeInclusive<u64>) -> usize {
+        let entries = &self.lock_contents().entries;
+        let entries = entries.range(indexes.start()..).take_while(|(index, _)| indexes.contains(index));
+        entries.map(|(_, entry)| count_command_bytes(entry)).sum()
     }
 
     pub fn find_last_index(&self, start_index: u64, predicate: impl Fn(&Entry) -> bool) -> Option<u64> {

@@ -25,7 +25,7 @@ use pessimist_files::{FileLock, PUBLIC_MODE, sync_directory, write_atomically};
 use pessimist_ledger::NodeId;
 
 pub use self::fault::{Fault, FaultLatch, StorageResult};
-pub use self::log::LogStore;
+pub use self::log::{LogStore, MAX_BATCH_BYTES, count_command_bytes};
 pub use self::replaced::{apply_stored_log, list_replaced_states};
 pub use self::runtime_record::{RuntimeRecord, get_runtime_directory, get_runtime_record_path};
 pub use self::simulated::SimulatedStorage;

@@ -1,6 +1,7 @@
 //! Clusters of real nodes in one process, with real TLS and disks, and simulated partitions.
 
 mod archive;
+mod bounds;
 mod cluster;
 mod copies;
 mod epochs;

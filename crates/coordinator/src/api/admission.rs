@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::access::ReadCaller;
+use super::key_budget::{acquire_read_slot, attach_guard};
 use crate::batcher::Batcher;
 use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
@@ -36,6 +37,8 @@ const DOWNLOAD_BURST_COUNT: u32 = 256;
 const MAX_BARRIER_PAUSE: Duration = Duration::from_millis(4);
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
 const REPLY_BUDGET_BYTES: u32 = 32 << 20;
+/// The most that one reply counts as in that budget. With the limit on a key's reads, no key can hold all of it.
+const MAX_COUNTED_REPLY_BYTES: u32 = REPLY_BUDGET_BYTES / 8;
 
 pub struct Admission {
     upload_bytes: Arc<Semaphore>,
@@ -117,17 +120,6 @@ pub struct ReadQueue {
     reply_bytes: Arc<Semaphore>,
 }
 
-struct BudgetedReply {
-    bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for BudgetedReply {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 impl ReadQueue {
     fn new(thread_count: usize) -> Self {
         let [threads, reply_bytes] = [thread_count, REPLY_BUDGET_BYTES as usize].map(Semaphore::new).map(Arc::new);
@@ -136,17 +128,19 @@ impl ReadQueue {
 
     /// Like `run_read`, for a result of bounded size.
     pub async fn run_query<T: Send + 'static>(&self, query: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let thread = wait_in_queue(acquire_permits(&self.threads, 1)).await?;
+        let thread =
+            wait_in_queue(async { (acquire_read_slot().await, acquire_permits(&self.threads, 1).await) }).await?;
         run_blocking(move || query().map(|result| (result, thread))).await.map(|(result, _)| result)
     }
 
     /// Runs `create_reply` outside the async workers, so that the node keeps answering pings and polls.
     pub async fn run_read(&self, create_reply: impl FnOnce() -> Result<Vec<u8>> + Send + 'static) -> Result<Bytes> {
         wait_in_queue(async {
-            let thread = acquire_permits(&self.threads, 1).await;
-            let (bytes, _thread) = run_blocking(move || create_reply().map(|bytes| (bytes, thread))).await?;
-            let permit = acquire_permits(&self.reply_bytes, bytes.len().min(REPLY_BUDGET_BYTES as usize) as u32).await;
-            Ok(Bytes::from_owner(BudgetedReply { bytes, _permit: permit }))
+            let permits = (acquire_read_slot().await, acquire_permits(&self.threads, 1).await);
+            let (bytes, (slot, _thread)) = run_blocking(move || create_reply().map(|bytes| (bytes, permits))).await?;
+            let permit =
+                acquire_permits(&self.reply_bytes, bytes.len().min(MAX_COUNTED_REPLY_BYTES as usize) as u32).await;
+            Ok(attach_guard(bytes, (slot, permit)))
         })
         .await?
     }
@@ -171,9 +165,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn read_is_busy_while_unsent_replies_fill_the_budget() {
         let queue = ReadQueue::new(1);
-        let unsent_reply = queue.run_read(|| Ok(vec![0; REPLY_BUDGET_BYTES as usize + 1])).await.unwrap();
+        let mut unsent_replies = Vec::new();
+        for _ in 0..REPLY_BUDGET_BYTES / MAX_COUNTED_REPLY_BYTES {
+            unsent_replies.push(queue.run_read(|| Ok(vec![0; MAX_COUNTED_REPLY_BYTES as usize + 1])).await.unwrap());
+        }
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap_err().get_code(), ErrorCode::Busy);
-        drop(unsent_reply);
+        unsent_replies.pop();
         assert_eq!(queue.run_read(|| Ok(vec![1])).await.unwrap(), vec![1]);
     }
 

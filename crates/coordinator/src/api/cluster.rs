@@ -29,7 +29,7 @@ use super::tasks::list_task_summaries;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::maintenance::require_no_last_copy;
-use crate::peers::{PingQuery, PingReply};
+use crate::peers::PingReply;
 use crate::state::Coordinator;
 
 /// How long `add_node` waits for the node to join.
@@ -231,9 +231,8 @@ async fn add_node(
 
 /// A node that works in a cluster of its own never joins. An unreachable node may still be started later.
 async fn refuse_other_cluster(coordinator: &Coordinator, Peer { name, api_address, .. }: &Peer) -> Result<()> {
-    let (peer, query) =
-        (coordinator.peers.get_peer(name, api_address), PingQuery { max_age_ms: 0, heartbeat_cursor: None });
-    let Ok(PingReply { health, .. }) = peer.send_ping(query, PROBE_TIMEOUT).await else { return Ok(()) };
+    let peer = coordinator.peers.get_peer(name, api_address);
+    let Ok(PingReply { health, .. }) = peer.send_ping(PROBE_TIMEOUT).await else { return Ok(()) };
     let members = coordinator.consensus.get_status().members;
     if !health.is_ready || health.members.iter().any(|node| members.iter().any(|member| member.id == node.id)) {
         return Ok(());

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use pessimist_ledger::TaskQueries;
-use pessimist_protocol::pki::Role;
+use pessimist_protocol::pki::{CertificateInfo, Role};
 use pessimist_protocol::tls::Peer;
 use pessimist_protocol::wire::ErrorCode;
 use tokio::task::AbortHandle;
@@ -40,19 +40,24 @@ impl ConnectionLimits {
     }
 }
 
-fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issuer, .. }: &Peer) -> (Group, usize) {
-    if *has_replaced_issuer && !has_pinned_key(coordinator, certificate).unwrap_or(false) {
-        return (None, SITE_LIMIT);
-    }
+/// Tells whether the ledger has revoked the peer's identity, or its site's key.
+pub fn is_revoked(coordinator: &Coordinator, certificate: &CertificateInfo) -> bool {
     let is_site_revoked = || {
         let site = certificate.identity.name.parse().ok();
         let task = site.and_then(|site| coordinator.read_ledger(|ledger| ledger.get_site_task(&site)).ok());
         find_authorized_site(&coordinator.select_task(task.unwrap_or_default()), certificate)
             .is_err_and(|error| error.get_code() == ErrorCode::SiteRevoked)
     };
+    coordinator.credentials.is_revoked(&certificate.identity)
+        || certificate.identity.role == Role::Site && is_site_revoked()
+}
+
+fn choose_limit(coordinator: &Coordinator, Peer { certificate, has_replaced_issuer, .. }: &Peer) -> (Group, usize) {
+    if *has_replaced_issuer && !has_pinned_key(coordinator, certificate).unwrap_or(false) {
+        return (None, SITE_LIMIT);
+    }
     let limit = match certificate.identity.role {
-        _ if coordinator.credentials.is_revoked(&certificate.identity) => REFUSED_KEY_LIMIT,
-        Role::Site if is_site_revoked() => REFUSED_KEY_LIMIT,
+        _ if is_revoked(coordinator, certificate) => REFUSED_KEY_LIMIT,
         Role::Site | Role::Enrolment | Role::Monitor => SITE_LIMIT,
         Role::Operator | Role::Viewer => ADMINISTRATOR_LIMIT,
         Role::Node => usize::MAX,

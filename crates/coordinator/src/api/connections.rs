@@ -22,7 +22,7 @@ use tower_http::add_extension::AddExtension;
 use tower_http::timeout::RequestBodyTimeout;
 
 use super::ApiRouter;
-use super::connection_limits::ConnectionLimits;
+use super::connection_limits::{ConnectionLimits, is_revoked};
 use super::idle_connections::{IdleConnections, IdleState, RequestGuard};
 
 /// The longest time from a response to the end of the next request's headers. Clients drop idle connections after 90 s.
@@ -39,13 +39,21 @@ const MIN_BUFFER_BYTES: usize = 8 << 10;
 
 /// The most concurrent streams of an HTTP/2 connection. It equals the limit on the connections of a site's key.
 const MAX_STREAM_COUNT: u32 = 64;
+/// The receive window of an HTTP/2 stream. That of the connection is twice as large, so that an upload which waits for
+/// its admission does not block the site's poll.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// How often a connection checks whether a revoked key holds unread replies.
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Protocol {
     Http1 { buffer_bytes: usize },
     Http2,
 }
 
-pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordinator }: ApiRouter) -> Infallible {
+pub async fn serve_connections(
+    listener: TlsListener,
+    ApiRouter { router, coordinator, budgets }: ApiRouter,
+) -> Infallible {
     // The last 5% of the descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
     let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let idle_connections = IdleConnections::default();
@@ -67,10 +75,24 @@ pub async fn serve_connections(listener: TlsListener, ApiRouter { router, coordi
             Some(HTTP2_PROTOCOL) => Protocol::Http2,
             _ => Protocol::Http1 { buffer_bytes },
         };
-        let connection = serve_connection(stream, router.clone(), peer.clone(), protocol, idle_state);
+        let connection = Box::pin(serve_connection(stream, router.clone(), peer.clone(), protocol, idle_state));
         // The connection is served only after the key's oldest one is aborted, so that no excess one is answered.
         let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
-        let task = tokio::spawn(start_receiver.then(|_| connection));
+        let (node, budgets, certificate) = (coordinator.clone(), budgets.clone(), peer.certificate.clone());
+        // Any other request of a revoked key ends by itself, and its holder learns the cause.
+        let wait_for_revocation = async move {
+            while !(budgets.has_queued_read(&certificate) && is_revoked(&node, &certificate)) {
+                tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
+            }
+        };
+        let task = tokio::spawn(async move {
+            start_receiver.await.ok();
+            tokio::select! {
+                biased;
+                _ = connection => {}
+                () = tokio::time::sleep(REVOCATION_CHECK_INTERVAL).then(|()| wait_for_revocation) => {}
+            }
+        });
         limits.add_connection(&coordinator, &peer, task.abort_handle());
         drop(start_sender);
     }
@@ -107,7 +129,15 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
         }
         Protocol::Http2 => {
             let mut builder = http2::Builder::new(TokioExecutor::new());
-            let connection = builder.max_concurrent_streams(MAX_STREAM_COUNT).serve_connection(stream, service);
+            // Flow control hides a client that has stopped reading from `TCP_USER_TIMEOUT`, but not from a ping.
+            let connection = builder
+                .timer(TokioTimer::new())
+                .keep_alive_interval(HEADER_TIMEOUT / 2)
+                .keep_alive_timeout(HEADER_TIMEOUT / 2)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
+                .max_concurrent_streams(MAX_STREAM_COUNT)
+                .serve_connection(stream, service);
             run_connection(connection, idle_state, |connection| connection.graceful_shutdown()).await
         }
     }

@@ -1,7 +1,6 @@
 //! The routes that only nodes call. `peers::calls` is their client, and they are not part of the public description.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, State};
@@ -19,15 +18,16 @@ use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
+use crate::heartbeats::{HeartbeatCursor, HeartbeatPage};
 use crate::peers::{
-    ClockReading, CopyQuery, CopyReply, FileSet, HealthCheckRequest, PingQuery, PingReply, ScoreBatch, ScoreReply,
-    ScoreRequest,
+    ClockReading, CopyQuery, CopyReply, FileSet, HealthCheckRequest, PingReply, ScoreBatch, ScoreReply, ScoreRequest,
 };
 use crate::state::Coordinator;
 
 pub fn create_routes() -> Router<Arc<Coordinator>> {
     Router::new()
         .route("/v1/internal/ping", get(answer_ping))
+        .route("/v1/internal/heartbeats", get(list_heartbeats))
         .route("/v1/internal/blob", get(read_blob).put(store_copy).post(ensure_copy))
         .route("/v1/internal/synchronize", post(synchronize_files))
         .route("/v1/internal/replaced-chains", post(offer_replaced_chains))
@@ -37,22 +37,23 @@ pub fn create_routes() -> Router<Arc<Coordinator>> {
         .route("/v1/internal/trial", post(run_health_check))
 }
 
-async fn answer_ping(
-    State(coordinator): CoordinatorState,
-    _: NodeCaller,
-    Query(query): Query<PingQuery>,
-) -> Json<PingReply> {
-    let (heartbeats, cursor) =
-        coordinator.heartbeats.list_direct_heartbeats(Duration::from_millis(query.max_age_ms), query.heartbeat_cursor);
+async fn answer_ping(State(coordinator): CoordinatorState, _: NodeCaller) -> Json<PingReply> {
     Json(PingReply {
         health: coordinator.get_health(),
-        heartbeats,
-        heartbeat_cursor: Some(cursor),
         scoring_thread_count: coordinator.scoring_pool.get_thread_count(),
         clock: ClockReading::read_own_clocks(),
         reachable_names: coordinator.peers.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
+        unreachable_names: coordinator.peers.list_unreachable_voters(),
         is_shard: coordinator.config.shard,
     })
+}
+
+async fn list_heartbeats(
+    State(coordinator): CoordinatorState,
+    _: NodeCaller,
+    Query(cursor): Query<HeartbeatCursor>,
+) -> Json<HeartbeatPage> {
+    Json(coordinator.heartbeats.read_page(cursor))
 }
 
 async fn read_blob(State(coordinator): CoordinatorState, _: NodeCaller, Query(key): Query<BlobKey>) -> Result<Bytes> {

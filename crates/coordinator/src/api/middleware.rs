@@ -79,13 +79,13 @@ async fn compress_response(response: Response) -> Result<Response, Error> {
 }
 
 fn wrap_body(body: Body, has_failed: Arc<AtomicBool>) -> Body {
-    let chunks = DrainingBody(Some(body.into_data_stream()));
+    let chunks = DrainingBody::new(body);
     Body::from_stream(chunks.inspect_err(move |_| has_failed.store(true, Ordering::Relaxed)))
 }
 
 /// For a request that is answered before it reaches `handle_request`.
 pub fn discard_body(body: Body) {
-    drop(DrainingBody(Some(body.into_data_stream())));
+    drop(DrainingBody::new(body));
 }
 
 pub fn find_certificate_refusal(parts: &Parts, coordinator: &Coordinator) -> Option<Response> {
@@ -124,13 +124,23 @@ async fn convert_plain_error(response: Response, route: &(Method, Uri), has_body
 /// A request body that is read to its end in the background if the handler answers without it.
 ///
 /// Closing a socket with unread data resets the connection, and a client that is still sending would lose the answer.
-struct DrainingBody(Option<BodyDataStream>);
+pub struct DrainingBody(Option<BodyDataStream>);
+
+impl DrainingBody {
+    pub fn new(body: Body) -> Self {
+        Self(Some(body.into_data_stream()))
+    }
+}
 
 impl Stream for DrainingBody {
     type Item = Result<bytes::Bytes, axum::Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.0.as_mut().map_or(Poll::Ready(None), |body| body.poll_next_unpin(context))
+        let chunk = self.0.as_mut().map_or(Poll::Ready(None), |body| body.poll_next_unpin(context));
+        if let Poll::Ready(None) = chunk {
+            self.0 = None;
+        }
+        chunk
     }
 }
 

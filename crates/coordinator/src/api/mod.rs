@@ -11,6 +11,7 @@ mod connection_limits;
 mod connections;
 mod idle_connections;
 mod internal;
+mod key_budget;
 mod middleware;
 mod openapi;
 mod poll;
@@ -73,10 +74,14 @@ pub fn generate_openapi_json() -> String {
 pub struct ApiRouter {
     router: Router,
     coordinator: Arc<Coordinator>,
+    budgets: key_budget::KeyBudgets,
 }
 
 pub fn create_router(coordinator: Arc<Coordinator>) -> ApiRouter {
-    ApiRouter { router: task_routing::route_by_task(coordinator.clone(), create_task_router), coordinator }
+    let budgets = key_budget::KeyBudgets::default();
+    let router = task_routing::route_by_task(coordinator.clone(), create_task_router)
+        .layer(axum::middleware::from_fn_with_state(budgets.clone(), key_budget::enforce_budget));
+    ApiRouter { router, coordinator, budgets }
 }
 
 fn create_task_router(coordinator: Arc<Coordinator>) -> Router {

@@ -94,7 +94,7 @@ async fn poll_cluster(
     if !is_from_command {
         let heartbeat =
             Heartbeat { site: caller.id.clone(), task: coordinator.task, age_ms: 0, progress, health, instance_id };
-        coordinator.heartbeats.record_heartbeat(heartbeat, true);
+        coordinator.heartbeats.record_heartbeat(heartbeat);
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();

@@ -12,11 +12,11 @@ use reqwest::{Body, Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 
 use super::{
-    CopyQuery, CopyReply, FileSet, HealthCheckRequest, Peer, PingQuery, PingReply, Progress, ScoreBatch, ScoreOutcome,
-    ScoreReply,
+    CopyQuery, CopyReply, FileSet, HealthCheckRequest, Peer, PingReply, Progress, ScoreBatch, ScoreOutcome, ScoreReply,
 };
 use crate::blob::{BlobKey, SegmentUploads, encode_header};
 use crate::error::{Error, Result};
+use crate::heartbeats::{HeartbeatCursor, HeartbeatPage};
 
 /// How long a transfer may make no progress. Hedging bypasses a slow node much sooner, so this ends only a request that
 /// has no alternative.
@@ -55,8 +55,14 @@ impl BlobCopy {
 }
 
 impl Peer {
-    pub async fn send_ping(&self, query: PingQuery, timeout: Duration) -> Result<PingReply> {
-        self.fetch_json(self.build_request(Method::GET, "ping", timeout).query(&query)).await
+    pub async fn send_ping(&self, timeout: Duration) -> Result<PingReply> {
+        self.fetch_json(self.build_request(Method::GET, "ping", timeout)).await
+    }
+
+    pub async fn fetch_heartbeats(&self, cursor: HeartbeatCursor) -> Result<HeartbeatPage> {
+        self.parse_json(
+            &self.download_body(self.build_untimed_request(Method::GET, "heartbeats").query(&cursor)).await?,
+        )
     }
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.
@@ -105,7 +111,11 @@ impl Peer {
 
     /// Returns the node's copy, which the caller must check against the hash.
     pub async fn download_blob(&self, key: BlobKey) -> Result<Bytes> {
-        let (request, progress) = (self.build_untimed_request(Method::GET, "blob").query(&key), Progress::default());
+        self.download_body(self.build_untimed_request(Method::GET, "blob").query(&key)).await
+    }
+
+    async fn download_body(&self, request: RequestBuilder) -> Result<Bytes> {
+        let progress = Progress::default();
         self.run_until_idle(&progress, self.fetch_with_progress(request, &progress)).await
     }
 
@@ -197,7 +207,9 @@ impl Peer {
         let exchange = async {
             let response = request.send().await?;
             let status = response.status();
-            let chunks = response.bytes_stream().inspect(|_| progress.record_progress());
+            let chunks = response
+                .bytes_stream()
+                .inspect_ok(|_| [progress, &self.reply_progress].into_iter().for_each(Progress::record_progress));
             Ok::<_, reqwest::Error>((status, Bytes::from(chunks.try_collect::<Vec<_>>().await?.concat())))
         };
         let (status, body) = exchange

@@ -14,7 +14,7 @@ use pessimist_protocol::tls::create_clock_client_builder;
 use pessimist_protocol::wire::ErrorCode;
 use serde::{Deserialize, Serialize};
 
-use super::{Peer, PeerPool, Peers, PingQuery};
+use super::{Peer, PeerPool, Peers};
 use crate::NodeConfig;
 use crate::error::{Error, Result};
 
@@ -139,8 +139,7 @@ impl Peers {
             if self.is_own_peer(peer) {
                 return Some((ClockReading::read_own_clocks(), Instant::now(), 0..=u64::MAX));
             }
-            let reply =
-                peer.send_ping(PingQuery { max_age_ms: 0, heartbeat_cursor: None }, FETCH_TIMEOUT).await.ok()?;
+            let reply = peer.send_ping(FETCH_TIMEOUT).await.ok()?;
             let validity_ms = reply.health.certificate_starts_at_ms..=reply.health.certificate_expires_at_ms;
             (reply.health.name == peer.name).then(|| (reply.clock, Instant::now(), validity_ms))
         };

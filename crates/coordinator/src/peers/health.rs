@@ -48,6 +48,10 @@ impl Health {
         (!self.is_reachable(), Instant::now() < *self.penalized_until.lock())
     }
 
+    pub async fn wait_until_reachable(&self) {
+        self.is_reachable.subscribe().wait_for(|is_reachable| *is_reachable).await.ok();
+    }
+
     pub async fn wait_until_unreachable(&self) {
         self.is_reachable.subscribe().wait_for(|is_reachable| !is_reachable).await.ok();
     }
@@ -58,7 +62,7 @@ async fn retry_until_success<T, E, F: Future<Output = Result<T, E>>>(health: &He
     let mut delay = FIRST_RETRY_DELAY;
     loop {
         tokio::time::sleep(delay).await;
-        health.is_reachable.subscribe().wait_for(|is_reachable| *is_reachable).await.ok();
+        health.wait_until_reachable().await;
         if let Ok(value) = attempt().await {
             return value;
         }

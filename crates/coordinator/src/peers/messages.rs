@@ -8,25 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use super::ClockReading;
 use crate::blob::BlobKey;
-use crate::heartbeats::Heartbeat;
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PingQuery {
-    /// Older heartbeats are omitted from the reply.
-    pub max_age_ms: u64,
-    /// From the previous reply, whose heartbeats are omitted too.
-    pub heartbeat_cursor: Option<u64>,
-}
-
+/// Its size does not depend on the number of sites, or on anything that they send.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PingReply {
     pub health: NodeHealth,
-    pub heartbeats: Vec<Heartbeat>,
-    pub heartbeat_cursor: Option<u64>,
     pub scoring_thread_count: usize,
     pub clock: ClockReading,
     /// The nodes to which this one can relay a copy.
     pub reachable_names: Vec<String>,
+    /// The voters that have not answered this node for some seconds, on their API port or on their Raft port.
+    pub unreachable_names: Vec<String>,
     pub is_shard: bool,
 }
 

@@ -74,6 +74,8 @@ pub struct Peer {
     copy_permits: Semaphore,
     /// The progress of all copies to the peer.
     copy_progress: Progress,
+    /// The progress of all replies from the peer.
+    reply_progress: Progress,
 }
 
 /// What a node reported about itself.
@@ -83,6 +85,7 @@ pub struct AnsweredPing {
     pub health: NodeHealth,
     pub clock: ClockReading,
     pub reachable_names: Vec<String>,
+    pub unreachable_names: Vec<String>,
     pub is_shard: bool,
 }
 
@@ -164,6 +167,7 @@ impl PeerPool {
             scoring_thread_count: AtomicUsize::new(0),
             copy_permits: Semaphore::new(calls::COPY_PERMIT_COUNT),
             copy_progress: Progress::default(),
+            reply_progress: Progress::default(),
         };
         self.peers
             .lock()

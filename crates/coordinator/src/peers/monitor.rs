@@ -1,15 +1,16 @@
-//! Pings every other member. A reply carries the member's health and the site heartbeats that it received.
+//! Pings every other member. Separate requests fetch its sites' heartbeats, so that no backlog delays a ping.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join;
 use pessimist_consensus::Status;
 use pessimist_protocol::wire::{ErrorCode, NodeHealth, NodeReport};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{AnsweredPing, Peer, Peers, PingQuery};
-use crate::heartbeats::Heartbeats;
+use super::{AnsweredPing, Peer, Peers};
+use crate::heartbeats::{HeartbeatCursor, Heartbeats};
 use crate::ledger_reader::wait_for_change;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,7 +28,11 @@ pub async fn monitor_peers(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>) {
             let keys: BTreeSet<_> = others.map(|peer| (peer.name.clone(), peer.api_address.clone())).collect();
             tasks.retain(|key, _| keys.contains(key));
             for key in keys {
-                let task = ping_peer(peers.clone(), heartbeats.clone(), peers.get_peer(&key.0, &key.1));
+                let peer = peers.get_peer(&key.0, &key.1);
+                let task = join(
+                    ping_peer(peers.clone(), peer.clone()),
+                    copy_heartbeats(peers.clone(), heartbeats.clone(), peer),
+                );
                 tasks.entry(key).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(task)));
             }
         }
@@ -49,22 +54,50 @@ async fn wait_for_replacement(peers: &Peers, peer: &Peer) {
     status.wait_for(|status| !is_leader(status)).await.ok();
 }
 
-async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Peer>) {
-    let (mut last_answered_start, mut heartbeat_cursor) = (None::<Instant>, None);
+async fn copy_heartbeats(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Peer>) {
+    let mut cursor = HeartbeatCursor::default();
+    // A shard never plans a round or answers an administrator, and its work must not grow with the other shards' sites.
+    if peers.is_own_node_shard {
+        return;
+    }
+    loop {
+        peer.health.wait_until_reachable().await;
+        let requested_at = Instant::now();
+        // After a partition, a new request succeeds at once, whereas the old one waits for a retransmission.
+        let wait_for_reconnection = async {
+            peer.health.wait_until_unreachable().await;
+            peer.health.wait_until_reachable().await;
+        };
+        let result = tokio::select! {
+            biased;
+            result = peer.fetch_heartbeats(cursor) => result,
+            () = wait_for_reconnection => continue,
+        };
+        let has_more = result.as_ref().is_ok_and(|page| page.has_more);
+        if let Ok(page) = result {
+            cursor = page.next_cursor;
+            heartbeats.record_page(page, requested_at);
+        }
+        if !has_more {
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
+    }
+}
+
+async fn ping_peer(peers: Arc<Peers>, peer: Arc<Peer>) {
     loop {
         let start = Instant::now();
         let timeout = peers.consensus.scale_timeout(PING_TIMEOUT);
-        // An answered request was delayed by less than `timeout`, so that margin misses no heartbeat.
-        let max_age_ms = last_answered_start.map_or(u64::MAX, |time| (start - time + timeout).as_millis() as u64);
-        // A shard never plans a round or answers an administrator, and its work must not grow with the other shards'
-        // sites.
-        let max_age_ms = if peers.is_own_node_shard { 0 } else { max_age_ms };
         let result = tokio::select! {
-            result = peer.send_ping(PingQuery { max_age_ms, heartbeat_cursor }, timeout) => result,
+            result = peer.send_ping(timeout) => result,
             () = wait_for_replacement(&peers, &peer) => {
                 Err(peer.create_error(ErrorCode::Unavailable, "it fell silent as the leader"))
             }
         };
+        // A saturated link delays a ping, while the peer's other replies show that it works.
+        if result.is_err() && start.elapsed() >= timeout && peer.reply_progress.measure_idle_time() < timeout / 2 {
+            continue;
+        }
         let result = result.and_then(|reply| match &reply.health.name {
             name if *name == peer.name => Ok(reply),
             name => Err(peer.create_error(ErrorCode::Unavailable, format!("node {name} answers at its address"))),
@@ -78,7 +111,6 @@ async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Pee
             peers.refusal_signal.notify_waiters();
         }
         if let Ok(reply) = result {
-            (last_answered_start, heartbeat_cursor) = (Some(start), reply.heartbeat_cursor);
             peer.set_scoring_thread_count(reply.scoring_thread_count);
             // After a pause of this process, the reply is older than the round trip suggests.
             let answered_at = start + start.elapsed().min(timeout) / 2;
@@ -87,12 +119,10 @@ async fn ping_peer(peers: Arc<Peers>, heartbeats: Arc<Heartbeats>, peer: Arc<Pee
                 health: reply.health,
                 clock: reply.clock,
                 reachable_names: reply.reachable_names,
+                unreachable_names: reply.unreachable_names,
                 is_shard: reply.is_shard,
             });
             peers.update_cluster_time();
-            for heartbeat in reply.heartbeats {
-                heartbeats.record_heartbeat(heartbeat, false);
-            }
         }
         tokio::time::sleep(PING_INTERVAL).await;
     }
@@ -114,6 +144,16 @@ impl Peers {
                 return;
             }
         }
+    }
+
+    /// Returns the voters that have not answered for some seconds, on their API port or on their Raft port.
+    pub fn list_unreachable_voters(&self) -> Vec<String> {
+        let mut voters = self.consensus.get_status().get_voters();
+        let raft_names = self.consensus.get_contact().unreachable_names;
+        voters.retain(|voter| {
+            raft_names.contains(&voter.peer.name) || self.is_persistently_unreachable(&self.get_member_peer(voter))
+        });
+        voters.into_iter().map(|voter| voter.peer.name).collect()
     }
 
     /// Returns the other members that answered their last ping.

@@ -21,6 +21,10 @@ impl Progress {
         *self.0.lock() = Instant::now();
     }
 
+    pub fn measure_idle_time(&self) -> Duration {
+        self.0.lock().elapsed()
+    }
+
     /// Returns once `idle_timeout` has passed since both this call and the last progress.
     pub async fn wait_until_idle(&self, idle_timeout: Duration) {
         let mut idle_since = Instant::now();

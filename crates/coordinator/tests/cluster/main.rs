@@ -1,8 +1,10 @@
 //! Whole clusters in one process, over real sockets and disks, driven through the public API.
 
 mod access;
+mod bounds;
 mod changed_tasks;
 mod harness;
+mod impaired_leaders;
 mod links;
 mod patches;
 mod reference_commands;

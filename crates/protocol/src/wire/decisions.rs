@@ -8,7 +8,15 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
 use super::VersionMark;
+use super::bounded_list::deserialize_list;
 use crate::pki::{Credentials, Identity, NodeSignature, PkiError};
+
+/// The most records in one message. Ten years of nights have about 200,000.
+const MAX_RECORD_COUNT: usize = 2_000_000;
+/// The most statements that a site returns. It keeps one for each recovery that it has not seen end, and one more.
+const MAX_STATEMENT_COUNT: usize = 64;
+/// The most signed texts in one request. An agent sends 100.
+const MAX_SIGNED_TEXT_COUNT: usize = 1000;
 
 /// Bytes that only `pessimist` interprets. JSON has them in base64.
 #[derive(Clone, Debug, PartialEq, ToSchema)]
@@ -113,6 +121,7 @@ pub enum DecisionUpdate {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SignedRecords {
     pub statement: SignedStatement,
+    #[serde(deserialize_with = "deserialize_list::<_, _, MAX_RECORD_COUNT>")]
     pub records: Vec<OpaqueBytes>,
 }
 
@@ -122,10 +131,10 @@ pub struct ReturnedDecisions {
     /// The site's last statement. Absent if it has none.
     pub latest: Option<SignedRecords>,
     /// The site's last statement with registry entries, and its `restrictions`.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_STATEMENT_COUNT>")]
     pub statements: Vec<SignedStatement>,
     /// From a site without a statement: the manifests and lists that release 0.2.0 or 0.3.0 has signed.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_list::<_, _, MAX_SIGNED_TEXT_COUNT>")]
     pub signed_texts: Vec<String>,
 }
 

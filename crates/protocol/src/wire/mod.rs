@@ -3,6 +3,7 @@
 //! Receivers ignore unknown fields, so that replicas and agents can be upgraded one at a time.
 
 mod administrator;
+mod bounded_list;
 mod decisions;
 mod error;
 mod node_health;

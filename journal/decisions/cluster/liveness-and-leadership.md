@@ -1,0 +1,27 @@
+# Pings carry no data, and an impaired leader yields
+
+**Problem.** In 0.4.0 a ping's reply held the sites' heartbeats. With 15,000 sites on a saturated network, replies had up to 12,773 of them, 19 to 27% of the pings failed,
+and a night without faults had 11 elections. Separately, testers found three leaders that sent Raft's heartbeats, but could finish no round.
+
+## Heartbeats
+
+| Option | Result |
+|---|---|
+| Truncate each field | Done in 0.3.0. Two later fields escaped it, and 500 bytes a site are too many for one reply |
+| A ping timeout of 10 s and a hedge delay of 15 s | Measured on 0.4.0: no election, and 1.1 instead of 1.8 times the required copies. Rejected, since it delays every failover |
+| **Pages in their own requests, with an idle timeout** | Chosen. The cursor advances with each page, and a site has one entry, so a backlog never exceeds the fleet |
+
+A cursor names the process that issued it. A heartbeat's age counts back from the start of the request, so a slow transfer never makes it seem newer.
+
+A ping that times out is ignored if the peer delivered another reply in the second half of that timeout. A paused or disconnected peer delivers none, so its failover is no slower.
+
+Not changed: a copy is still hedged after a fixed delay, whatever its progress. Nothing here was measured with 15,000 sites.
+
+## Leadership
+
+The leader steps down, since only it can do so without disturbing a working cluster. Its pings use its own connections, so their replies tell it who cannot connect to it.
+
+A full disk or a failing archive can affect all replicas at once. The successor must then answer pings and report no such problem, so that equal replicas hold no elections.
+For the archive, the leader first has 10 s to suspend it.
+
+Rejected without a trial: stepping down after any repeated failure of the driver. One task's permanent failure would then cancel the other tasks' merges in each term.
