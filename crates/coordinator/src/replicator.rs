@@ -169,17 +169,19 @@ impl BlobReplicator {
     /// Downloads a blob from another node or the archive, after reading this node's copy failed with `own_error`.
     ///
     /// The error is `not_found` only if every node says that it has no copy. For a pending upload, the failure of a
-    /// node that the ledger does not name as a holder is ignored.
+    /// node that the ledger does not name as a holder, under any of that node's IDs, is ignored.
     pub async fn fetch_blob(&self, key: BlobKey, own_error: BlobError) -> Result<Bytes> {
-        let (mut nodes, blob) =
-            self.ledger.read_snapshot(|ledger| Ok((ledger.list_nodes()?, ledger.get_blob(key.hash)?)))?;
+        let (mut nodes, blob, possible_holders) = self.ledger.read_snapshot(|ledger| {
+            let blob = ledger.get_blob(key.hash)?;
+            let possible_holders = blob.as_ref().map_or(Ok(Vec::new()), |blob| ledger.list_possible_holders(blob))?;
+            Ok((ledger.list_nodes()?, blob, possible_holders))
+        })?;
         let required_count = count_required_copies(&nodes);
         nodes.retain(|node| !self.peers.is_own_node(node));
         let has_known_holders = key.round.is_some() && blob.is_some();
         let (holders, size_bytes) = blob.map(|blob| (blob.holders, blob.size_bytes)).unwrap_or_default();
-        let may_hold_copy = &|peer: &Peer| {
-            !has_known_holders || nodes.iter().any(|node| node.name == peer.name && holders.contains(&node.id))
-        };
+        let may_hold_copy =
+            &|peer: &Peer| !has_known_holders || possible_holders.iter().any(|node| node.name == peer.name);
         let download_copy = move |peer: Arc<Peer>| async move {
             let convert_error =
                 |error| if may_hold_copy(&peer) { error } else { Error::new(ErrorCode::NotFound, error) };

@@ -9,7 +9,7 @@ use crate::{
     Baselines, Blob, BlobKind, ClusterVersion, EnrolmentToken, Evidence, HistoryFile, Node, NodeId, NodeRequest,
     ReceivedUpload, RecoveryCommand, RefusalReason, Rejection, Revision, Round, RoundStatus, Run, RunSpec, RunStatus,
     RunTrigger, Schedule, ScoredVersion, SigningKey, Site, SiteCertificate, SiteLeaseCommand, SiteSavings, SiteStatus,
-    StagingCommand, TaskCommand, TaskId, UploadHeader, Version, WebhookCommand,
+    StagingCommand, Subject, SynchronizationStep, TaskCommand, TaskId, UploadHeader, Version, WebhookCommand,
 };
 
 /// One entry of the replicated log. Add variants only at the end (see `encode_value`).
@@ -55,7 +55,7 @@ pub enum Command {
     },
 
     /// Check the schedule with `Schedule::validate_fields` first: `apply_command` must not depend on a time zone
-    /// database.
+    /// database. Returns `Schedule`, unless it clears the schedule.
     SetSchedule {
         schedule: Option<Schedule>,
     },
@@ -239,6 +239,12 @@ pub enum Command {
         blob: Blob,
     },
     RecordSavings(SiteSavings),
+    /// One step of giving every replica the leader's rows. It is refused unless the cluster has `version`.
+    Synchronize {
+        version: ClusterVersion,
+        attempt_id: u64,
+        step: SynchronizationStep,
+    },
 }
 
 impl Command {
@@ -248,25 +254,6 @@ impl Command {
 
     pub fn with_administrator(self, administrator: String, now_ms: u64) -> Self {
         Self::ByAdministrator { administrator, command: Box::new(self), now_ms }
-    }
-
-    /// Returns what an administrator's command overwrites. A command without a subject cannot undo another.
-    pub fn get_subject(&self) -> Option<Subject> {
-        match self {
-            Self::SetReleaseHold { .. } => Some(Subject::ReleaseHold),
-            Self::SetSchedule { .. } => Some(Subject::Schedule),
-            Self::InviteSite { site, .. } | Self::SetSiteStatus { site, .. } => Some(Subject::Site(site.clone())),
-            Self::StartRun { .. } | Self::FinishRun { .. } => Some(Subject::ActiveRun),
-            Self::RecordNodeRequest { request: NodeRequest::AttachArchive | NodeRequest::DetachArchive, .. } => {
-                Some(Subject::Archive)
-            }
-            Self::RecordNodeRequest { node, .. } => Some(Subject::Node(node.clone())),
-            Self::RevokeIdentity { identity } => identity.strip_prefix("node ").map(|name| Subject::Node(name.into())),
-            Self::Task(command) => command.get_subject(),
-            Self::Staging(command) => Some(command.get_subject()),
-            Self::Webhook(_) => Some(Subject::Webhook),
-            _ => self.get_release_number().map(|_| Subject::ReleaseHold),
-        }
     }
 
     /// Lists the models, tasks, merge states and history files that the command can make live.
@@ -313,42 +300,6 @@ pub struct AdministratorRequest {
     pub revision: Revision,
     pub command: Box<Command>,
     pub now_ms: u64,
-}
-
-/// A value that administrators overwrite.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum Subject {
-    /// The hold, and the release that an administrator chose.
-    ReleaseHold,
-    Schedule,
-    /// A site's status, key and enrolment token.
-    Site(SiteId),
-    /// Since ledger version 3, like `Node`.
-    ActiveRun,
-    /// A node's membership.
-    Node(String),
-    /// The proposed and the active task.
-    Task,
-    Archive,
-    /// The staging policy and the sites' tags.
-    Staging,
-    Webhook,
-}
-
-impl std::fmt::Display for Subject {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::ReleaseHold => write!(formatter, "the release or its hold"),
-            Self::Schedule => write!(formatter, "the schedule"),
-            Self::Site(site) => write!(formatter, "site {site}"),
-            Self::ActiveRun => write!(formatter, "the active run"),
-            Self::Node(name) => write!(formatter, "node {name}"),
-            Self::Task => write!(formatter, "the task"),
-            Self::Archive => write!(formatter, "the archive"),
-            Self::Staging => write!(formatter, "the staging policy or a site's tags"),
-            Self::Webhook => write!(formatter, "the webhook"),
-        }
-    }
 }
 
 /// A candidate that passed the gate. `used` and `rejected` must partition the sealed uploads.
@@ -419,6 +370,7 @@ pub enum Response {
     Accepted(u64),
     /// By index in the batch. The other uploads have their records in the ledger.
     RefusedUploads(Vec<(usize, CommandError)>),
+    Schedule(Schedule),
 }
 
 impl Response {

@@ -47,6 +47,17 @@ pub trait Queries: ReadStore {
         Ok(tables::NODES.get_record(self, &())?.unwrap_or_default())
     }
 
+    /// Lists the nodes that have stored `blob` under their present ID or an earlier one, and so may still have it.
+    fn list_possible_holders(&self, blob: &Blob) -> StoreResult<Vec<Node>> {
+        let mut former_names = Vec::new();
+        for id in &blob.holders {
+            former_names.extend(tables::FORMER_NODES.get_record(self, id)?);
+        }
+        let mut nodes = self.list_nodes()?;
+        nodes.retain(|node| blob.holders.contains(&node.id) || former_names.contains(&node.name));
+        Ok(nodes)
+    }
+
     fn get_schedule(&self) -> StoreResult<Option<Schedule>> {
         tables::SCHEDULE.get_record(self, &())
     }
@@ -58,7 +69,7 @@ pub trait Queries: ReadStore {
 
     /// Returns the `Revision::sequence` of the last change of `subject`, or 0.
     fn get_subject_sequence(&self, subject: &Subject) -> StoreResult<u64> {
-        Ok(tables::SUBJECT_SEQUENCES.get_record(self, subject)?.unwrap_or(0))
+        subject.find_sequence(self)
     }
 
     fn is_administrator_revoked(&self, name: &str) -> StoreResult<bool> {

@@ -7,6 +7,7 @@
 //! | 70 to 79 | `records/site_lease.rs` and `records/webhook.rs` |
 //! | 80 to 89 | `history/mod.rs` |
 //! | 96 | `records/savings.rs` |
+//! | 100 to 127 | Those of ledger version 6 |
 //! | 128 | The tables of the further tasks; see `task_view.rs` |
 //!
 //! Each task has its own copy of every table, except those that [`is_cluster_key`] names.
@@ -102,10 +103,18 @@ pub const ABANDONED_ROWS: Table<Hash, (Generation, Vec<u8>, Vec<u8>)> = Table::n
 pub const APPLIED_REVERSALS: Table<(u64, u64), ()> = Table::new(58);
 /// The earlier state of the decision rows that a recovery has written itself, by their keys.
 pub const UNRECORDED_ROWS: Table<Vec<u8>, Row> = Table::new(59);
+/// The name of each node ID that has left the membership. A node that rejoins under a new ID can still have its files.
+pub const FORMER_NODES: Table<u64, String> = Table::new(119);
+/// The index of the last decision of which the replicas of release 0.4.0 can have computed different hashes.
+pub const LAST_AMBIGUOUS_DECISION: Table<(), u64> = Table::new(120);
+/// The ID of the unfinished attempt of `synchronization.rs`.
+pub const SYNCHRONIZATION_ATTEMPT: Table<(), u64> = Table::new(121);
+/// The leader's rows from which this replica's differ, by their keys.
+pub const SYNCHRONIZED_ROWS: Table<Vec<u8>, Row> = Table::new(122);
 
 /// Tells whether all tasks share the table of `key`.
 pub fn is_cluster_key(key: &[u8]) -> bool {
-    const PREFIXES: [u8; 25] = [
+    const PREFIXES: &[u8] = &[
         ROTATED_KEYS.prefix,
         NODES.prefix,
         ISSUED_TOKENS.prefix,
@@ -130,6 +139,8 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         UNRECORDED_ROWS.prefix,
         WEBHOOK.prefix,
         NOTIFICATIONS.prefix,
+        FORMER_NODES.prefix,
+        LAST_AMBIGUOUS_DECISION.prefix,
         TASK_PREFIX,
     ];
     key.first().is_some_and(|prefix| PREFIXES.contains(prefix))

@@ -5,6 +5,7 @@ use axum::extract::{Query, State};
 use pessimist_ledger::{AdministratorRequest, Change, Command, CommandError, NodeRequest, Queries, Response};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{MAX_PAGE_SIZE, PageQuery};
+use pessimist_types::Hash;
 use utoipa_axum::routes;
 
 use super::access::AdministratorCaller;
@@ -20,11 +21,12 @@ pub fn create_routes() -> Routes {
 pub struct AdministratorProposer<'a> {
     coordinator: &'a Coordinator,
     caller: &'a AdministratorCaller,
+    request_id: Option<Hash>,
 }
 
 impl Coordinator {
     pub fn with_administrator<'a>(&'a self, caller: &'a AdministratorCaller) -> AdministratorProposer<'a> {
-        AdministratorProposer { coordinator: self, caller }
+        AdministratorProposer { coordinator: self, caller, request_id: caller.request_id }
     }
 
     /// Records the request and then runs `change`, which is dropped as soon as a later request names the same node or
@@ -38,7 +40,7 @@ impl Coordinator {
         change: impl Future<Output = Result<(), pessimist_consensus::Error>>,
     ) -> Result<()> {
         let command = Command::RecordNodeRequest { request, node: node.to_owned() };
-        let subject = command.get_subject().expect("a request has a subject");
+        let subject = command.list_subjects().written.pop().expect("a node request writes one subject");
         let sequence = propose_for!(Accepted, self.with_administrator(caller), command);
         tokio::select! {
             biased;
@@ -68,11 +70,17 @@ impl Coordinator {
 }
 
 impl AdministratorProposer<'_> {
+    /// For a further command of the same request, which needs its own stored answer.
+    pub fn with_step(self, step: usize) -> Self {
+        let derive_id = |id: Hash| Hash::digest_bytes(&[&id.0[..], &(step as u64).to_le_bytes()].concat());
+        Self { request_id: self.request_id.map(derive_id), ..self }
+    }
+
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
-        let Self { coordinator, caller } = *self;
+        let Self { coordinator, caller, request_id } = *self;
         let request = Command::AdministratorRequest(AdministratorRequest {
             administrator: caller.name.clone(),
-            id: caller.request_id,
+            id: request_id,
             revision: caller.revision,
             command: Box::new(command),
             now_ms: get_now_ms(),

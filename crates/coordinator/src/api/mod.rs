@@ -12,6 +12,7 @@ mod connections;
 mod idle_connections;
 mod internal;
 mod key_budget;
+mod ledger_digest;
 mod middleware;
 mod openapi;
 mod poll;
@@ -49,6 +50,7 @@ fn create_public_routes() -> Routes {
         certificates::create_routes(),
         changes::create_routes(),
         cluster::create_routes(),
+        ledger_digest::create_routes(),
         poll::create_routes(),
         releases::create_routes(),
         recovery::create_routes(),

@@ -21,6 +21,7 @@ use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
 use crate::heartbeats::Heartbeat;
 use crate::ledger_reader::wait_for_change;
+use crate::maintenance::roll_back_on_alarm;
 use crate::state::Coordinator;
 
 /// The most stored releases that a poll may name, which bounds its cost. A site stores an installed and a latest
@@ -92,9 +93,13 @@ async fn poll_cluster(
     }
     let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
     if !is_from_command {
+        let has_alarm = health.candidate_usage.as_ref().is_some_and(|usage| usage.alarm.is_some());
         let heartbeat =
             Heartbeat { site: caller.id.clone(), task: coordinator.task, age_ms: 0, progress, health, instance_id };
         coordinator.heartbeats.record_heartbeat(heartbeat);
+        if has_alarm {
+            Box::pin(roll_back_on_alarm(&coordinator, &caller.id)).await;
+        }
     }
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use pessimist_ledger::{Command, HistoryQueries, Queries, Round, Run, RunStatus, RunTrigger, Schedule};
+use pessimist_ledger::{Command, HistoryQueries, Queries, Response, Round, Run, RunStatus, RunTrigger, Schedule};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunDescription, ScheduleRequest, StartRunRequest};
 use utoipa_axum::routes;
@@ -135,8 +135,11 @@ async fn set_schedule(
     let schedule = Schedule { start_time, finish_by_time, time_zone, effective_from_ms, spec };
     schedule.validate_fields()?;
     let command = Command::SetSchedule { schedule: Some(schedule.clone()) };
-    coordinator.with_administrator(&administrator).propose_command(command).await?;
-    Ok(Json(schedule))
+    match coordinator.with_administrator(&administrator).propose_command(command).await? {
+        Response::Schedule(stored) => Ok(Json(stored)),
+        // The first attempt was answered before ledger version 6.
+        _ => Ok(Json(schedule)),
+    }
 }
 
 /// Remove the schedule

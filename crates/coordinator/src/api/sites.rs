@@ -1,5 +1,7 @@
 //! Routes that manage sites.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -54,9 +56,11 @@ async fn register_sites(
     administrator: AdministratorCaller,
     Json(request): Json<RegisterSitesRequest>,
 ) -> Result<StatusCode> {
-    for sites in request.sites.chunks(REGISTRATION_BATCH_SIZE) {
+    let sites = Vec::from_iter(BTreeSet::from_iter(request.sites));
+    for (step, sites) in sites.chunks(REGISTRATION_BATCH_SIZE).enumerate() {
         coordinator
             .with_administrator(&administrator)
+            .with_step(step)
             .propose_command(Command::RegisterSites { sites: sites.to_vec() })
             .await?;
     }

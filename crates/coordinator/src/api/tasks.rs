@@ -71,10 +71,13 @@ async fn propose_task(
     }
     let (revision, bytes) = coordinator.validate_task(bundle).await?;
     if is_new {
-        // The creation has no request ID, so that the ledger does not return its answer for the proposal.
-        let creator = AdministratorCaller { name: administrator.name.clone(), request_id: None, ..administrator };
         let command = Command::Task(TaskCommand::Create { name });
-        coordinator.select_task(TaskId::FIRST).with_administrator(&creator).propose_command(command).await?;
+        coordinator
+            .select_task(TaskId::FIRST)
+            .with_administrator(&administrator)
+            .with_step(0)
+            .propose_command(command)
+            .await?;
     }
     let (bundle, is_further) = (revision.bundle, coordinator.task != TaskId::FIRST);
     coordinator.commit_task(&revision, bytes).await?;

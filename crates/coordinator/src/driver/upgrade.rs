@@ -3,7 +3,7 @@
 use pessimist_learn::{LEARNER_VERSION, Settings};
 use pessimist_ledger::{
     ClusterVersion, Command, DecisionQueries, FORMAT_VERSION, LedgerState, LostDecision, Queries, ReadStore,
-    RecoveryCommand, RunSpec, StoreResult,
+    RecoveryCommand, RunSpec, StoreResult, SynchronizationStep, read_page,
 };
 use pessimist_protocol::pki::PrecedingDecision;
 use pessimist_protocol::runtime::get_now_ms;
@@ -56,9 +56,11 @@ impl Driver {
     /// Succeeds once the ledger has this build's version and, outside a recovery, the generation of its authority.
     pub(super) async fn upgrade_ledger(&self) -> Result<()> {
         let coordinator = &self.coordinator;
-        let state = coordinator.read_ledger(|ledger| ledger.get_state())?;
-        let previous = state.version;
+        let previous = coordinator.read_ledger(|ledger| ledger.get_state())?.version;
         if previous != Coordinator::SUPPORTED_VERSION {
+            if previous.ledger < FORMAT_VERSION {
+                self.synchronize_replicas(previous).await?;
+            }
             let schedule = coordinator.read_ledger(|ledger| ledger.get_schedule())?;
             // A schedule that this build refuses stays as it is, and each of its runs fails with the cause.
             let schedule_spec = schedule.and_then(|schedule| {
@@ -70,11 +72,24 @@ impl Driver {
             self.commit_command(Command::Upgrade { previous, version, schedule_spec, now_ms: get_now_ms() }).await?;
             tracing::info!(ledger = version.ledger, learner = version.learner, "the cluster's version is set");
         }
-        if coordinator.is_generation_new(&state) {
+        if coordinator.is_generation_new(&coordinator.read_ledger(|ledger| ledger.get_state())?) {
             let command = coordinator.read_ledger(|ledger| coordinator.create_generation_command(ledger))?;
             self.commit_command(Command::Recovery(command)).await?;
         }
         Ok(())
+    }
+
+    /// Gives every replica this node's rows. The ledger refuses the next step if they change meanwhile.
+    async fn synchronize_replicas(&self, version: ClusterVersion) -> Result<()> {
+        let attempt_id = rand::random();
+        let commit_step = |step| self.commit_command(Command::Synchronize { version, attempt_id, step });
+        commit_step(SynchronizationStep::Begin).await?;
+        let mut start = Vec::new();
+        while let Some((rows, end)) = self.coordinator.read_ledger(|ledger| read_page(ledger, &start))? {
+            let start = std::mem::replace(&mut start, end.clone());
+            commit_step(SynchronizationStep::Page { start, end, rows }).await?;
+        }
+        commit_step(SynchronizationStep::Finish).await
     }
 }
 

@@ -23,6 +23,6 @@ pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
 pub use retention::{sweep_uploads, sweep_version_blobs};
 pub use slow_disk::monitor_disk_latency;
-pub use staging::decide_candidates;
+pub use staging::{decide_candidates, roll_back_on_alarm};
 pub use standby::assign_standbys;
 pub use webhook::{deliver_notifications, report_stale_archive};

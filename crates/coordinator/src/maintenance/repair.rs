@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Node, Queries, TaskQueries, count_required_copies};
+use pessimist_ledger::{BlobKind, Command, Node, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, Receipt};
@@ -146,6 +146,19 @@ pub async fn scrub_periodically(coordinator: Arc<Coordinator>) {
     }
 }
 
+/// Lists the live files of one task that every replica keeps: the task's bundles, the merge states, and the models
+/// from `first_version` on. The history files have their own loop.
+fn list_replica_files(ledger: &impl ReadStore, first_version: u64) -> StoreResult<Vec<Hash>> {
+    let models =
+        ledger.list_versions(first_version, usize::MAX)?.into_iter().map(|version| version.manifest.model_hash);
+    let state = ledger.get_state()?;
+    let mut hashes = Vec::new();
+    for hash in models.chain(state.merge_state).chain(state.production_merge_state).chain(ledger.list_bundles()?) {
+        hashes.extend(ledger.get_blob(hash)?.map(|blob| blob.hash));
+    }
+    Ok(hashes)
+}
+
 /// Fetches each new version as it is published, and replaces corrupt or missing files that were read or served.
 pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
     // Every version before `next_version` had a file when `corrupt_count` was read.
@@ -175,9 +188,10 @@ pub async fn maintain_own_copies(coordinator: Arc<Coordinator>) {
                 if std::mem::replace(&mut corrupt_count, found_count) < found_count {
                     next_version = 0;
                 }
-                let versions = coordinator.read_ledger(|ledger| ledger.list_versions(next_version, usize::MAX))?;
-                let hashes = versions.iter().map(|version| version.manifest.model_hash).chain(state.merge_state);
-                keys.extend(hashes.map(BlobKey::for_version));
+                let reader = coordinator.clone();
+                let hashes =
+                    run_blocking(move || reader.read_ledger(|ledger| list_replica_files(ledger, next_version)));
+                keys.extend(hashes.await?.into_iter().map(BlobKey::for_version));
             }
             let blobs = coordinator.blobs.clone();
             let keys = run_blocking(move || {

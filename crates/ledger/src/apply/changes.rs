@@ -1,9 +1,12 @@
 //! Records which administrator made each change, in the same entry as the change.
 
+use pessimist_types::Hash;
+
 use super::{Ledger, Outcome};
 use crate::tables::CHANGES;
 use crate::{
-    Change, ChangeKind, Command, NodeRequest, NotificationEvent, Queries, RecoveryCommand, Response, SiteStatus,
+    Change, ChangeKind, Command, NodeRequest, NotificationEvent, Queries, RecoveryCommand, Response, RunTrigger,
+    SiteStatus, TaskQueries,
 };
 
 impl Ledger<'_> {
@@ -17,9 +20,13 @@ impl Ledger<'_> {
             Ok((ledger.state.clone(), ledger.store.get_schedule()?, site))
         };
         let previous_records = read_affected_records(self)?;
+        let previous_bundle = self.store.get_task_activation()?.map(|active| active.bundle);
         let response = self.dispatch_command(request.clone())?;
 
-        let Some((kind, description)) = describe_request(&request, &response) else { return Ok(response) };
+        let Some((kind, mut description)) = describe_request(&request, &response) else { return Ok(response) };
+        if self.has_version_6_rules() {
+            description.extend(self.describe_task_choice(&request, previous_bundle)?);
+        }
         let last_change = self.store.list_changes(None, 1)?.pop();
         let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_))
             || matches!(kind, ChangeKind::ConfigureReleases | ChangeKind::TagSites)
@@ -58,6 +65,21 @@ impl Ledger<'_> {
             }
         }
         Ok(response)
+    }
+
+    /// Returns the end of the description of a `request` that replaces the active task as a side effect.
+    fn describe_task_choice(&self, request: &Command, previous_bundle: Option<Hash>) -> Outcome<Option<String>> {
+        let is_new = |bundle: &Hash| Some(*bundle) != previous_bundle;
+        Ok(match request {
+            Command::Task(_) => None,
+            Command::StartRun { trigger: RunTrigger::Manual { .. }, spec, .. } => {
+                spec.bundle.filter(is_new).map(|bundle| format!(" with task {bundle:.12}, which its release activates"))
+            }
+            _ => {
+                let bundle = self.store.get_task_activation()?.map(|active| active.bundle);
+                bundle.filter(is_new).map(|bundle| format!(", and activated task {bundle:.12}"))
+            }
+        })
     }
 }
 

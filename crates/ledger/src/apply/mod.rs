@@ -32,8 +32,8 @@ use std::collections::BTreeSet;
 
 use self::chain::RecordingStore;
 use crate::{
-    Command, CommandError, HoldReason, LedgerState, Queries, ReceivedUpload, RecoveryCommand, Response, Store,
-    StoreError, StoreResult, TaskId, TaskView, tables,
+    Command, CommandError, FORMAT_VERSION, HoldReason, LedgerState, Queries, ReceivedUpload, RecoveryCommand, Response,
+    Store, StoreError, StoreResult, TaskId, TaskView, synchronization, tables,
 };
 
 /// Applies one command. The result depends only on the store's contents and the command.
@@ -42,6 +42,12 @@ use crate::{
 pub fn apply_command(store: &mut impl Store, command: Command) -> StoreResult<Response> {
     let previous_state = store.get_state()?;
     upgrade::check_supported(previous_state.version)?;
+    if let Command::Synchronize { version, attempt_id, step } = command {
+        return synchronization::apply_step(store, previous_state.version == version, attempt_id, step);
+    }
+    if previous_state.version.ledger < FORMAT_VERSION {
+        synchronization::cancel_attempt(store)?;
+    }
     // The rows of an adopted record are in the chain already.
     let is_adoption = matches!(command, Command::Recovery(RecoveryCommand::OfferRecords { .. }));
     let mut recorder = RecordingStore::new(store);
@@ -163,7 +169,7 @@ impl Ledger<'_> {
                 return self.renew_certificate(&site, presented_key_hash, certificate).map(Response::Site);
             }
             Command::SetSiteStatus { site, status } => return self.set_site_status(&site, status).map(Response::Site),
-            Command::SetSchedule { schedule } => self.set_schedule(schedule)?,
+            Command::SetSchedule { schedule } => return self.set_schedule(schedule),
             Command::StartRun { trigger, spec, finish_by_ms, now_ms } => {
                 return self.start_run(trigger, spec, finish_by_ms, now_ms).map(Response::Run);
             }
@@ -230,6 +236,9 @@ impl Ledger<'_> {
             }
             Command::AdministratorRequest(request) => return self.apply_request(request),
             Command::RecordNodeRequest { .. } => {}
+            Command::Synchronize { .. } => {
+                return Err(CommandError::InvalidArgument("no command may enclose `Synchronize`".into()).into());
+            }
             Command::RetiredStartEpoch
             | Command::RetiredReportHistory
             | Command::RetiredAdoptVersion

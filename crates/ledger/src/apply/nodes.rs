@@ -3,7 +3,7 @@
 use pessimist_types::Hash;
 
 use super::{Ledger, Outcome};
-use crate::tables::{BLOB_KINDS, NODES, get_blob_table};
+use crate::tables::{BLOB_KINDS, FORMER_NODES, NODES, get_blob_table};
 use crate::{
     Blob, BlobKind, ClusterVersion, CommandError, FORMAT_VERSION, LedgerState, Node, NodeId, NodeRole, Queries,
     count_required_copies,
@@ -14,6 +14,13 @@ impl Ledger<'_> {
         // The first membership creates the cluster. Other nodes receive it in a snapshot, and never apply it.
         if self.state == LedgerState::default() && NODES.get_record(self.store, &())?.is_none() {
             self.state.version = ClusterVersion { ledger: FORMAT_VERSION, learner: None };
+        }
+        if self.has_version_6_rules() {
+            for former in self.store.list_nodes()? {
+                if nodes.iter().all(|node| node.id != former.id) {
+                    FORMER_NODES.put_record(self.store, &former.id, &former.name)?;
+                }
+            }
         }
         nodes.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
         Ok(NODES.put_record(self.store, &(), &nodes)?)

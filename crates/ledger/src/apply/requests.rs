@@ -4,7 +4,9 @@
 
 use super::{Failure, Ledger, Outcome, require};
 use crate::tables::{ANSWERED_REQUESTS, REVISIONS, SEQUENCE, SUBJECT_SEQUENCES};
-use crate::{AdministratorRequest, Command, CommandError, LedgerState, Queries, Response, StoreResult, Subject};
+use crate::{
+    AdministratorRequest, Command, CommandError, LedgerState, Queries, Response, StoreResult, Subject, TaskId,
+};
 
 impl Ledger<'_> {
     pub(super) fn apply_request(&mut self, request: AdministratorRequest) -> Outcome<Response> {
@@ -16,8 +18,18 @@ impl Ledger<'_> {
         let current = self.store.get_request_revision()?;
         require!(revision.sequence <= current.sequence, InvalidArgument, "the revision {revision} does not exist");
 
-        let subject = command.get_subject();
-        let changed_at = subject.as_ref().map_or(Ok(0), |subject| self.store.get_subject_sequence(subject))?;
+        let mut subjects = command.list_subjects();
+        if !self.has_version_6_rules() {
+            subjects = subjects.into_version_5();
+        } else if self.store.task != TaskId::FIRST {
+            subjects.read.push(Subject::TaskRemoval(self.store.task));
+        }
+        let mut last_change = None;
+        for subject in subjects.written.iter().chain(&subjects.read) {
+            let sequence = self.store.get_subject_sequence(subject)?;
+            last_change = last_change.filter(|&(last, _)| last >= sequence).or(Some((sequence, subject)));
+        }
+        let changed_at = last_change.map_or(0, |(sequence, _)| sequence);
         let is_node_request = matches!(*command, Command::RecordNodeRequest { .. });
         let answer = id.map(|id| ANSWERED_REQUESTS.get_record(self.store, &id)).transpose()?.flatten();
         if let Some((sequence, response)) = answer
@@ -29,20 +41,18 @@ impl Ledger<'_> {
         }
         // A command with a used release number changes nothing: it returns that release, or is refused permanently.
         let is_settled = command.get_release_number().is_some_and(|number| number <= self.state.last_release);
-        let Some(subject) = subject.filter(|_| !is_settled) else {
+        let Some((_, subject)) = last_change.filter(|_| !is_settled) else {
             return self.apply_change(administrator, *command, now_ms);
         };
         // A cancellation names its run, so it cannot undo the start of a later one.
         if changed_at > revision.sequence && !matches!(*command, Command::FinishRun { .. }) {
-            return Err(id
-                .map_or(CommandError::ConcurrentUpdate, |_| CommandError::from_later_change(&subject))
-                .into());
+            return Err(id.map_or(CommandError::ConcurrentUpdate, |_| CommandError::from_later_change(subject)).into());
         }
 
         let previous_state = self.state.clone();
         let (sequence, response) = match self.apply_change(administrator, *command, now_ms) {
             Ok(response) => {
-                let sequence = self.record_subject_change(&subject)?;
+                let sequence = self.record_subject_changes(&subjects.written)?;
                 (sequence, if is_node_request { Response::Accepted(sequence) } else { response })
             }
             // The sender is told that the request failed, so a duplicate must not succeed later.
@@ -61,28 +71,33 @@ impl Ledger<'_> {
     /// Makes every request about `subject` that is still under way outdated.
     pub(super) fn outdate_requests(&mut self, subject: &Subject) -> StoreResult<()> {
         if self.has_version_3_rules() {
-            self.record_subject_change(subject)?;
+            self.record_subject_changes(std::slice::from_ref(subject))?;
         }
         Ok(())
     }
 
     /// Outdates the requests about the release hold if a command has started a hold by itself, as the end of a restore
-    /// does.
+    /// does, or has given a hold a further cause, as the cluster's rollback of a candidate does.
     pub(super) fn outdate_requests_on_new_hold(&mut self, previous_state: &LedgerState) -> StoreResult<()> {
         let get_hold = |state: &LedgerState| (state.hold_reason, state.restore.is_some());
-        if get_hold(&self.state) != get_hold(previous_state) {
+        let has_new_cause = self.has_version_6_rules()
+            && self.state.release_held
+            && self.state.last_release != previous_state.last_release;
+        if get_hold(&self.state) != get_hold(previous_state) || has_new_cause {
             self.outdate_requests(&Subject::ReleaseHold)?;
         }
         Ok(())
     }
 
-    fn record_subject_change(&mut self, subject: &Subject) -> StoreResult<u64> {
+    fn record_subject_changes(&mut self, subjects: &[Subject]) -> StoreResult<u64> {
         let sequence = self.advance_sequence()?;
-        SUBJECT_SEQUENCES.put_record(self.store, subject, &sequence)?;
-        // A log of an earlier version can hold commands that `IfUnchanged` guards.
-        if !self.has_version_5_rules() {
-            let revision = self.store.get_revision(subject)?;
-            REVISIONS.put_record(self.store, subject, &(revision + 1))?;
+        for subject in subjects {
+            SUBJECT_SEQUENCES.put_record(self.store, subject, &sequence)?;
+            // A log of an earlier version can hold commands that `IfUnchanged` guards.
+            if !self.has_version_5_rules() {
+                let revision = self.store.get_revision(subject)?;
+                REVISIONS.put_record(self.store, subject, &(revision + 1))?;
+            }
         }
         Ok(sequence)
     }

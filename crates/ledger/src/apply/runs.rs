@@ -8,8 +8,8 @@ use super::{Ledger, Outcome, require, truncate_detail};
 use crate::queries::{find_policy, get_existing_version};
 use crate::tables::{ROUNDS, RUN_SPECS, RUNS, RUNS_BY_TRIGGER, SCHEDULE, WAITING};
 use crate::{
-    Baselines, CommandError, Queries, RefusalReason, ReleaseOutcome, Round, Run, RunSpec, RunStatus, RunTrigger,
-    Schedule, ScoredVersion, Subject,
+    Baselines, CommandError, Queries, RefusalReason, ReleaseOutcome, Response, Round, Run, RunSpec, RunStatus,
+    RunTrigger, Schedule, ScoredVersion, Subject,
 };
 
 impl Ledger<'_> {
@@ -19,8 +19,11 @@ impl Ledger<'_> {
         Ok(run)
     }
 
-    pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Outcome<()> {
-        let Some(mut schedule) = schedule else { return Ok(SCHEDULE.delete_record(self.store, &())?) };
+    pub(super) fn set_schedule(&mut self, schedule: Option<Schedule>) -> Outcome<Response> {
+        let Some(mut schedule) = schedule else {
+            SCHEDULE.delete_record(self.store, &())?;
+            return Ok(Response::Done);
+        };
         schedule.spec.validate_fields()?;
         let chosen_bundle = schedule.spec.bundle;
         self.resolve_task(&mut schedule.spec)?;
@@ -29,7 +32,8 @@ impl Ledger<'_> {
             self.activate_task(bundle)?;
             self.outdate_requests(&Subject::Task)?;
         }
-        Ok(SCHEDULE.put_record(self.store, &(), &schedule)?)
+        SCHEDULE.put_record(self.store, &(), &schedule)?;
+        Ok(if self.has_version_6_rules() { Response::Schedule(schedule) } else { Response::Done })
     }
 
     pub(super) fn start_run(
@@ -181,7 +185,7 @@ impl Ledger<'_> {
             self.resolve_upload(WAITING, &receipt, RejectionReason::RunFinished.into())?;
         }
         run.status = status;
-        run.detail = truncate_detail(detail);
+        run.detail = truncate_detail(detail).map(|text| self.qualify_hints(text)).transpose()?;
         self.release_best_version(&mut run, now_ms)?;
         run.has_kept_release =
             run.release_outcome == Some(ReleaseOutcome::NothingPublished) && self.has_kept_better_release(&run)?;

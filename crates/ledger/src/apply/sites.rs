@@ -33,6 +33,9 @@ impl Ledger<'_> {
         for id in ids {
             self.claim_site(&id)?;
             if self.store.get_site(&id)?.is_none() {
+                if self.has_version_6_rules() {
+                    self.outdate_requests(&Subject::Site(id.clone()))?;
+                }
                 self.save_site(create_site(id), SiteStatus::Active)?;
             }
         }

@@ -7,7 +7,7 @@ use crate::records::{SITE_TASKS, TASK_NAME};
 use crate::tables::{SITES, STATE};
 use crate::{
     Command, CommandError, EPOCH_STRIDE, LedgerState, Order, Queries, ReadStore, Response, Site, Store, StoreResult,
-    TaskId, TaskQueries,
+    TaskId, TaskQueries, add_task_to_hints,
 };
 
 /// The most tasks in a cluster. Each task has its own background loops on every node, and every site stores the
@@ -70,6 +70,14 @@ impl Ledger<'_> {
     pub(super) fn apply_task_scoped(&mut self, task: TaskId, command: Command) -> Outcome<Response> {
         require!(self.store.has_task(task)?, Outdated, "the task no longer exists");
         self.run_in_task(task, |ledger| ledger.dispatch_command(command))
+    }
+
+    /// Makes the commands that a stored text advises apply to the current task.
+    pub(super) fn qualify_hints(&self, text: String) -> StoreResult<String> {
+        if self.store.task == TaskId::FIRST || !self.has_version_6_rules() {
+            return Ok(text);
+        }
+        Ok(add_task_to_hints(&text, &self.store.get_task_name()?))
     }
 
     /// Does nothing if a task has that name.

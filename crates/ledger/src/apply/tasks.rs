@@ -7,8 +7,8 @@ use crate::queries::get_existing_version;
 use crate::records::{ACTIVE_TASK, PROPOSED_TASKS, TASK_REVISIONS};
 use crate::tables::SCHEDULE;
 use crate::{
-    BlobKind, CommandError, Queries, Response, RunSpec, Subject, TaskActivation, TaskCommand, TaskId, TaskQueries,
-    TaskRevision,
+    BlobKind, CommandError, Queries, Response, RunSpec, StagingQueries, Subject, TaskActivation, TaskCommand, TaskId,
+    TaskQueries, TaskRevision,
 };
 
 /// The most proposals that wait at a time. Every site checks each proposal, and reports on it in its heartbeats.
@@ -109,7 +109,8 @@ impl Ledger<'_> {
         if let Some(cause) = self.find_foreign_name(&revision.name)? {
             return Ok(Some(cause));
         }
-        let Some(release) = self.store.get_release()? else { return Ok(None) };
+        let candidate = self.store.get_candidate()?.filter(|_| self.has_version_6_rules());
+        let Some(release) = candidate.or(self.store.get_release()?) else { return Ok(None) };
         let bundle = self.find_version_bundle(release.version)?.map(|(bundle, _)| bundle);
         let released =
             bundle.map_or_else(|| self.store.get_active_task(), |hash| self.store.get_task_revision(hash))?;

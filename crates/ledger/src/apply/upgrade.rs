@@ -3,10 +3,12 @@
 use pessimist_types::Hash;
 
 use super::{Ledger, Outcome, require};
-use crate::tables::{FINISHED_RESTORE, ROTATED_KEYS, SCHEDULE, SIGNING_KEY};
+use crate::tables::{
+    DECIDED_STATE, DECISION_RECORDS, FINISHED_RESTORE, LAST_AMBIGUOUS_DECISION, ROTATED_KEYS, SCHEDULE, SIGNING_KEY,
+};
 use crate::{
-    ClusterVersion, CommandError, FORMAT_VERSION, Queries, RunSpec, RunStatus, Schedule, SigningKey, StoreError,
-    StoreResult, UPGRADE_CANCELLATION_DETAIL,
+    ChainHead, ClusterVersion, CommandError, DecisionRecord, FORMAT_VERSION, Queries, RunSpec, RunStatus, Schedule,
+    SigningKey, StoreError, StoreResult, UPGRADE_CANCELLATION_DETAIL, decode_value,
 };
 
 /// A replica that lacks the rules of `version` must stop, not refuse the command.
@@ -35,6 +37,9 @@ impl Ledger<'_> {
             self.migrate_revocations()?;
             self.create_registry(1)?;
         }
+        if previous.ledger == 5 && self.has_version_6_rules() {
+            self.accept_forked_hashes()?;
+        }
         self.run_in_each_task(|ledger| {
             if let Some(run) = ledger.state.active_run.filter(|_| previous.learner.is_some()) {
                 ledger.finish_run(run, RunStatus::Cancelled, Some(UPGRADE_CANCELLATION_DETAIL.into()), now_ms)?;
@@ -46,6 +51,19 @@ impl Ledger<'_> {
                 spec.bundle = schedule.spec.bundle;
             }
             SCHEDULE.put_record(self.store, &(), &Schedule { spec, ..schedule })?;
+        }
+        Ok(())
+    }
+
+    /// If release 0.4.0 has upgraded this ledger, its replicas can have hashed their first checkpoint in different
+    /// encodings. A site can then hold another hash of any decision so far, which may have stopped the cluster.
+    fn accept_forked_hashes(&mut self) -> Outcome<()> {
+        let Some(bytes) = DECISION_RECORDS.get_record(self.store, &1)? else { return Ok(()) };
+        let checkpoint: DecisionRecord = decode_value(&bytes)?;
+        if checkpoint.rows.iter().any(|(key, value)| value.is_some() && !DECIDED_STATE.has_key(key)) {
+            let ChainHead { generation, index, .. } = self.state.chain;
+            LAST_AMBIGUOUS_DECISION.put_record(self.store, &(), &index)?;
+            self.state.lost_decision.take_if(|lost| lost.generation == generation && lost.index <= index);
         }
         Ok(())
     }

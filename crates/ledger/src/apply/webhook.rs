@@ -41,7 +41,7 @@ impl Ledger<'_> {
     }
 
     pub(super) fn notify_task_event(&mut self, event: NotificationEvent, text: &str, now_ms: u64) -> Outcome<()> {
-        self.enqueue_notification(event, Some(self.store.get_task_name()?), text, now_ms)
+        self.enqueue_notification(event, Some(self.store.get_task_name()?), &self.qualify_hints(text.into())?, now_ms)
     }
 
     fn enqueue_notification(

@@ -11,7 +11,7 @@ use pessimist_types::{Hash, SiteHold, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, REGISTRY};
+use crate::tables::{CHAIN_HASHES, DECISION_RECORDS, LAST_AMBIGUOUS_DECISION, REGISTRY};
 use crate::{
     Generation, Queries, ReadStore, SiteCertificate, SiteLeaseQueries, SiteStatus, StoreResult, TaskId, TaskQueries,
     encode_value,
@@ -143,7 +143,8 @@ impl std::fmt::Display for LostDecision {
 pub trait DecisionQueries: ReadStore {
     /// Tells whether this ledger has made the decision itself, or descends from a backup that has it.
     fn has_decision(&self, index: u64, hash: Hash) -> StoreResult<bool> {
-        Ok(index == 0 || CHAIN_HASHES.get_record(self, &index)? == Some(hash))
+        let Some(own_hash) = CHAIN_HASHES.get_record(self, &index)? else { return Ok(index == 0) };
+        Ok(own_hash == hash || LAST_AMBIGUOUS_DECISION.get_record(self, &())? >= Some(index))
     }
 
     fn has_records(&self, mark: RecordMark) -> StoreResult<bool> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::tables::{Table, WITHHELD_RELEASE};
-use crate::{ChangeKind, Queries, ReadStore, Response, Site, StoreResult, Subject};
+use crate::{ChangeKind, Queries, ReadStore, Response, Site, StoreResult};
 
 /// The chain of decisions records it, so that no recovery turns staging off.
 pub(crate) const STAGING_POLICY: Table<(), StagingPolicy> = Table::new(65);
@@ -57,13 +57,6 @@ pub enum StagingCommand {
 }
 
 impl StagingCommand {
-    pub(crate) fn get_subject(&self) -> Subject {
-        match self {
-            Self::SetPolicy(_) | Self::TagSites { .. } => Subject::Staging,
-            _ => Subject::ReleaseHold,
-        }
-    }
-
     pub(crate) fn describe_change(&self, response: &Response) -> Option<(ChangeKind, String)> {
         Some(match (self, response) {
             (Self::SetPolicy(Some(StagingPolicy { pilot_tag, promote_after_seconds })), _) => (
@@ -129,12 +122,19 @@ pub trait StagingQueries: ReadStore {
         Ok(last)
     }
 
-    /// Lists the releases that concern `site`, newest first: those for all sites, and at a pilot the candidate.
+    /// Lists the releases that concern `site`, newest first: those for all sites, the candidates that a rollback or a
+    /// withdrawal has ended, whose versions that takes back under any release, and at a pilot the current candidate.
     fn list_site_releases(&self, site: &Site) -> StoreResult<Vec<Release>> {
         let is_pilot = self.get_staging_policy()?.is_some_and(|policy| policy.is_pilot(site));
         let candidate = if is_pilot { self.get_active_candidate()? } else { None };
         let mut releases = self.list_releases(None, usize::MAX)?;
-        releases.retain(|release| !release.is_staged || Some(*release) == candidate);
+        let mut precedes_reversal = false;
+        releases.retain(|release| {
+            if !release.is_staged {
+                precedes_reversal = release.is_reversal();
+            }
+            !release.is_staged || precedes_reversal || Some(*release) == candidate
+        });
         Ok(releases)
     }
 }

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use crate::tables::Table;
 use crate::task_view::TASK_PREFIX;
-use crate::{Blob, BlobKind, ChangeKind, Order, Queries, ReadStore, StoreResult, Subject, TaskId, TaskView};
+use crate::{Blob, BlobKind, ChangeKind, Order, Queries, ReadStore, StoreResult, TaskId, TaskView};
 
 /// Keyed by `TaskRevision::bundle`. A row never changes.
 pub(crate) const TASK_REVISIONS: Table<Hash, TaskRevision> = Table::new(60);
@@ -38,6 +38,21 @@ impl TaskRevision {
             self.name
         )
     }
+}
+
+/// Adds `--task` to each command in backticks that would otherwise apply to the first task.
+pub fn add_task_to_hints(text: &str, task_name: &str) -> String {
+    const PREFIXES: [&str; 7] =
+        ["releases ", "runs ", "schedule ", "tasks activate", "tasks show", "sites list", "status"];
+    let Ok(name) = shlex::try_quote(task_name) else { return text.into() };
+    let qualify_part = |part: &str| {
+        let arguments = part.strip_prefix("pessimist ").filter(|arguments| !arguments.contains("--task"));
+        match arguments.is_some_and(|arguments| PREFIXES.iter().any(|prefix| arguments.starts_with(prefix))) {
+            true => format!("{part} --task {name}"),
+            false => part.into(),
+        }
+    };
+    text.split('`').map(qualify_part).collect::<Vec<_>>().join("`")
 }
 
 /// The default task of runs and of the schedule.
@@ -81,11 +96,6 @@ pub enum TaskCommand {
 }
 
 impl TaskCommand {
-    /// See `Command::get_subject`.
-    pub(crate) fn get_subject(&self) -> Option<Subject> {
-        matches!(self, Self::Propose { .. } | Self::Discard { .. } | Self::Activate { .. }).then_some(Subject::Task)
-    }
-
     /// Returns the `kind` and the `description` of the administrator's `Change`, if the command needs one.
     pub(crate) fn describe_change(&self) -> Option<(ChangeKind, String)> {
         match self {
@@ -157,6 +167,11 @@ pub trait TaskQueries: ReadStore {
 
     fn get_active_task(&self) -> StoreResult<Option<TaskRevision>> {
         self.get_task_activation()?.map(|active| TASK_REVISIONS.get_existing(self, &active.bundle)).transpose()
+    }
+
+    /// Lists the bundles of all revisions that were ever stored.
+    fn list_bundles(&self) -> StoreResult<Vec<Hash>> {
+        Ok(TASK_REVISIONS.list_all(self)?.into_iter().map(|revision| revision.bundle).collect())
     }
 
     /// Lists the proposals in the order of their names.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use pessimist_agent::audit::{AuditReport, audit_cluster, audit_site};
+use pessimist_agent::audit::{AuditReport, audit_cluster, audit_site, compare_ledgers};
 use pessimist_agent::create_client;
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::TaskSummary;
@@ -26,10 +26,8 @@ pub struct Arguments {
 /// Covers every task, unless `client` has selected one.
 async fn audit_tasks(client: &Client, first_version: u64) -> anyhow::Result<AuditReport> {
     let mut report = audit_cluster(client, first_version).await?;
-    if client.get_selected_task().is_some() {
-        return Ok(report);
-    }
-    for TaskSummary { name, .. } in client.get_status().await?.tasks.into_iter().skip(1) {
+    let tasks = if client.get_selected_task().is_some() { Vec::new() } else { client.get_status().await?.tasks };
+    for TaskSummary { name, .. } in tasks.into_iter().skip(1) {
         let further = audit_cluster(&client.select_task(Some(&name)), first_version).await?;
         let add_name = |text: String| format!("task {name}: {text}");
         report.version_count += further.version_count;
@@ -38,6 +36,7 @@ async fn audit_tasks(client: &Client, first_version: u64) -> anyhow::Result<Audi
         report.violations.extend(further.violations.into_iter().map(add_name));
         report.unaudited_replicas.extend(further.unaudited_replicas);
     }
+    compare_ledgers(client, &mut report).await?;
     report.unaudited_replicas.sort();
     report.unaudited_replicas.dedup();
     Ok(report)

@@ -20,10 +20,11 @@ pub mod values;
 mod versions;
 mod webhook;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
+use pessimist_ledger::add_task_to_hints;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::{Client, ClientOptions};
 
@@ -147,7 +148,11 @@ impl Session {
     }
 
     fn run_with_client(self, run: impl AsyncFnOnce(&Client, Output) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        run_to_completion(async { run(&self.create_client().await?, self.output).await })
+        let result = run_to_completion(async { run(&self.create_client().await?, self.output).await });
+        match self.task.filter(|task| !Path::new(task).is_file()) {
+            Some(name) => result.map_err(|error| anyhow::Error::msg(add_task_to_hints(&format!("{error:#}"), &name))),
+            None => result,
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::changes::fetch_changes_since;
 use super::staging::describe_staging;
+use super::tasks::add_task_name;
 use super::values::parse_duration;
 use crate::output::{Output, format_option, format_table, format_time};
 
@@ -92,7 +93,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     }
     let status = client.get_status().await?;
     let result = json!({"release": status.release, "held": status.state.release_held, "candidate": status.candidate, "staging_policy": status.staging_policy});
-    output.print_result(&result, || describe_release(&status))
+    output.print_result(&result, || add_task_name(&status, &describe_release(&status)))
 }
 
 fn describe_origin(release: &Release) -> String {

@@ -17,7 +17,7 @@ use serde_json::json;
 
 use self::comparison::{Comparison, fetch_settings};
 use super::changes::{fetch_changes_since, format_change};
-use super::tasks::select_revision;
+use super::tasks::{add_task_name, select_revision};
 use super::values::parse_duration;
 use crate::DEFAULT_ROUND_COUNT;
 use crate::output::{Output, format_option, format_reason, format_table, format_time, format_variant};
@@ -177,18 +177,30 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
 }
 
 pub async fn run_schedule_command(command: ScheduleCommand, client: &Client, output: Output) -> anyhow::Result<()> {
+    let (mut client, mut notice) = (client.clone(), String::new());
     let schedule = match command {
         ScheduleCommand::Set { start_time, time_zone, finish_by, parameters } => {
-            let (client, parameters) = parameters.load_parameters(client).await?;
+            let (task_client, parameters) = parameters.load_parameters(&client).await?;
+            client = task_client;
+            let previous_bundle = client.list_tasks().await?.active.map(|active| active.bundle);
             let request = ScheduleRequest { start_time, finish_by_time: finish_by, time_zone, parameters };
-            Some(client.set_schedule(&request).await?)
+            let schedule = client.set_schedule(&request).await?;
+            if let Some(bundle) = schedule.spec.bundle.filter(|bundle| Some(*bundle) != previous_bundle) {
+                notice = format!(
+                    "\nThe task's revision {bundle:.12} is now active for all later runs; `pessimist tasks show` lists \
+                     the sites that are ready for it."
+                );
+                // The revision can rename the first task.
+                client = client.select_task(Some(&Task::parse_toml(&schedule.spec.task_text)?.name));
+            }
+            Some(schedule)
         }
         ScheduleCommand::Show => client.get_status().await?.schedule,
         ScheduleCommand::Clear => client.clear_schedule().await.map(|()| None)?,
     };
-    let next_start_ms = schedule.as_ref().and_then(find_next_start_ms);
+    let (status, next_start_ms) = (client.get_status().await?, schedule.as_ref().and_then(find_next_start_ms));
     output.print_result(&json!({"schedule": schedule, "next_start_ms": next_start_ms}), || {
-        describe_schedule(schedule.as_ref())
+        add_task_name(&status, &(describe_schedule(schedule.as_ref()) + &notice))
     })
 }
 
@@ -247,7 +259,7 @@ async fn wait_for_run(client: &Client, number: u64, output: Output) -> anyhow::R
 }
 
 async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<()> {
-    let rounds = fetch_rounds(client, &run).await?;
+    let (status, rounds) = (client.get_status().await?, fetch_rounds(client, &run).await?);
     let mut changes = fetch_changes_since(client, run.started_at_ms).await?;
     changes.retain(|change| change.run == Some(run.run));
     let (settings, comparison) =
@@ -272,7 +284,11 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
         let changes: String = changes.iter().rev().map(format_change).collect();
         let summary = format_runs(std::slice::from_ref(&run));
         let comparison = comparison.as_ref().map(ToString::to_string).unwrap_or_default();
-        format!("{summary}\n{table}{changes}Settings: {settings}\n{comparison}Outcome: {}.", run.describe_outcome())
+        let outcome = run.describe_outcome();
+        add_task_name(
+            &status,
+            &format!("{summary}\n{table}{changes}Settings: {settings}\n{comparison}Outcome: {outcome}."),
+        )
     })
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use pessimist_ledger::add_task_to_hints;
 use pessimist_ledger::{Change, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::{ArchiveHealth, CandidateAssessment, ClusterStatus, PageQuery, SiteReport};
@@ -110,7 +111,10 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         last_change: client.list_changes(PageQuery { from: None, limit: Some(1) }).await?.pop(),
         status,
     };
-    output.print_result(&report, || format_report(&report).expect("writing to a string succeeds"))?;
+    output.print_result(&report, || {
+        let text = format_report(&report).expect("writing to a string succeeds");
+        if report.status.tasks.len() > 1 { add_task_to_hints(&text, &report.status.task_name) } else { text }
+    })?;
     report.status.state.lost_decision.map_or(Ok(()), |lost| Err(anyhow::anyhow!(lost)))
 }
 

@@ -5,10 +5,10 @@ mod readiness;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use pessimist_ledger::{Run, TaskRevision};
+use pessimist_ledger::{Run, TaskRevision, add_task_to_hints};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::Authority;
-use pessimist_protocol::wire::{TaskList, TaskSummary};
+use pessimist_protocol::wire::{ClusterStatus, TaskList, TaskSummary};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
@@ -31,7 +31,7 @@ pub enum Command {
     Show,
     /// Make a proposal the default of its task's runs and schedule
     Activate {
-        /// [default: the only proposed task, or else the active one]
+        /// [default: the proposal of the task in --task, or else its active revision]
         name: Option<String>,
         /// Do not wait for the agents' checks, and activate it although too few sites for a round are ready
         #[arg(long)]
@@ -74,11 +74,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         }
         Command::Show => {}
         Command::Activate { name, force } => {
-            let task_name = match name.as_deref().or(client.get_selected_task()) {
-                Some(name) => Some(name.to_owned()),
-                None => find_task_with_proposal(&client).await?,
-            };
-            client = client.select_task(task_name.as_deref());
+            client = client.select_task(name.as_deref().or(client.get_selected_task()));
             let tasks = client.list_tasks().await?;
             let active = tasks.active.clone();
             let revision = select_task(tasks, name.as_deref())?;
@@ -137,21 +133,21 @@ pub fn format_tasks(tasks: &[TaskSummary]) -> String {
             task.active_site_count.to_string(),
             format_option(task.start_time.as_ref()),
             format_option(task.release.map(|release| release.version)) + hold,
-            format_option(task.run.as_ref().map(Run::describe_outcome)),
+            format_option(task.run.as_ref().map(Run::describe_outcome).map(|text| match tasks.len() {
+                1 => text,
+                _ => add_task_to_hints(&text, &task.name),
+            })),
         ]
     });
     format_table(["task", "active sites", "schedule", "released version", "last run"], rows)
 }
 
-async fn find_task_with_proposal(client: &Client) -> anyhow::Result<Option<String>> {
-    let mut names = Vec::new();
-    for TaskSummary { name, .. } in client.get_status().await?.tasks {
-        if !client.select_task(Some(&name)).list_tasks().await?.proposed.is_empty() {
-            names.push(name);
-        }
+/// In a cluster with several tasks, names the one that `text` describes, also in the commands that it advises.
+pub fn add_task_name(status: &ClusterStatus, text: &str) -> String {
+    match status.tasks.len() {
+        ..=1 => text.into(),
+        _ => format!("Task {:?}:\n{}", status.task_name, add_task_to_hints(text, &status.task_name)),
     }
-    ensure!(names.len() < 2, "{} tasks have a proposal; name one", names.len());
-    Ok(names.pop())
 }
 
 /// Returns the active revision of the client's task, or else the proposal and its name. A name that only a proposal has

@@ -9,7 +9,7 @@ use reqwest::header::CONTENT_TYPE;
 
 use super::{Client, ClientError};
 use crate::pki::Authority;
-use crate::wire::{ActivateTaskRequest, ProposalQuery, TaskList};
+use crate::wire::{ActivateTaskRequest, LedgerDigest, ProposalQuery, TaskList};
 
 impl Client {
     /// `archive` is a tar file with task.toml and the reference files. A new reference command needs `authority`.
@@ -29,6 +29,10 @@ impl Client {
                 .body(archive.clone())
         };
         client.call_for_json(Method::POST, "/v1/tasks", attach_archive).await
+    }
+
+    pub async fn get_ledger_digest(&self) -> Result<LedgerDigest, ClientError> {
+        self.get_json("/v1/ledger-digest", &()).await
     }
 
     pub async fn list_tasks(&self) -> Result<TaskList, ClientError> {

@@ -185,6 +185,14 @@ pub struct RunParameters {
     pub timing: RoundTiming,
 }
 
+/// The reply to `GET /v1/ledger-digest`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LedgerDigest {
+    pub applied_index: u64,
+    /// A hash of the rows of each table that has any, by the table's number.
+    pub tables: std::collections::BTreeMap<u8, Hash>,
+}
+
 /// The reply to `GET /v1/tasks`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TaskList {

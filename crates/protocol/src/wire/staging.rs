@@ -1,7 +1,7 @@
 //! The messages of staged releases, and the rule that decides on a candidate from the pilots' heartbeats.
 
 use pessimist_ledger::{SiteStatus, StagingPolicy, compute_quorum_size};
-use pessimist_types::{CandidateUsage, PlantMode, Release, SiteId};
+use pessimist_types::{CandidateUsage, PlantMode, Release, SiteHealth, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -40,6 +40,7 @@ impl CandidateAssessment {
     /// `reports` must include those of all pilots.
     pub fn from_reports(policy: &StagingPolicy, candidate: &Release, reports: &[SiteReport], now_ms: u64) -> Self {
         let mut assessment = Self::default();
+        let min_seen_at_ms = find_period_end_ms(policy, candidate, reports).unwrap_or(0);
         for report in reports.iter().filter(|report| policy.is_pilot(&report.site)) {
             let (site, usage) = (&report.site.id, find_usage(report, candidate));
             let alarm = usage.and_then(|usage| Some(format!("site {site} reports that {}", usage.alarm.as_ref()?)));
@@ -48,7 +49,7 @@ impl CandidateAssessment {
                 continue;
             }
             assessment.pilot_count += 1;
-            let blocker = find_blocker(report, usage, now_ms);
+            let blocker = find_blocker(report, usage, min_seen_at_ms, now_ms);
             assessment.blocking_count += u32::from(blocker.is_some());
             match blocker.or_else(|| describe_missing_time(report, usage?, policy)) {
                 Some(cause) => assessment.waiting_pilots.push((site.clone(), cause)),
@@ -69,12 +70,34 @@ fn find_usage<'a>(report: &'a SiteReport, candidate: &Release) -> Option<&'a Can
     ((usage.release, usage.version_hash) == (candidate.release, candidate.hash)).then_some(usage)
 }
 
-fn find_blocker(report: &SiteReport, usage: Option<&CandidateUsage>, now_ms: u64) -> Option<String> {
+/// Returns the latest time at which the pilots' quorum can have reached `promote_after_seconds`, if it has.
+fn find_period_end_ms(policy: &StagingPolicy, candidate: &Release, reports: &[SiteReport]) -> Option<u64> {
+    let is_active_pilot =
+        |report: &&SiteReport| policy.is_pilot(&report.site) && report.site.status == SiteStatus::Active;
+    let find_end_ms = |report: &SiteReport| {
+        let usage =
+            find_usage(report, candidate).filter(|usage| describe_missing_time(report, usage, policy).is_none())?;
+        let surplus_seconds = usage.control_seconds.saturating_sub(policy.promote_after_seconds);
+        Some(report.seen_at_ms?.saturating_sub(surplus_seconds.saturating_mul(1000)))
+    };
+    let pilots = reports.iter().filter(is_active_pilot);
+    let mut ends_ms: Vec<_> = pilots.clone().filter_map(find_end_ms).collect();
+    ends_ms.sort_unstable();
+    ends_ms.get(compute_quorum_size(pilots.count() as u32) as usize - 1).copied()
+}
+
+fn find_blocker(
+    report: &SiteReport,
+    usage: Option<&CandidateUsage>,
+    min_seen_at_ms: u64,
+    now_ms: u64,
+) -> Option<String> {
     let is_recent = report.seen_at_ms.is_some_and(|time_ms| now_ms <= time_ms + MAX_HEARTBEAT_AGE_MS);
     match report.health.as_ref().filter(|_| is_recent) {
         None => Some("is silent".into()),
         Some(_) if usage.is_none() => Some("has not reported on the candidate".into()),
-        Some(health) => health.spent_budget.as_ref().map(|reason| format!("reports that {reason}")),
+        Some(SiteHealth { spent_budget: Some(reason), .. }) => Some(format!("reports that {reason}")),
+        Some(_) => (report.seen_at_ms < Some(min_seen_at_ms)).then(|| "has not reported since the period ended".into()),
     }
 }
 
@@ -98,7 +121,8 @@ mod tests {
     const NOW_MS: u64 = 1_000_000;
 
     /// `p`assed, `w`aiting for time, in `s`hadow mode, `q`uiet, on an `e`arlier candidate, with a spent `b`udget, with
-    /// an `a`larm, suspended and quiet (`u`) or with an alarm (`v`), or with an alarm but `n`o pilot.
+    /// an `a`larm, suspended and quiet (`u`) or with an alarm (`v`), with an alarm but `n`o pilot, or with an `o`lder
+    /// heartbeat than the end of the others' period.
     fn create_report(kind: char) -> SiteReport {
         let usage = CandidateUsage {
             release: if kind == 'e' { 1 } else { 2 },
@@ -117,7 +141,7 @@ mod tests {
             "tags": [if kind == 'n' { "other" } else { "pilot" }],
             "first_round": 0,
             "statistics": pessimist_ledger::SiteStatistics::default(),
-            "seen_at_ms": if "qu".contains(kind) { 0 } else { NOW_MS },
+            "seen_at_ms": if "qu".contains(kind) { 0 } else if kind == 'o' { NOW_MS - 1000 } else { NOW_MS },
             "health": health,
         });
         serde_json::from_value(report).unwrap()
@@ -128,8 +152,8 @@ mod tests {
         let policy = StagingPolicy { pilot_tag: "pilot".into(), promote_after_seconds: 60 };
         let candidate = Release { release: 2, is_staged: true, ..Release::default() };
         for (fleets, expected) in [
-            (&["p", "pp", "ppw", "pps", "pu", "pn"][..], (true, false)),
-            (&["", "n", "u", "w", "s", "q", "e", "pw", "ppq", "ppe", "ppb"], (false, false)),
+            (&["p", "pp", "ppw", "pps", "pu", "pn", "poo"][..], (true, false)),
+            (&["", "n", "u", "w", "s", "q", "e", "pw", "ppq", "ppe", "ppb", "ppo"], (false, false)),
             (&["a", "ppa", "pv", "qa"], (false, true)),
         ] {
             for fleet in fleets {

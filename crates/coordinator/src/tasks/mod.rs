@@ -1,5 +1,7 @@
 //! Stores and loads task bundles, and imports the first one from the nodes' configurations.
 
+mod imported_texts;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,15 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pessimist_ledger::{
-    Command, Queries, ReadStore, RunSpec, StoreResult, TaskCommand, TaskId, TaskQueries, TaskRevision,
-};
+use pessimist_ledger::{Command, Queries, TaskCommand, TaskId, TaskQueries, TaskRevision};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_reference_check::TaskBundle;
-use pessimist_task::Task;
 use pessimist_types::Hash;
 
+use self::imported_texts::{ImportedTexts, select_texts};
 use crate::BlobKey;
 use crate::error::{Error, Result};
 use crate::run_context::Reference;
@@ -110,11 +110,26 @@ impl Coordinator {
     }
 
     async fn import_initial_task(&self) -> Result<Hash> {
-        let mut bundle = self.load_archive(self.find_majority_task().await?).await?;
-        if let Some(text) = self.read_ledger(|ledger| find_text_in_use(ledger))? {
-            bundle = bundle.replace_text(text).map_err(Error::from_invalid_input)?;
+        let archive_hash = self.find_majority_task().await?;
+        let store_text = async |text: String| {
+            let bundle = self.load_archive(archive_hash).await?.replace_text(text);
+            Ok::<_, Error>(self.store_task(bundle.map_err(Error::from_invalid_input)?).await?.bundle)
+        };
+        let directory_text = self.load_archive(archive_hash).await?.get_task_text().to_owned();
+        let ImportedTexts { active, proposed } = self.read_ledger(|ledger| select_texts(ledger, directory_text))?;
+        let active_bundle = store_text(active).await?;
+        if let Some(text) = proposed {
+            tracing::warn!("the task directory differs from the task in use; `pessimist tasks show` lists both");
+            // The active task does not depend on the proposal.
+            match store_text(text).await {
+                Ok(bundle) => self.propose_command(Command::Task(TaskCommand::Propose { bundle })).await.map(drop)?,
+                Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
+                    tracing::warn!(%error, "cannot propose it")
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(self.store_task(bundle).await?.bundle)
+        Ok(active_bundle)
     }
 
     async fn find_majority_task(&self) -> Result<Hash> {
@@ -164,64 +179,6 @@ impl Coordinator {
                 return tracing::warn!("{error}");
             }
             tokio::time::sleep(IMPORT_RETRY_DELAY).await;
-        }
-    }
-}
-
-/// Before ledger version 5, a run or a schedule could have another text than the nodes' task directories. Returns that
-/// of the released policy, unless a later schedule has changed that task.
-fn find_text_in_use(ledger: &impl ReadStore) -> StoreResult<Option<String>> {
-    let version = ledger.get_release()?.map_or(Ok(None), |release| ledger.get_version(release.version))?;
-    let run = version.map_or(Ok(None), |version| ledger.get_run(version.manifest.run))?;
-    let released_spec = run.as_ref().map_or(Ok(None), |run| ledger.get_run_spec(run.run))?;
-    let parse_name = |spec: &RunSpec| Task::parse_toml(&spec.task_text).ok().map(|task| task.name);
-    let schedule = ledger.get_schedule()?.filter(|schedule| {
-        run.zip(released_spec.as_ref()).is_none_or(|(run, released)| {
-            schedule.effective_from_ms > run.started_at_ms && parse_name(&schedule.spec) == parse_name(released)
-        })
-    });
-    Ok(schedule.map(|schedule| schedule.spec).or(released_spec).map(|spec| spec.task_text))
-}
-
-#[cfg(test)]
-#[expect(dead_code, reason = "the ledger's own tests use the rest")]
-#[path = "../../ledger/tests/ledger/harness.rs"]
-mod harness;
-
-#[cfg(test)]
-mod tests {
-    use pessimist_ledger::{RunStatus, Schedule};
-
-    use super::harness::{Harness, create_spec};
-    use super::*;
-
-    fn create_text(name: &str, discount: f32) -> String {
-        format!(
-            "name = '{name}'\nstep_seconds = 1\ndiscount = {discount}
-            observations = [{{ name = 'level', min = 0, max = 1 }}]\nactions = [{{ name = 'flow', min = 0, max = 1 }}]"
-        )
-    }
-
-    #[test]
-    fn upgrade_continues_the_released_task_unless_a_later_schedule_has_changed_it() {
-        let [released, changed, other] =
-            [("heat", 0.9), ("heat", 0.8), ("chiller", 0.9)].map(|(name, discount)| create_text(name, discount));
-        let mut ledger = Harness::with_sites(1);
-        assert_eq!(find_text_in_use(&ledger.store).unwrap(), None);
-        ledger.start_run(&released, 1);
-        ledger.open_round();
-        ledger.complete_round([0], 101.0);
-        ledger.start_run(&other, 1);
-        ledger.finish_run(RunStatus::Cancelled);
-        assert_eq!(find_text_in_use(&ledger.store).unwrap().as_ref(), Some(&released));
-        let now_ms = ledger.now_ms;
-        for (text, effective_from_ms, expected) in
-            [(&changed, now_ms - 1, &released), (&changed, now_ms + 1, &changed), (&other, now_ms + 1, &released)]
-        {
-            let (start_time, time_zone, spec) = ("03:00".into(), "UTC".into(), create_spec(text, 1));
-            let schedule = Some(Schedule { start_time, finish_by_time: None, time_zone, effective_from_ms, spec });
-            ledger.apply_valid(Command::SetSchedule { schedule });
-            assert_eq!(find_text_in_use(&ledger.store).unwrap().as_ref(), Some(expected));
         }
     }
 }

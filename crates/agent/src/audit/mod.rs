@@ -1,5 +1,7 @@
 //! Verifies the cluster's history from its stored bytes, trusting none of the hashes that the cluster computed.
 
+mod ledgers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
@@ -12,6 +14,7 @@ use pessimist_site_store::{Record, read_history};
 use pessimist_types::{Hash, Receipt, SiteId, Upload, UploadStatus};
 use serde::Serialize;
 
+pub use self::ledgers::compare_ledgers;
 use crate::agent::create_history_header;
 use crate::decisions::show_last_decision;
 
@@ -48,7 +51,7 @@ pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Resul
     ensure!(status.state.restore.is_none(), RESTORE_MESSAGE);
     let mut audit = Audit::load_chain(client, status.state.epoch).await?;
     audit.report.violations.extend(status.state.lost_decision.as_ref().map(ToString::to_string));
-    audit.report.warnings.extend(client.list_tasks().await?.describe_lost_files());
+    audit.check_task_files().await?;
     for node in status.nodes.iter().filter(|node| node.role == NodeRole::Voter) {
         audit.compare_replica(&node.name, &node.address).await;
     }
@@ -259,6 +262,22 @@ impl<'a> Audit<'a> {
                 self.report.unaudited_replicas.push(name.into());
             }
         }
+    }
+
+    async fn check_task_files(&mut self) -> Result<(), ClientError> {
+        let tasks = self.client.list_tasks().await?;
+        self.report.warnings.extend(tasks.describe_lost_files());
+        for task in tasks.active.iter().chain(&tasks.proposed).filter(|task| !tasks.lost_bundles.contains(&task.bundle))
+        {
+            let subject = format!("the bundle {:.12} of task {:?}", task.bundle, task.name);
+            match self.client.download_task(task.bundle).await {
+                Ok(bytes) if Hash::digest_bytes(&bytes) == task.bundle => {}
+                Ok(_) => self.report.violations.push(format!("{subject} has another hash")),
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => self.record_loss(false, subject),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     async fn check_models(&mut self, first_version: u64) -> Result<(), ClientError> {

@@ -1,0 +1,88 @@
+//! What a candidate, a change of the task and a rejoin mean for the other records.
+
+use pessimist_ledger::*;
+
+use crate::harness::*;
+use crate::request_pairs::store_revision;
+
+fn stage_releases(ledger: &mut Harness) {
+    let (sites, added) = (vec![get_site_id(0)], vec!["pilot".into()]);
+    ledger.apply_valid(Command::Staging(StagingCommand::TagSites { sites, added, removed: Vec::new() }));
+    let policy = StagingPolicy { pilot_tag: "pilot".into(), promote_after_seconds: 1 };
+    ledger.apply_valid(Command::Staging(StagingCommand::SetPolicy(Some(policy))));
+}
+
+#[test]
+fn rollback_of_a_candidate_takes_back_its_version_under_every_release() {
+    for candidate_versions in [&[1][..], &[1, 2], &[2, 1]] {
+        let mut ledger = Harness::with_sites(1);
+        [101.0, 102.0, 103.0].into_iter().for_each(|score| ledger.complete_run(&[score]));
+        stage_releases(&mut ledger);
+        for (release, &version) in (4..).zip(candidate_versions) {
+            ledger.apply_valid(Command::ReleaseVersion { release, version, now_ms: 0 });
+        }
+        let release = ledger.get_state().last_release + 1;
+        ledger.apply_valid(Command::Staging(StagingCommand::Reject { release, cause: None, now_ms: 0 }));
+        let site = ledger.store.get_site(&get_site_id(0)).unwrap().unwrap();
+        let (releases, stored) =
+            (ledger.store.list_site_releases(&site).unwrap(), ledger.store.list_releases(None, 9).unwrap());
+        let versions = ledger.store.create_lease(&site.id, &releases, &stored).unwrap().versions;
+        for version in 1..=3 {
+            let is_permitted = versions.contains(&ledger.store.get_version(version).unwrap().unwrap().hash);
+            assert_eq!(is_permitted, !candidate_versions.contains(&version), "{version} of {candidate_versions:?}");
+        }
+    }
+}
+
+#[test]
+fn task_keeps_its_name_while_the_pilots_have_its_candidate() {
+    let mut ledger = Harness::with_sites(1);
+    let [bundle, renamed] = ["heat", "boiler"].map(|name| store_revision(&mut ledger, name, "task"));
+    ledger.apply_valid(Command::Task(TaskCommand::Activate { bundle }));
+    stage_releases(&mut ledger);
+    ledger.complete_run(&[101.0]);
+    let error = ledger.apply_invalid(Command::Task(TaskCommand::Activate { bundle: renamed }));
+    assert!(error.to_string().contains("the plants use a policy of task"), "{error}");
+}
+
+#[test]
+fn change_names_the_task_that_a_schedule_or_a_run_chooses() {
+    let mut ledger = Harness::with_sites(1);
+    let bundles = ["a", "b"].map(|text| store_revision(&mut ledger, "heat", text));
+    let [scheduled, started] = bundles.map(|bundle| RunSpec { bundle: Some(bundle), ..create_spec("task", 1) });
+    let (start_time, time_zone) = ("03:00".into(), "UTC".into());
+    let schedule =
+        Some(Schedule { start_time, finish_by_time: None, time_zone, effective_from_ms: 0, spec: scheduled });
+    for (command, bundle) in [Command::SetSchedule { schedule }, ledger.create_start(started)].into_iter().zip(bundles)
+    {
+        ledger.apply_valid(command.with_administrator("operator".into(), 0));
+        let description = ledger.store.list_changes(None, 1).unwrap().remove(0).description;
+        assert!(description.contains(&format!("task {bundle:.12}")), "{description}");
+    }
+}
+
+#[test]
+fn advice_in_a_failed_run_names_its_task() {
+    let mut ledger = Harness::with_sites(1);
+    ledger.apply_valid(Command::Task(TaskCommand::Create { name: "cold store".into() }));
+    let mut second = ledger.select_task("cold store");
+    second.start_run("task", 1);
+    let detail = Some("run `pessimist tasks activate` or `pessimist recover`".into());
+    second.apply_valid(Command::FinishRun { run: 1, status: RunStatus::Failed, detail, now_ms: 0 });
+    let expected = "run `pessimist tasks activate --task 'cold store'` or `pessimist recover`";
+    assert_eq!(second.get_last_run().detail.unwrap(), expected);
+}
+
+#[test]
+fn node_that_rejoins_may_still_hold_its_blobs_until_it_is_removed() {
+    let (mut ledger, blob) = (Harness::with_sites(1), create_blob("upload"));
+    for (members, expected) in
+        [([("replica-1", 11), ("replica-2", 12)], &[11, 12][..]), ([("replica-1", 21), ("replica-3", 3)], &[21])]
+    {
+        let create_node =
+            |(name, id): (&str, _)| Node { id, name: name.into(), address: String::new(), role: NodeRole::Voter };
+        ledger.apply_valid(Command::SetReplicas { replicas: members.map(create_node).into() });
+        let holders = ledger.store.list_possible_holders(&blob).unwrap();
+        assert_eq!(Vec::from_iter(holders.iter().map(|node| node.id)), expected);
+    }
+}
