@@ -20,6 +20,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-protocol](decisions/cluster/fleet-check-protocol.md): How the fleet check reaches the ledger
 - [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
 - [ledger-design](decisions/cluster/ledger-design.md): The ledger's state and formats
+- [ledger-version-6](decisions/cluster/ledger-version-6.md): Ledger version 6: one encoding of each value, and equal replicas before an upgrade
 - [library-assumptions](decisions/cluster/library-assumptions.md): Assumptions about libraries
 - [liveness-and-leadership](decisions/cluster/liveness-and-leadership.md): Pings carry no data, and an impaired leader yields
 - [long-history](decisions/cluster/long-history.md): Years of history at 15,000 sites
@@ -30,6 +31,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [release-rule](decisions/cluster/release-rule.md): What a run may release
 - [replica-memory](decisions/cluster/replica-memory.md): A leader's memory with 1,000 sites
 - [request-cost](decisions/cluster/request-cost.md): What a request costs a replica with 15,000 sites
+- [request-subjects](decisions/cluster/request-subjects.md): The subjects of a request
 - [restart-recovery](decisions/cluster/restart-recovery.md): Restart recovery
 - [restores](decisions/cluster/restores.md): What a restore may state, and what a backup must hold
 - [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
@@ -176,6 +178,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: cluster
 
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
+- [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
@@ -197,9 +200,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
 - [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
 - [copy-sampler-misses-pending-uploads](bugs/fixed/cluster/bug-copy-sampler-misses-pending-uploads.md): The fault test's sampler missed pending uploads under load
+- [corrupt-task-files-not-replaced](bugs/fixed/cluster/bug-corrupt-task-files-not-replaced.md): A corrupt copy of a task's files was deleted and not replaced
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
+- [delayed-invitation-moves-site](bugs/fixed/cluster/bug-delayed-invitation-moves-site.md): A delayed invitation undid a later one to another task
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
+- [delayed-resume-ends-automatic-rollback-hold](bugs/fixed/cluster/bug-delayed-resume-ends-automatic-rollback-hold.md): A delayed resume ended the hold of the cluster's rollback
+- [delayed-schedule-undoes-task-activation](bugs/fixed/cluster/bug-delayed-schedule-undoes-task-activation.md): A delayed schedule undid a later activation
 - [delayed-tag-of-another-task](bugs/fixed/cluster/bug-delayed-tag-of-another-task.md): A delayed tag could undo its removal
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
@@ -237,6 +244,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [idle-connections-starve-sites](bugs/fixed/cluster/bug-idle-connections-starve-sites.md): Idle connections kept sites out
 - [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
+- [intact-shard-uploads-rejected-as-lost](bugs/fixed/cluster/bug-intact-shard-uploads-rejected-as-lost.md): An upload with two intact copies was rejected as lost
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
 - [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
@@ -283,6 +291,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
 - [oversized-entry-stalls-cluster](bugs/fixed/cluster/bug-oversized-entry-stalls-cluster.md): One oversized request stopped all commits, also after a restart
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
+- [pilot-alarm-lost-on-broken-link](bugs/fixed/cluster/bug-pilot-alarm-lost-on-broken-link.md): One broken link hid a pilot's alarm from the leader
 - [ping-backlog-never-drains](bugs/fixed/cluster/bug-ping-backlog-never-drains.md): After one missed ping, the replicas kept counting each other as unreachable
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
@@ -300,7 +309,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
 - [released-agent-misses-second-rotation](bugs/fixed/cluster/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation
 - [removal-drops-last-model-copy](bugs/fixed/cluster/bug-removal-drops-last-model-copy.md): `nodes remove` dropped the last intact copy of a model
+- [rename-beside-staged-release](bugs/fixed/cluster/bug-rename-beside-staged-release.md): The first task could be renamed while its pilots had a candidate
 - [renewal-overwrites-copied-credentials](bugs/fixed/cluster/bug-renewal-overwrites-copied-credentials.md): A renewal overwrote the credentials of a rotation
+- [repeated-task-removal](bugs/fixed/cluster/bug-repeated-task-removal.md): A repeated removal deleted the task that was created since
 - [replica-addresses-override-stored](bugs/fixed/cluster/bug-replica-addresses-override-stored.md): `replica_addresses` overwrites the announced addresses
 - [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
 - [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
@@ -317,6 +328,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-revives-unused-token](bugs/fixed/cluster/bug-restore-revives-unused-token.md): A restore revived a token that was revoked, replaced or used after the backup
 - [restore-with-clock-behind](bugs/fixed/cluster/bug-restore-with-clock-behind.md): A forced restore with a clock that was behind reused numbers
 - [restore-without-signing-key](bugs/fixed/cluster/bug-restore-without-signing-key.md): A restored backup of 0.1.0 accepts any version (J25)
+- [resume-hint-lifts-other-hold](bugs/fixed/cluster/bug-resume-hint-lifts-other-hold.md): The printed `releases resume` ended another task's hold
+- [retried-schedule-gets-another-answer](bugs/fixed/cluster/bug-retried-schedule-gets-another-answer.md): A retried schedule got another answer
 - [returned-list-invalidates-new-token](bugs/fixed/cluster/bug-returned-list-invalidates-new-token.md): A returned list invalidated a token from after the restore
 - [returned-task-blocks-replica](bugs/fixed/cluster/bug-returned-task-blocks-replica.md): One site's returned task blocked a replica
 - [returned-task-forges-per-site](bugs/fixed/cluster/bug-returned-task-forges-per-site.md): One site's false task made a worse version replace the release
@@ -329,6 +342,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rollback-after-forced-restore-ends-held-policy](bugs/fixed/cluster/bug-rollback-after-forced-restore-ends-held-policy.md): After a forced restore, a late site misjudged the restored cluster's releases
 - [rollback-lost-with-its-model](bugs/fixed/cluster/bug-rollback-lost-with-its-model.md): A held site kept a rolled-back policy after a restore
 - [rollback-of-ledger-version-1](bugs/fixed/cluster/bug-rollback-of-ledger-version-1.md): Rollbacks during and after the upgrade from 0.1.0
+- [rolled-back-candidate-acts-at-held-pilot](bugs/fixed/cluster/bug-rolled-back-candidate-acts-at-held-pilot.md): A rolled-back candidate kept acting at a held pilot
 - [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
 - [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
 - [rotation-from-outdated-directory](bugs/fixed/cluster/bug-rotation-from-outdated-directory.md): A rotation from an outdated copy of the cluster directory locked out the sites
@@ -370,6 +384,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
 - [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
 - [task-comparison-omits-live-replica](bugs/fixed/cluster/bug-task-comparison-omits-live-replica.md): One missed ping left a replica out of the comparison of tasks
+- [task-file-replaces-task-silently](bugs/fixed/cluster/bug-task-file-replaces-task-silently.md): `--task FILE` replaced the active task without a record
 - [test-expects-every-upload](bugs/fixed/cluster/bug-test-expects-every-upload.md): Two tests of `local` expected a slow site in every round
 - [test-port-assigned-twice](bugs/fixed/cluster/bug-test-port-assigned-twice.md): The test harness assigned a port twice
 - [test-restarts-node-on-open-port](bugs/fixed/cluster/bug-test-restarts-node-on-open-port.md): A cluster test restarted a node whose port was still open
@@ -384,8 +399,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
+- [upgrade-forks-decision-chain](bugs/fixed/cluster/bug-upgrade-forks-decision-chain.md): An upgrade with a lagging replica forked the ledger
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list
+- [upgrade-reverts-narrowed-action-limit](bugs/fixed/cluster/bug-upgrade-reverts-narrowed-action-limit.md): The upgrade reverted a narrowed action limit
 - [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
 - [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures::future::Either;
 use futures::{StreamExt, stream};
-use pessimist_ledger::{BlobKind, Command, Node, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies};
+use pessimist_ledger::{
+    Blob, BlobKind, Command, Node, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies,
+};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, Receipt};
@@ -113,9 +115,25 @@ impl Coordinator {
             Err(_) if self.read_ledger(|ledger| ledger.get_blob(key.hash))?.is_none() => Ok(()),
             Err(causes) => {
                 let summary = format!("cannot copy the upload of site {} for round {}", receipt.site, receipt.round);
-                Err(Error::from_causes(ErrorCode::Unavailable, &summary, &causes))
+                let error = Error::from_causes(ErrorCode::Unavailable, &summary, &causes);
+                if self.weakens_copies(&blob, nodes)? {
+                    return Err(error);
+                }
+                // A replica must be able to rejoin while the holders of an upload are down.
+                tracing::warn!(%error, "cannot restore the copies of an upload");
+                Ok(())
             }
         }
+    }
+
+    /// Tells whether the membership `nodes` lacks a node that may hold the upload `blob`, or needs more copies of it.
+    fn weakens_copies(&self, blob: &Blob, nodes: &[Node]) -> Result<bool> {
+        self.read_ledger(|ledger| {
+            let is_leaving =
+                |holder: &Node| self.peers.can_hold_uploads(holder) && nodes.iter().all(|node| node.id != holder.id);
+            Ok(ledger.list_possible_holders(blob)?.iter().any(is_leaving)
+                || count_required_copies(nodes) > count_required_copies(&ledger.list_nodes()?))
+        })
     }
 }
 
