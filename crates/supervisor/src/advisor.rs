@@ -14,9 +14,9 @@ use crate::decision::Fallback;
 use crate::monitors::Monitors;
 use crate::policy::Proposal;
 use crate::setpoints::Setpoints;
-use crate::settings::Settings;
+use crate::settings::{Settings, list_ramps};
 use crate::state::Record;
-use crate::supervisor::{Request, Step};
+use crate::supervisor::{Handover, Request, Step};
 use crate::trial::OPENING_BLOCK_COUNT;
 use crate::{AdvicePolicy, Decision, Schedule, Status, SupervisorConfig, SupervisorState, TrialConfig, TrialState};
 
@@ -137,6 +137,7 @@ impl Advisor {
     /// Applies the limits and the constraints' bounds of `reader` from the next row on.
     pub(crate) fn set_limits(&mut self, task: &Task, reader: &RowReader) {
         self.setpoints = Setpoints::new(task, reader);
+        self.settings.ramps = list_ramps(reader);
         self.settings.constraint_bounds = reader.get_constraint_bounds().to_vec();
     }
 
@@ -348,7 +349,8 @@ impl Advisor {
             let (settings, parameters, accounts) =
                 (&self.settings, &self.state.parameters, &self.state.series[&row.series]);
             let reference_event = supervisor.follow_reference(calibration, accounts);
-            let step = Step { settings, calibration, row, baseline: &proposal.baseline, parameters, accounts };
+            let (baseline, has_meters) = (&proposal.baseline, self.reader.find_unreported_meter().is_none());
+            let step = Step { settings, calibration, row, baseline, parameters, accounts, has_meters };
             let reward_events = supervisor.observe_row(step).into_iter().filter(|_| is_new);
             reference_event.into_iter().chain(reward_events).for_each(|event| self.apply_event(event));
         }
@@ -370,7 +372,7 @@ impl Advisor {
         let (microseconds, has_clear_saving) = (row.timestamp.as_microsecond(), accounts.loss.has_clear_saving());
         // While no advice reaches the plant, a block is no trial of the policy.
         if accounts.revoked_step_count > 2 * self.settings.settling_step_count {
-            return state.clone().record_row(&row.series, microseconds, 0, has_clear_saving);
+            return state.is_policy_block(&row.series, microseconds, has_clear_saving);
         }
         let is_changed = new_fallback_count > 0 || !state.has_block(&row.series, microseconds);
         let is_policy_block = state.record_row(&row.series, microseconds, new_fallback_count, has_clear_saving);
@@ -392,11 +394,27 @@ impl Advisor {
         let (parameters, accounts) = (&self.state.parameters, &self.state.series[&row.series]);
         let supervisor = &mut self.monitors.series.get_mut(&row.series).expect("the step has begun").supervisor;
         supervisor.check_sensors(settings)?;
-        accounts.check_fallback()?;
-        accounts.check_balances(parameters, settings.has_exploration())?;
+        let permission = accounts.check_fallback().and(accounts.check_balances(parameters, settings.has_exploration()));
+        // A baseline block measures the own controller alone, so its handover comes before it.
+        let is_block_ending = |(handover, state): (&Handover, &TrialState)| {
+            let end_time = row.timestamp.as_microsecond() + handover.step_count * settings.step_microseconds;
+            !state.series.is_empty() && !state.is_policy_block(&row.series, end_time, accounts.loss.has_clear_saving())
+        };
+        let trial_state = self.trial_state.as_ref().filter(|_| !self.is_evaluation_mode);
+        let is_ending = supervisor.handover.as_ref().zip(trial_state).is_some_and(is_block_ending);
+        let can_hand_over = is_policy_block && accounts.has_advice_within(1) && !accounts.has_recent_violation();
+        let handover_offsets = (supervisor.handover.as_mut())
+            .filter(|handover| can_hand_over && (handover.has_begun || is_ending || permission.is_err()))
+            .and_then(|handover| handover.continue_offsets(row.step_index, accounts.loss.cumulative_loss));
+        if handover_offsets.is_none() {
+            permission?;
+        }
         supervisor.check_plant(settings, calibration, row)?;
+        if let Some(name) = self.reader.find_unreported_meter() {
+            return Err(Fallback::Declined(format!("{name} has no reading, although the logged reward includes it")));
+        }
         proposal.check_support()?;
-        if !is_policy_block {
+        if !is_policy_block || is_ending && handover_offsets.is_none() {
             let owner = if self.has_trial { "trial" } else { "supervisor" };
             return Err(Fallback::Baseline(format!("the {owner} assigns this block to the plant's own controller")));
         }
@@ -414,13 +432,18 @@ impl Advisor {
         supervisor.correct_baseline(settings, &mut proposal.baseline);
         let request = Request {
             baseline: &proposal.baseline,
-            offsets: proposal.list_offsets(settings),
+            is_handover: handover_offsets.is_some(),
+            offsets: handover_offsets.unwrap_or_else(|| proposal.list_offsets(settings)),
             dither_levels: (0..proposal.baseline.len()).map(draw_level).collect(),
             has_clear_saving: accounts.loss.has_clear_saving(),
         };
         let bounded_offsets = supervisor.bound_request(settings, calibration, row, &request);
         let (action, decision) = self.setpoints.recommend_offsets(row, &proposal, &bounded_offsets, earlier_advice)?;
         supervisor.record_action(settings, &action, &bounded_offsets);
+        if !request.is_handover {
+            let start = (row.step_index, accounts.loss.cumulative_loss);
+            supervisor.handover = Handover::from_advice(settings, start, &bounded_offsets, &proposal.unit_gains);
+        }
         let advice = match earlier_advice {
             Some(earlier) => Advice { setpoints: decision.setpoints.clone(), ..earlier.clone() },
             None => {

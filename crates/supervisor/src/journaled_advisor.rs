@@ -18,7 +18,7 @@ use crate::calibration::get_supplement_path;
 use crate::decision::Fallback;
 use crate::journal::{FileVersion, Journal, read_file_version};
 use crate::monitors::Monitors;
-use crate::{AdvicePolicy, Advisor, Decision, SupervisorConfig, TrialConfig, TrialState};
+use crate::{AdvicePolicy, Advisor, Decision, SupervisorConfig, SupervisorState, TrialConfig, TrialState};
 
 /// The monitors are stored this often while rows arrive faster than in real time.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -32,7 +32,8 @@ const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct AdvisorOptions {
     pub trial: Option<TrialConfig>,
     pub supervisor: SupervisorConfig,
-    /// Whether no advice reaches the plant. The journal then records the own controller's steps.
+    /// Whether no advice reaches the plant. The process then records the own controller's steps in files of its own,
+    /// so that neither its config nor its feed affects the accounts of real advice.
     pub is_shadow: bool,
 }
 
@@ -46,6 +47,8 @@ pub struct JournaledAdvisor {
     task: Task,
     reader: RowReader,
     policy_path: PathBuf,
+    /// The path after which the stored states are named. It is `policy_path`, except in shadow mode.
+    state_path: PathBuf,
     /// The versions of the policy file and of the calibration beside it, or why no policy may act. `None` before the
     /// first load.
     policy_version: Option<Result<[FileVersion; 2], String>>,
@@ -71,6 +74,7 @@ impl JournaledAdvisor {
         options: &AdvisorOptions,
         policy_path: &Path,
     ) -> anyhow::Result<Self> {
+        let state_path = if options.is_shadow { &SupervisorState::get_shadow_path(policy_path) } else { policy_path };
         let mut this = Self {
             advisor: Advisor::with_config(task, reader, options.trial.as_ref(), &options.supervisor)?,
             shadow: None,
@@ -79,17 +83,18 @@ impl JournaledAdvisor {
             task: task.clone(),
             reader: reader.clone(),
             policy_path: policy_path.into(),
+            state_path: state_path.into(),
             policy_version: None,
             check_lease: Box::new(|| None),
             lease_checked_at: Instant::now(),
-            journal: Journal::open_directory(policy_path)?,
+            journal: Journal::open_directory(state_path)?,
             trial_version: Err(ErrorKind::Other),
             stored_trial: None,
             monitors_saved_at: None,
             unsaved_row_count: 0,
             trial_lock: None,
         };
-        reader.set_sensor_history(Monitors::load_file(policy_path).unwrap_or_default().sensor_history);
+        reader.set_sensor_history(Monitors::load_file(state_path).unwrap_or_default().sensor_history);
         this.follow_replaced_files()?;
         this.shadow = options.is_shadow.then(|| this.advisor.clone());
         this.reload_policy();
@@ -243,17 +248,17 @@ impl JournaledAdvisor {
             if self.advisor.has_trial() {
                 // The lock file may have been replaced too.
                 self.trial_lock = None;
-                self.trial_lock = Some(lock_trial(&self.policy_path)?);
+                self.trial_lock = Some(lock_trial(&self.state_path)?);
             }
-            let monitors = Monitors::load_file(&self.policy_path);
+            let monitors = Monitors::load_file(&self.state_path);
             problem =
                 monitors.as_ref().and_then(|stored| self.reader.merge_sensor_history(stored.sensor_history.clone()));
             let state = self.journal.merge_state(self.advisor.get_supervisor_state())?;
             self.advisor.adopt_state(state, monitors);
         }
-        let version = read_file_version(&TrialState::get_path(&self.policy_path));
+        let version = read_file_version(&TrialState::get_path(&self.state_path));
         if version != self.trial_version {
-            (self.stored_trial, self.trial_version) = (TrialState::load_file(&self.policy_path)?, version);
+            (self.stored_trial, self.trial_version) = (TrialState::load_file(&self.state_path)?, version);
             match (&mut self.advisor.trial_state, self.stored_trial.clone()) {
                 (Some(own), Some(stored)) if own.schedule == stored.schedule => own.merge_from(stored),
                 (Some(own), _) if self.advisor.is_trial_accepted && !own.series.is_empty() => {}
@@ -284,7 +289,7 @@ impl JournaledAdvisor {
 
     fn store_monitors(&mut self) -> anyhow::Result<()> {
         self.advisor.monitors.sensor_history = self.reader.get_sensor_history();
-        self.advisor.monitors.save_file(&self.policy_path)?;
+        self.advisor.monitors.save_file(&self.state_path)?;
         (self.monitors_saved_at, self.unsaved_row_count) = (Some(Instant::now()), 0);
         Ok(())
     }
@@ -297,13 +302,13 @@ impl JournaledAdvisor {
         let Some(own) = self.advisor.get_trial_state().filter(|_| self.advisor.is_trial_accepted).filter(is_due) else {
             return Ok(());
         };
-        let path = TrialState::get_path(&self.policy_path);
+        let path = TrialState::get_path(&self.state_path);
         if self.stored_trial.as_ref().is_some_and(|stored| stored.schedule != own.schedule) {
             // The two records cannot be merged, and the save must not destroy the stored one.
             let archive_path = path.with_extension(format!("{}.json", Timestamp::now().as_millisecond()));
             fs::rename(&path, archive_path).with_context(|| format!("cannot move {} away", path.display()))?;
         }
-        own.save_file(&self.policy_path)?;
+        own.save_file(&self.state_path)?;
         (self.stored_trial, self.trial_version) = (Some(own.clone()), read_file_version(&path));
         Ok(())
     }

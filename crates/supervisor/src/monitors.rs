@@ -79,6 +79,12 @@ impl Monitors {
 
 /// Describes a lasting problem of the live advice with `policy_path`. The text has no reading, so it may be shared.
 pub fn read_live_problem(policy_path: &Path) -> anyhow::Result<Option<String>> {
+    // Shadow mode has its own files, and only the mode that ran last has a current problem.
+    let shadow_path = SupervisorState::get_shadow_path(policy_path);
+    let read_change_time =
+        |path| std::fs::metadata(SupervisorState::get_path(path)).and_then(|file| file.modified()).ok();
+    let is_shadow = read_change_time(&shadow_path) > read_change_time(policy_path);
+    let policy_path = if is_shadow { &shadow_path } else { policy_path };
     // An unusable journal declines every row.
     SupervisorState::load_file(policy_path)?;
     let mut series = Monitors::load_file(policy_path).unwrap_or_default().series.into_values();

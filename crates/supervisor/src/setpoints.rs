@@ -126,6 +126,7 @@ impl Setpoints {
         match bounded.bound {
             Some(Bound::TrustRegion) => phrase + ", bounded by the trust region",
             Some(Bound::LoggedRange) => phrase + ", bounded by the logged setpoints since a constraint is unmeasured",
+            Some(Bound::Handover) => phrase + ", kept until the ramped setpoint has returned to the own controller's",
             Some(Bound::Load) => phrase + ", bounded by the logged load",
             Some(Bound::Constraint(index)) => phrase + ", bounded by " + &self.constraint_names[index],
             None => phrase,

@@ -1,6 +1,6 @@
 //! What is the same for every series and step of a plant.
 
-use pessimist_import::RowReader;
+use pessimist_import::{PlantAction, RowReader};
 use pessimist_task::{SignalContract, Task};
 
 use crate::{SupervisorConfig, TrialConfig};
@@ -24,6 +24,8 @@ pub(crate) struct Settings {
     pub amplitudes: Vec<f64>,
     /// The positive size by which each action's trust region is measured.
     pub units: Vec<f64>,
+    /// For each action, the largest change per step, if the plant's limits give it a ramp.
+    pub ramps: Vec<Option<f64>>,
     pub constraint_bounds: Vec<(f32, f32)>,
     /// For each observation, whether a constraint's expression names it.
     pub is_constrained: Vec<bool>,
@@ -38,6 +40,13 @@ pub(crate) struct Settings {
 /// The supervisor's durations are in hours. For a task with steps under a minute, an hour stands for 60 steps.
 pub(crate) fn count_steps_per_hour(step_seconds: f64) -> f64 {
     (3600.0 / step_seconds).clamp(1.0, 60.0)
+}
+
+pub(crate) fn list_ramps(reader: &RowReader) -> Vec<Option<f64>> {
+    let find_ramp = |PlantAction { limits, .. }: &PlantAction| {
+        limits.absolute.iter().chain([&limits.range]).filter_map(|bounds| bounds.max_change_per_step).reduce(f64::min)
+    };
+    reader.get_actions().iter().map(find_ramp).collect()
 }
 
 impl Settings {
@@ -67,6 +76,7 @@ impl Settings {
             settling_step_count: (0.5 * trial.get_block_seconds(task.step_seconds) / task.step_seconds) as usize,
             units: task.actions.iter().zip(&amplitudes).map(select_unit).collect(),
             amplitudes,
+            ramps: list_ramps(reader),
             constraint_bounds: reader.get_constraint_bounds().to_vec(),
             is_constrained: task.observations.iter().map(|observation| is_in_constraint(&observation.name)).collect(),
             column_names: reader.list_tags().into_iter().map(|tag| tag.column).chain(sensor_names.clone()).collect(),

@@ -40,14 +40,11 @@ impl SupervisorState {
         match event {
             Event::Parameters(parameters) => {
                 self.series.values_mut().for_each(|accounts| accounts.apply_event(&self.parameters, step_index, event));
-                for name in &parameters.loops {
-                    if !self.series.is_empty()
-                        && !self.series.contains_key(name)
-                        && !self.parameters.loops.contains(name)
-                    {
-                        self.open_accounts(name, false);
-                    }
+                for (name, accounts) in &mut self.series {
+                    accounts.needs_successor |= self.parameters.loops.contains(name);
                 }
+                let new_loops = parameters.loops.iter().filter(|name| !self.parameters.loops.contains(name));
+                self.inherit_usage(&new_loops.filter(|_| !self.series.is_empty()).collect::<Vec<_>>());
                 return self.parameters.clone_from(parameters);
             }
             Event::Blocks(blocks) => self.trial = self.complete_trial(Some((**blocks).clone())),
@@ -59,16 +56,23 @@ impl SupervisorState {
         }
     }
 
-    /// Opens the accounts of `name`. Unless it `is_separate`, it may be any running loop under a new name, and takes
-    /// over the largest usage among them.
-    fn open_accounts(&mut self, name: &str, is_separate: bool) {
-        let mut accounts = Accounts::default();
+    /// Gives each of `names` that is not running the largest usage among the loops that it may be under a new name:
+    /// the running series, the latest undeclared one, and the declared loops, however long they have been idle.
+    fn inherit_usage(&mut self, names: &[impl AsRef<str>]) {
         let latest_index = self.series.values().filter_map(|other| other.step_index).max();
-        let is_running = |other: &&Accounts| other.step_index.map(|index| index + 1) >= latest_index;
-        for other in self.series.values().filter(|_| !is_separate).filter(is_running) {
-            accounts.merge_usage(other);
+        let is_running =
+            |other: &Accounts| other.step_index.map(|index| index + other.count_covered_steps() as i64) >= latest_index;
+        let names = names.iter().map(AsRef::as_ref).filter(|&name| !self.series.get(name).is_some_and(is_running));
+        let (names, mut usage): (Vec<_>, _) = (names.collect(), Accounts::default());
+        for (name, other) in self.series.iter_mut().filter(|_| !names.is_empty()) {
+            if std::mem::take(&mut other.needs_successor)
+                || is_running(other)
+                || self.latest_series.as_ref() == Some(name)
+            {
+                usage.merge_usage(other);
+            }
         }
-        self.series.insert(name.into(), accounts);
+        names.into_iter().for_each(|name| self.series.entry(name.into()).or_default().merge_usage(&usage));
     }
 
     /// Returns the series whose accounts a step of `series` continues. A name that is new or has had a gap may be that
@@ -91,6 +95,7 @@ impl SupervisorState {
             copy
         });
         self.complete_advice(series);
+        let is_declared = self.parameters.loops.iter().any(|name| name == series);
         if !self.series.contains_key(series) {
             if self.series.len() >= MAX_SERIES_COUNT {
                 let oldest = self.series.iter().min_by_key(|(_, accounts)| accounts.step_index);
@@ -98,12 +103,16 @@ impl SupervisorState {
                 self.complete_advice(&oldest_name);
                 self.series.remove(&oldest_name);
             }
-            self.open_accounts(series, self.parameters.loops.iter().any(|name| name == series));
+            if !is_declared {
+                self.inherit_usage(&[series]);
+            }
         }
-        if let Some((accounts, predecessor)) = self.series.get_mut(series).zip(predecessor) {
+        let accounts = self.series.entry(series.into()).or_default();
+        accounts.needs_successor = is_declared;
+        if let Some(predecessor) = predecessor {
             accounts.continue_series(&predecessor);
         }
-        if self.latest_series.as_deref() != Some(series) && self.parameters.loops.iter().all(|name| name != series) {
+        if self.latest_series.as_deref() != Some(series) && !is_declared {
             self.latest_series = Some(series.into());
         }
     }
@@ -170,6 +179,11 @@ impl SupervisorState {
         let mut periods = earlier.state.advised_periods.iter();
         periods
             .all(|(series, periods)| current.advised_periods.get(series).is_some_and(|own| own.contains_set(periods)))
+    }
+
+    /// Returns the path that stands for the policy's in the names of shadow mode's files.
+    pub(crate) fn get_shadow_path(policy_path: &Path) -> PathBuf {
+        policy_path.with_extension("shadow.onnx")
     }
 
     pub fn get_path(policy_path: &Path) -> PathBuf {

@@ -26,7 +26,7 @@ pub(super) struct History {
     pub proposal: Signals,
     contracts: Contracts,
     /// For each field, whether any row had a value. A sensor that stops reporting is missing, not absent.
-    has_reported: Vec<bool>,
+    pub has_reported: Vec<bool>,
     is_absent: Vec<bool>,
     /// For each field, whether it was absent from the log that the policy was derived from.
     pub is_untrained: Vec<bool>,

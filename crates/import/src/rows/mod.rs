@@ -205,6 +205,15 @@ impl RowReader {
         history.update_absent_fields(&self.settings);
     }
 
+    /// Names an optional column of the reward that the policy's log had, but no live row. The reward reads 0 for it.
+    pub fn find_unreported_meter(&self) -> Option<&str> {
+        let (schema, history) = (&self.settings.schema, self.lock_history());
+        let is_in_reward = schema.mark_dependencies(|slot| slot == Slot::Reward);
+        let mut fields = schema.get_logged_fields().filter(|&(index, field)| field.is_optional && is_in_reward[index]);
+        let (_, field) = fields.find(|&(index, _)| !history.has_reported[index] && !history.is_untrained[index])?;
+        Some(&field.name)
+    }
+
     /// Applies `proposal` ([`crate::Log::signals`]) to later rows, where the site has stored and declared no contract.
     pub fn set_proposed_signals(&self, proposal: &Signals) {
         let stored = &self.settings.stored_signals;

@@ -25,7 +25,7 @@ const LOSS_SPIKE_FACTOR: f64 = 500.0;
 /// A spike must also be this many times the reward's usual change per step.
 const REWARD_JUMP_FACTOR: f64 = 200.0;
 /// The longest spike of the reward. One wrong reading of a meter makes two of its differences wrong, and a longer
-/// excursion is a real event.
+/// excursion is a real event, unless it repeats one value as a marker of invalid readings does.
 const MAX_SPIKE_ROW_COUNT: usize = 2;
 /// The approximate number of rows, evenly spaced, that a column's statistics sample.
 const SAMPLE_COUNT: usize = 4096;
@@ -207,7 +207,9 @@ impl FaultFinder<'_> {
                     continue;
                 }
                 let size = rewards.iter().fold(0_f32, |size, reward| size.max(reward.abs()));
-                if rewards.len() > MAX_SPIKE_ROW_COUNT || self.rows.table.is_terminal(end_row - 1) {
+                let is_marker =
+                    f64::from(size) > LOSS_SPIKE_FACTOR * scale && rewards.iter().all(|&reward| reward == rewards[0]);
+                if rewards.len() > MAX_SPIKE_ROW_COUNT && !is_marker || self.rows.table.is_terminal(end_row - 1) {
                     largest_real_size = largest_real_size.max(size);
                 } else if f64::from(size) > LOSS_SPIKE_FACTOR * scale
                     || rewards.iter().any(|&reward| f64::from(reward) > high)

@@ -6,7 +6,7 @@ use super::smoother::Sample;
 use crate::settings::HOURS_PER_DAY;
 
 /// The fortnight's debt that pauses the policy: 1.5% of the cost of 14 days.
-pub(super) const FORTNIGHT_CAPACITY: f64 = 5.0;
+pub(crate) const FORTNIGHT_CAPACITY: f64 = 5.0;
 /// The year's debt that pauses the policy: 0.3% of a year's cost.
 pub(super) const YEARLY_CAPACITY: f64 = 26.0;
 /// The fraction of the mean cost by which the year's debt falls.
@@ -14,7 +14,7 @@ pub(super) const YEARLY_REFILL_RATE: f64 = 0.002;
 /// The fraction of the mean cost by which the fortnight's debt falls.
 const FORTNIGHT_REFILL_RATE: f64 = 0.01;
 /// The cap on the fortnight's debt, which limits its pause to 15 days.
-const MAX_FORTNIGHT_DEBT: f64 = 1.5 * FORTNIGHT_CAPACITY;
+pub(crate) const MAX_FORTNIGHT_DEBT: f64 = 1.5 * FORTNIGHT_CAPACITY;
 /// The cap on the year's debt, which limits its pause to a year.
 const MAX_YEARLY_DEBT: f64 = YEARLY_CAPACITY + YEARLY_REFILL_RATE * 365.0 * HOURS_PER_DAY;
 /// The largest spike that one meter reading is charged. The reading may be wrong, so it must not exhaust the year's

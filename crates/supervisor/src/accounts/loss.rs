@@ -65,6 +65,9 @@ pub(crate) struct LossAccount {
     /// Moving averages of the relative loss.
     hourly_loss: f64,
     daily_loss: f64,
+    /// The sum of all steps' provisional losses, with their spikes. Only its change over some hours has a meaning.
+    #[serde(default)]
+    pub cumulative_loss: f64,
     /// Moving averages of the actual cost's magnitude, the predicted one's, and twice the mean cost, above which
     /// a prediction is more probably wrong than the price low.
     daily_costs: [f64; 3],
@@ -136,6 +139,7 @@ impl LossAccount {
         let (cost, limit) = (residual.relative_cost * hours, 2.0 * alarm_loss / reading_hours.min(1.0));
         let step_loss = step.residual - step.predict_baseline(&baseline);
         let loss = (step_loss / cost).clamp(-limit, limit);
+        self.cumulative_loss += step_loss / self.get_price_factor();
         self.hourly_loss += hours * (loss - self.hourly_loss);
         self.daily_loss += parameters.compute_gain(HOURS_PER_DAY) * (loss - self.daily_loss);
         self.unreliable_hours = match !is_charged && self.hourly_loss.abs() > self.get_thresholds(parameters, 0.0)[1] {

@@ -10,6 +10,7 @@ mod smoother;
 
 pub(crate) use allowances::Allowance;
 use allowances::Allowances;
+pub(crate) use debts::{FORTNIGHT_CAPACITY, MAX_FORTNIGHT_DEBT};
 use gaps::GapAccount;
 pub(crate) use loss::LossAccount;
 pub(crate) use parameters::AccountParameters;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::calibration::Residual;
 use crate::decision::Fallback;
 use crate::ranges::RangeSet;
+use crate::settings::HOURS_PER_DAY;
 use crate::trial::TrialState;
 
 /// The plant's own controller keeps control for this many steps after a violated constraint or a sudden loss.
@@ -123,6 +125,16 @@ pub(crate) struct Accounts {
     pub reference_id: u64,
     /// The recent hours without a reward. It returns to 0 within an hour of rewards.
     unmetered_hours: f64,
+    /// The steps without a row before the current one that belong to the feed's period, rather than to an outage. The
+    /// previous row's advice was in force in them.
+    #[serde(default)]
+    held_step_count: usize,
+    /// The most steps without a row before any recent row. It halves with each row.
+    #[serde(default)]
+    recent_gap_step_count: usize,
+    /// Whether this is a declared loop whose usage no other name has taken over since its latest step.
+    #[serde(default)]
+    pub needs_successor: bool,
 }
 
 impl Accounts {
@@ -155,6 +167,17 @@ impl Accounts {
         is_recent && !self.violated_steps[usize::from(allowance == Allowance::Violation)].contains_value(step_index)
     }
 
+    /// Returns whether a constraint was violated or unreadable within the length of a fallback.
+    pub fn has_recent_violation(&self) -> bool {
+        let mut steps = self.step_index.into_iter().flat_map(|latest| latest - FALLBACK_STEP_COUNT as i64..=latest);
+        steps.any(|index| self.violated_steps.iter().any(|steps| steps.contains_value(index)))
+    }
+
+    /// Returns the number of steps for which the current step's first row stands.
+    pub fn count_covered_steps(&self) -> usize {
+        1 + self.held_step_count
+    }
+
     /// Returns whether a stop would be charged now. Each advised step is charged at most one.
     pub fn accepts_stop(&self) -> bool {
         self.has_advice_within(1) && !self.has_stopped
@@ -172,6 +195,7 @@ impl Accounts {
 
     pub fn apply_event(&mut self, parameters: &AccountParameters, step_index: i64, event: &Event) {
         let step_hours = parameters.get_step_hours();
+        let row_hours = self.count_covered_steps() as f64 * step_hours;
         match event {
             Event::Parameters(new_parameters) => self.change_parameters(parameters, new_parameters),
             Event::Blocks(_) => {}
@@ -183,7 +207,7 @@ impl Accounts {
                 self.has_stopped = true;
             }
             Event::Stopped { is_confirmed: false } => {
-                self.allowances.charge_amount(Allowance::UnreadableConstraint, step_hours)
+                self.allowances.charge_amount(Allowance::UnreadableConstraint, row_hours)
             }
             Event::Violation { allowance, cause, fallback_step_count } => {
                 let steps = &mut self.violated_steps[usize::from(*allowance == Allowance::Violation)];
@@ -198,9 +222,15 @@ impl Accounts {
                 } else {
                     FALLBACK_STEP_COUNT
                 }) {
-                    self.allowances.charge_amount(*allowance, step_hours);
+                    self.allowances.charge_amount(*allowance, row_hours);
                 }
                 self.start_fallback(cause.clone(), *fallback_step_count, self.is_exposed(parameters));
+            }
+            // Release 0.4.0 has recorded such rewards.
+            &Event::Reward(Reward { residual, was_advised, .. })
+                if !residual.is_possible(parameters.steps_per_hour) =>
+            {
+                self.apply_event(parameters, step_index, &Event::UnknownReward { was_advised })
             }
             Event::Reward(reward) => {
                 self.unmetered_hours = (self.unmetered_hours.min(1.0) - step_hours).max(0.0);
@@ -228,7 +258,7 @@ impl Accounts {
         if earlier.step_microseconds != parameters.step_microseconds {
             self.reset_clock();
         }
-        if earlier.equipment_changed != parameters.equipment_changed {
+        if parameters.has_newer_equipment(earlier) {
             (self.allowances, self.gaps, self.loss) = Default::default();
         }
     }
@@ -237,21 +267,27 @@ impl Accounts {
         (self.step_index, self.recorded_steps, self.violated_steps) = Default::default();
     }
 
-    /// Only recorded steps count, so neither a gap nor a step of the clock shortens a fallback or refills anything.
+    /// Only recorded steps and the regular gaps of a sparse feed count, so neither an outage nor a step of the clock
+    /// shortens a fallback or refills anything.
     fn begin_step(&mut self, parameters: &AccountParameters, step_index: i64) {
         /// The number of gaps that `recorded_steps` keeps. Older gaps count as recorded.
         const MAX_GAP_COUNT: usize = 256;
-        self.step_index = Some(step_index);
+        let max_gap = (HOURS_PER_DAY * parameters.steps_per_hour) as i64;
+        let gap = self.step_index.replace(step_index).map_or(0, |latest| (step_index - latest - 1).clamp(0, max_gap));
+        // The factor admits an irregular period.
+        self.held_step_count = (gap as usize).min(2 * self.recent_gap_step_count);
+        self.recent_gap_step_count = (gap as usize).max(self.recent_gap_step_count / 2);
+        let step_count = self.count_covered_steps();
         self.recorded_steps.insert_range(step_index..step_index + 1);
         self.recorded_steps.limit_range_count(MAX_GAP_COUNT);
-        self.steps_since_advice = self.steps_since_advice.map(|count| count + 1);
+        self.steps_since_advice = self.steps_since_advice.map(|count| count + step_count);
         if let Some(advice) = self.advice.take() {
             (self.steps_since_advice, self.revoked_step_count) = (Some(1), 0);
-            self.loss.add_expected_gain(parameters, advice.expected_gain.into());
+            (0..step_count).for_each(|_| self.loss.add_expected_gain(parameters, advice.expected_gain.into()));
         }
-        self.fallback_step_count = self.fallback_step_count.saturating_sub(1);
+        self.fallback_step_count = self.fallback_step_count.saturating_sub(step_count);
         for allowance in [Allowance::Violation, Allowance::UnreadableConstraint, Allowance::Stop] {
-            self.allowances.refill_step(parameters, allowance);
+            (0..step_count).for_each(|_| self.allowances.refill_step(parameters, allowance));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The parameters of the accounts. The journal records each change, so its reader needs no config and no policy.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::allowances::{Limit, list_limits};
@@ -44,7 +44,7 @@ impl AccountParameters {
             step_microseconds: settings.step_microseconds,
             steps_per_hour: settings.steps_per_hour,
             settling_step_count: settings.settling_step_count,
-            equipment_changed: settings.equipment_changed,
+            equipment_changed: settings.equipment_changed.or(self.equipment_changed),
             loops: settings.config.loops.clone(),
             limits: match calibration {
                 None if self.step_microseconds > 0 => self.limits,
@@ -62,6 +62,16 @@ impl AccountParameters {
                 window_step_count: reference.count_window_steps(),
             }),
         }
+    }
+
+    /// Returns whether `equipment_changed` names a later day than in `earlier`. Another time zone moves the same date
+    /// by less.
+    pub fn has_newer_equipment(&self, earlier: &Self) -> bool {
+        /// The length of the day on which summer time begins.
+        const MIN_DAY: SignedDuration = SignedDuration::from_hours(23);
+        let is_later =
+            |time: Timestamp| earlier.equipment_changed.is_none_or(|other| time.duration_since(other) >= MIN_DAY);
+        self.equipment_changed.is_some_and(is_later)
     }
 
     pub fn get_step_hours(&self) -> f64 {

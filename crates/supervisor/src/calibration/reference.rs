@@ -44,6 +44,18 @@ pub(crate) struct Residual {
 }
 
 impl Residual {
+    /// Returns the size of the step's loss or gain, in hours of the mean cost.
+    pub fn compute_hours(&self, steps_per_hour: f64) -> f64 {
+        (self.relative_loss * self.relative_cost).abs() / steps_per_hour
+    }
+
+    /// Returns false for a residual that no plant can have, as from a marker of an invalid reading.
+    pub fn is_possible(&self, steps_per_hour: f64) -> bool {
+        /// One step cannot lose or gain a month's cost.
+        const MAX_HOURS: f64 = 30.0 * HOURS_PER_DAY;
+        self.compute_hours(steps_per_hour) <= MAX_HOURS
+    }
+
     /// Weights consecutive steps by their cost, so that the errors of a meter's readings cancel.
     pub fn compute_mean(residuals: &[Self]) -> Self {
         if let [residual] = residuals {
@@ -70,6 +82,24 @@ fn compute_mean_reward(rewards: &[f32], start_row: usize, step_count: usize) -> 
     compute_mean(rewards[start_row..start_row + step_count].iter().map(|&reward| f64::from(reward)))
 }
 
+/// Returns for each row whether its hour has a plausible cost. The accounts' unit must not depend on the other hours,
+/// whether they hold wrong readings or real failures.
+fn mark_plausible_rows(rewards: &[f32], hour_step_count: usize) -> Vec<bool> {
+    /// The largest hourly cost, as a multiple of the median day's mean. It admits a whole day's cost in one reading.
+    const MAX_COST_FACTOR: f64 = 2.0 * HOURS_PER_DAY;
+    let compute_cost = |rewards: &[f32]| {
+        compute_mean(rewards.iter().filter(|reward| reward.is_finite()).map(|reward| f64::from(reward.abs())))
+    };
+    let daily_costs = rewards.chunks(HOURS_PER_DAY as usize * hour_step_count).map(compute_cost);
+    let max_cost = MAX_COST_FACTOR * compute_quantile(daily_costs.filter(|&cost| cost > 0.0), 0.5);
+    let is_excessive = |hour: &[f32]| compute_cost(hour) > max_cost;
+    let flags = rewards.chunks(hour_step_count).flat_map(|hour| std::iter::repeat_n(!is_excessive(hour), hour.len()));
+    let flags: Vec<_> = flags.collect();
+    // Costs that are this frequent belong to the plant, as in the winter of one that idles for most of the year.
+    let is_regular = flags.iter().filter(|&&flag| !flag).count() > flags.len() / 10;
+    if is_regular { vec![true; flags.len()] } else { flags }
+}
+
 impl CostReference {
     /// Returns `None` if the own controller's reward is always 0.
     pub(super) fn from_log(
@@ -80,6 +110,8 @@ impl CostReference {
     ) -> Option<Self> {
         let hour_step_count = steps_per_hour as usize;
         let rewards = &log.rewards;
+        let is_plausible = mark_plausible_rows(rewards, hour_step_count);
+        let own_rows: &[_] = &own_rows.iter().copied().filter(|&row| is_plausible[row]).collect::<Vec<_>>();
         let hour_starts = subsample_rows(&list_window_starts(own_rows, hour_step_count));
         let hourly_rewards = hour_starts.iter().map(|&start| &log.rewards[start..start + hour_step_count]);
         let window_step_count = has_stepwise_rewards(hourly_rewards).then_some(hour_step_count);
@@ -110,6 +142,7 @@ impl CostReference {
             (segment.start_row..segment.end_row.saturating_sub(hour_step_count)).step_by(hour_step_count)
         };
         let hours = log.segments.iter().flat_map(list_hours).rev();
+        let hours = hours.filter(|&start| !is_plausible[start..start + hour_step_count].contains(&false));
         let hours: Vec<_> = hours.take(RECENT_ROW_COUNT / hour_step_count).collect();
         reference.fit_storage_values(log, rewards, &hours, hour_step_count, partition_observations(scales).1);
 

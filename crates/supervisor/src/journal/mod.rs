@@ -54,7 +54,10 @@ pub(crate) fn decode_journal(bytes: &[u8]) -> anyhow::Result<Contents> {
             previous_format: Some(bytes.into()),
         });
     }
-    let mut state: SupervisorState = decode_versioned(opening, 1..=FORMAT_VERSION)?;
+    let mut state: SupervisorState = decode_versioned(opening, 1..=FORMAT_VERSION).or_else(|error| {
+        decode_versioned(&upgrade::replace_invalid_losses(opening)?, 1..=FORMAT_VERSION)
+            .or(Err(anyhow::Error::from(error)))
+    })?;
     let (mut record_count, mut is_complete) = (0, !records.is_empty());
     for line in records.split_inclusive(|&byte| byte == b'\n').filter(|line| line != b"\n") {
         // A crash can leave a part of a line, or zeros. Such a record was never synced, so it gave no setpoints.

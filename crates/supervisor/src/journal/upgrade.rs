@@ -1,4 +1,4 @@
-//! Turns the supervisor's state of format version 1 into a journal's opening state.
+//! Turns the supervisor's states of earlier releases into a journal's opening state.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 
 use crate::SupervisorState;
-use crate::accounts::{AccountParameters, Accounts, LossAccount};
+use crate::accounts::{AccountParameters, Accounts, LossAccount, MAX_FORTNIGHT_DEBT};
 
 /// The smallest violation budget of format version 1, which stored fractions of the budget.
 const VIOLATION_BUDGET_HOURS: f64 = 7.0;
@@ -44,6 +44,20 @@ struct Margin {
     spent_fraction: f64,
     #[serde(default)]
     excess_fraction: f64,
+}
+
+/// Release 0.4.0 stored `null` for the numbers of a loss account that a marker had made NaN. The loss since then is
+/// unknown, so the account continues with the fortnight's budget exhausted.
+pub(super) fn replace_invalid_losses(opening: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let mut state: serde_json::Value = serde_json::from_slice(opening)?;
+    let series = state.get_mut("series").and_then(|series| series.as_object_mut()).into_iter().flatten();
+    for loss in series.filter_map(|(_, accounts)| accounts.get_mut("loss")) {
+        if LossAccount::deserialize(&*loss).is_err() {
+            let yearly_debt = loss["expired"]["year"].as_f64().unwrap_or(0.0);
+            *loss = serde_json::to_value(LossAccount::from_debts(MAX_FORTNIGHT_DEBT, yearly_debt, true))?;
+        }
+    }
+    Ok(serde_json::to_vec(&state)?)
 }
 
 pub(super) fn import_state(bytes: &[u8]) -> anyhow::Result<SupervisorState> {

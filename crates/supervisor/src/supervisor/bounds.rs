@@ -23,6 +23,9 @@ pub(crate) struct Request<'a> {
     /// The dither of each action as a multiple of its amplitude: -1, 0 or 1.
     pub dither_levels: Vec<f64>,
     pub has_clear_saving: bool,
+    /// Whether `offsets` are those of a [`super::Handover`]. They are in force already, so the trust region, which has
+    /// just shrunk, does not apply.
+    pub is_handover: bool,
 }
 
 /// What the supervisor allows for one action, in the task's unit.
@@ -50,6 +53,8 @@ pub(crate) enum Bound {
     TrustRegion,
     /// A constraint is unmeasured, so the offset stays within the own controller's logged ones.
     LoggedRange,
+    /// Control is returning to the own controller.
+    Handover,
     /// A sensor that a constraint's limit reads must stay within its logged range.
     Load,
     /// The index of the constraint.
@@ -116,9 +121,13 @@ impl Supervisor {
                 bound = if sign * request.offsets[index] > radius { Bound::LoggedRange } else { bound };
             }
         }
+        if request.is_handover {
+            bounds = [bounds[0].min(request.offsets[index]), bounds[1].max(request.offsets[index])];
+        }
         let ([lower, upper], dither_factor) =
             (bounds, if request.has_clear_saving { REDUCED_DITHER_FACTOR } else { 1.0 });
         let amplitude = (dither_factor * settings.amplitudes[index]).min(0.25 * (upper - lower));
+        let amplitude = if request.is_handover { 0.0 } else { amplitude };
         let limits = [lower + amplitude, upper - amplitude];
         let offset = request.offsets[index].max(limits[0]).min(limits[1]);
         BoundedOffset {
@@ -126,7 +135,11 @@ impl Supervisor {
             dither: amplitude * request.dither_levels[index],
             amplitude,
             limits,
-            bound: (offset != request.offsets[index]).then_some(bound),
+            bound: if request.is_handover {
+                Some(Bound::Handover)
+            } else {
+                (offset != request.offsets[index]).then_some(bound)
+            },
         }
     }
 

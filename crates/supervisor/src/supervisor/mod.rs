@@ -7,6 +7,7 @@
 
 mod bounds;
 mod constraints;
+mod handover;
 mod margin;
 mod offsets;
 mod region;
@@ -14,6 +15,7 @@ mod response;
 mod rewards;
 
 pub(crate) use bounds::{Bound, BoundedOffset, Request};
+pub(crate) use handover::Handover;
 use margin::Margin;
 use offsets::OffsetTracker;
 use pessimist_constraint::SafetyFilter;
@@ -91,6 +93,7 @@ pub(crate) struct Supervisor {
     explored_ranges: Vec<[f32; 2]>,
     /// The constraints of the first violating row within the current step. The next step's row stands for them.
     deferred_constraints: Option<Vec<Option<f32>>>,
+    pub handover: Option<Handover>,
 }
 
 /// A row that begins a step, with the policy's `baseline` for it and the accounts after its [`Event::Step`].
@@ -102,6 +105,8 @@ pub(crate) struct Step<'a> {
     pub baseline: &'a [f32],
     pub parameters: &'a AccountParameters,
     pub accounts: &'a Accounts,
+    /// False while the reward reads 0 for an optional column that the plant's log has.
+    pub has_meters: bool,
 }
 
 impl Supervisor {
@@ -115,7 +120,7 @@ impl Supervisor {
 
     /// Ends the offsets of a policy that was vetoed, withdrawn or rolled back.
     pub fn reset_region(&mut self) {
-        (self.region, self.settled_region.1) = Default::default();
+        (self.region, self.settled_region.1, self.handover) = Default::default();
     }
 
     pub fn get_explored_ranges(&self) -> &[[f32; 2]] {
@@ -157,7 +162,7 @@ impl Supervisor {
     }
 
     fn observe_step(&mut self, step: Step) -> Vec<Event> {
-        let Step { settings, calibration, row, baseline, parameters, accounts } = step;
+        let Step { settings, calibration, row, baseline, parameters, accounts, has_meters } = step;
         let hold_value = |(index, &value): (usize, &f32)| match value.is_finite() {
             true => value,
             false => self.previous.as_ref().map_or(0.0, |step| step.observation[index]),
@@ -166,7 +171,10 @@ impl Supervisor {
         self.restore_region(step);
         self.region.select_condition(settings, calibration, &observation);
 
-        let mut previous = self.previous.take().filter(|step| step.step_index == row.step_index - 1);
+        let step_count = accounts.count_covered_steps();
+        let mut previous = self.previous.take().filter(|step| step.step_index == row.step_index - step_count as i64);
+        // The rows of a sparse feed show the cost, but not the response to one step's setpoints.
+        let held = previous.take_if(|_| step_count > 1);
         if let Some(step) = previous.as_mut().filter(|_| !accounts.has_advice_within(1)) {
             // Its advice was revoked, if it had any.
             (step.action, step.dither, step.advised_offsets) = Default::default();
@@ -181,19 +189,21 @@ impl Supervisor {
             self.offsets.update_interventions(settings, calibration);
             self.adapt_region(step, previous);
         }
-        let events = match (&calibration.reference, &previous) {
+        let was_advised = accounts.has_advice_within(1);
+        let events = match (&calibration.reference, previous.as_ref().or(held.as_ref())) {
             (Some(reference), Some(previous)) => {
                 let step = RewardedStep {
                     row,
+                    step_count,
                     states: [&previous.observation, &observation],
                     // Unusable rows may be charged, but must not move the level.
-                    is_usable: row.problem.is_none() || previous.action.is_some(),
+                    is_usable: has_meters && (row.problem.is_none() || previous.action.is_some() && was_advised),
                     is_charged: !is_settled,
-                    was_advised: accounts.has_advice_within(1),
+                    was_advised,
                 };
                 self.rewards.measure_reward(settings, reference, step)
             }
-            _ => vec![self.rewards.discard_step(accounts.has_advice_within(1))],
+            _ => vec![self.rewards.discard_step(was_advised); step_count],
         };
         self.previous = Some(PreviousStep {
             step_index: row.step_index,

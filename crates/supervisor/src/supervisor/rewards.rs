@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use pessimist_import::Row;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{Event, Reward};
+use crate::accounts::{Event, FALLBACK_STEP_COUNT, MAX_FORTNIGHT_DEBT, Reward};
 use crate::calibration::{CostReference, Residual};
 use crate::settings::Settings;
 
@@ -18,6 +18,8 @@ pub(super) struct RewardTracker {
     /// The residuals of the latest consecutive steps, up to the cost reference's window.
     residuals: Vec<Residual>,
     pub baseline: BaselineStates,
+    /// The step index and the reward of the latest reading that could exhaust the fortnight's budget by itself.
+    latest_outlier: Option<(i64, f32)>,
 }
 
 /// A step whose reward a slow meter has yet to show.
@@ -37,9 +39,10 @@ pub(super) struct BaselineStates {
     states: VecDeque<(Vec<f32>, f64)>,
 }
 
-/// One step, which `row` ends.
+/// One step, which `row` ends, or the steps since the previous row of a sparse feed.
 pub(super) struct RewardedStep<'a> {
     pub row: &'a Row,
+    pub step_count: usize,
     /// The observations before and after it.
     pub states: [&'a [f32]; 2],
     pub is_usable: bool,
@@ -80,25 +83,42 @@ impl RewardTracker {
     pub fn measure_reward(&mut self, settings: &Settings, reference: &CostReference, step: RewardedStep) -> Vec<Event> {
         /// The most observations that are kept of a baseline block.
         const MAX_STATE_COUNT: usize = 60;
-        let RewardedStep { row, states, is_usable, is_charged, was_advised } = step;
+        let RewardedStep { row, step_count, states, is_usable, is_charged, was_advised } = step;
         let (residual, index) = (reference.compute_residual(states, 0.0), row.step_index - 1);
         if !is_usable || !residual.relative_loss.is_finite() {
-            return [self.settle_steps(reference, row), vec![self.discard_step(was_advised)]].concat();
+            let events = self.settle_steps(settings, reference, row);
+            return [events, vec![self.discard_step(was_advised); step_count]].concat();
         }
-        let stride = settings.settling_step_count.div_ceil(MAX_STATE_COUNT) as i64;
+        let stride = settings.settling_step_count.div_ceil(MAX_STATE_COUNT * step_count) as i64;
         if !is_charged && row.step_index % stride == 0 {
             self.baseline.states.truncate(MAX_STATE_COUNT - 1);
             self.baseline.states.push_front((states[0].to_vec(), reference.predict_reward(states[0])));
         }
         let cost = residual.relative_cost * reference.mean_cost;
+        for held_index in row.step_index - step_count as i64..index {
+            let residual = reference.compute_residual([states[0]; 2], 0.0);
+            self.unsettled_steps.insert(held_index, UnsettledStep { residual, cost, is_charged, was_advised });
+        }
         self.unsettled_steps.insert(index, UnsettledStep { residual, cost, is_charged, was_advised });
         self.settled_rewards.remove(&index);
         self.settled_rewards.extend(row.previous_reward.is_finite().then_some((index, row.previous_reward)));
-        self.settle_steps(reference, row)
+        self.settle_steps(settings, reference, row)
+    }
+
+    /// Returns false if `reward` marks an invalid reading: no plant can have it, or it exactly repeats an outlier of an
+    /// earlier row. That outlier was charged, since it may be real.
+    fn accept_reading(&mut self, settings: &Settings, row: &Row, reward: f32, residual: Residual) -> bool {
+        if residual.compute_hours(settings.steps_per_hour) <= MAX_FORTNIGHT_DEBT {
+            return true;
+        }
+        let is_repeated = self.latest_outlier.replace((row.step_index, reward)).is_some_and(|(index, earlier)| {
+            earlier == reward && (1..=FALLBACK_STEP_COUNT as i64).contains(&(row.step_index - index))
+        });
+        !is_repeated && residual.is_possible(settings.steps_per_hour)
     }
 
     /// The steps that one update of a meter settles count with their mean, since only their sum is measured.
-    fn settle_steps(&mut self, reference: &CostReference, row: &Row) -> Vec<Event> {
+    fn settle_steps(&mut self, settings: &Settings, reference: &CostReference, row: &Row) -> Vec<Event> {
         let rewards = std::mem::take(&mut self.settled_rewards);
         let first_open_index = rewards.last_key_value().map_or(i64::MIN, |(index, _)| index + 1);
         let open_indexes =
@@ -107,8 +127,13 @@ impl RewardTracker {
         for (index, step) in std::mem::take(&mut self.unsettled_steps) {
             if let Some(&reward) = rewards.get(&index) {
                 let relative_loss = step.residual.relative_loss - f64::from(reward) / step.cost;
-                residuals.push(Residual { relative_loss, ..step.residual });
-                steps.push(step);
+                let residual = Residual { relative_loss, ..step.residual };
+                if self.accept_reading(settings, row, reward, residual) {
+                    residuals.push(residual);
+                    steps.push(step);
+                } else {
+                    events.push(self.discard_step(step.was_advised));
+                }
             } else if open_indexes.contains(&index) {
                 self.unsettled_steps.insert(index, step);
             } else {

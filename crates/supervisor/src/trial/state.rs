@@ -90,8 +90,23 @@ impl TrialState {
         has_clear_saving: bool,
     ) -> bool {
         let index = self.schedule.find_block_index(microseconds);
-        let SeriesRecord { blocks, fallback_count } = self.series.entry(series.into()).or_default();
-        *fallback_count += new_fallback_count;
+        let count = self.find_policy_block_count(series, index, has_clear_saving);
+        let record = self.series.entry(series.into()).or_default();
+        record.fallback_count += new_fallback_count;
+        record.blocks.insert(index, count);
+        self.schedule.assign_block(series, index, count).0
+    }
+
+    /// Returns what [`Self::record_row`] would, and records nothing.
+    pub(crate) fn is_policy_block(&self, series: &str, microseconds: i64, has_clear_saving: bool) -> bool {
+        let index = self.schedule.find_block_index(microseconds);
+        self.schedule.assign_block(series, index, self.find_policy_block_count(series, index, has_clear_saving)).0
+    }
+
+    /// Returns the policy's blocks per group for the block `index`.
+    fn find_policy_block_count(&self, series: &str, index: i64, has_clear_saving: bool) -> i64 {
+        let empty = BTreeMap::new();
+        let blocks = self.series.get(series).map_or(&empty, |record| &record.blocks);
         let count = match blocks.len() {
             ..BALANCED_BLOCK_COUNT if !self.is_implicit => GROUP_BLOCK_COUNT / 2,
             ESTABLISHED_BLOCK_COUNT.. if has_clear_saving => GROUP_BLOCK_COUNT,
@@ -99,8 +114,7 @@ impl TrialState {
         };
         // A share that changed within a pair of groups could depend on the ranks that are left in it.
         let pair = index - index.rem_euclid(2 * GROUP_BLOCK_COUNT)..index;
-        let count = blocks.range(pair).next().map_or(count, |(_, &earlier_count)| earlier_count);
-        self.schedule.assign_block(series, index, *blocks.entry(index).or_insert(count)).0
+        blocks.get(&index).or(blocks.range(pair).next().map(|(_, count)| count)).map_or(count, |&count| count)
     }
 
     /// Returns this state with only those blocks and counts that `copy` lacks.

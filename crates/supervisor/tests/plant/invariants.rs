@@ -1,0 +1,290 @@
+//! Whatever the readings, the feed's period, the names and the configs are, the accounts bound a loss and stay readable.
+
+use std::fs;
+use std::path::Path;
+
+use pessimist_import::{Row, RowReader, import_columns};
+use pessimist_site_policy::VerdictKind;
+use pessimist_supervisor::{
+    AdvicePolicy, Advisor, AdvisorOptions, Decision, JournaledAdvisor, Status, SupervisorState, read_pause_reason,
+};
+use pessimist_task::{Log, Task};
+use rand::prelude::*;
+
+use crate::files::install_adopted_policy;
+use crate::losses::start_with_price;
+use crate::supervisor::MEAN_DAILY_COST;
+use crate::support::*;
+
+const MARKERS: [f32; 7] = [f32::MIN, f32::MAX, -1e20, -999_999.0, -9999.0, 9999.0, -999.0];
+const VIOLATION_REASON: &str = "the violation budget is spent";
+
+fn replace_reward(row: &Row, reward: f32) -> Row {
+    Row { previous_reward: reward, settled_rewards: Vec::new(), ..row.clone() }
+}
+
+fn count_advised_steps(decisions: &[Decision]) -> usize {
+    decisions.iter().filter(|decision| decision.reason.is_none()).count()
+}
+
+/// Returns the relative loss of 14 days in which advice costs 20% more.
+fn measure_loss(plant: &mut Plant, decide_row: impl FnMut(&Row) -> Decision) -> f64 {
+    (plant.advice_cost, plant.true_saving) = (1.2, 0.0);
+    plant.run_steps(14 * STEPS_PER_DAY, decide_row);
+    -plant.true_saving / (14.0 * MEAN_DAILY_COST)
+}
+
+fn create_adopted_policy(task: &Task, log: &Log) -> anyhow::Result<AdvicePolicy> {
+    let mut policy = fit_model(task, log).derive_site_policy(&create_constant_policy(task, 110.0))?;
+    policy.verdict.kind = VerdictKind::Adopted;
+    AdvicePolicy::from_onnx(&policy.to_onnx(), task)
+}
+
+#[test]
+fn a_run_of_markers_causes_no_long_pause_and_hides_no_later_loss() {
+    for (seed, marker) in (0..).zip(MARKERS) {
+        let ((mut plant, mut advisor), mut rng) = (start_with_price(1.0), StdRng::seed_from_u64(seed));
+        plant.run_steps(rng.random_range(0..STEPS_PER_DAY), |row| advisor.decide_row(row));
+        plant.run_until_advice(&mut advisor);
+        plant.run_steps(rng.random_range(2..40), |row| advisor.decide_row(&replace_reward(row, marker)));
+        plant.run_days(17, &mut advisor);
+        assert!(count_advised_steps(&plant.run_days(3, &mut advisor)) > STEPS_PER_DAY, "marker {marker}");
+        let loss = measure_loss(&mut plant, |row| advisor.decide_row(row));
+        assert!(loss < 0.04, "marker {marker}: {loss}");
+    }
+}
+
+#[test]
+fn any_rewards_gaps_and_names_keep_the_state_readable() {
+    for seed in 0..6 {
+        let ((mut plant, mut advisor), mut rng) = (start_with_price(1.0), StdRng::seed_from_u64(seed));
+        let path = &tempfile::tempdir().unwrap();
+        let (path, mut shift, mut series) = (&path.path().join("policy.onnx"), 0, 0);
+        for _ in 0..20 {
+            let [fault_rate, gap_rate] = [(); 2].map(|()| *[0.0, 0.02, 0.5, 1.0].choose(&mut rng).unwrap());
+            let scale = 10_f32.powi(*[-30, 1, 3, 4, 5, 10, 38].choose(&mut rng).unwrap());
+            series += usize::from(rng.random_bool(0.2));
+            plant.run_steps(100, |row| {
+                shift += i64::from(rng.random_bool(gap_rate)) * rng.random_range(0..30);
+                let reward =
+                    if rng.random_bool(fault_rate) { scale * rng.random_range(-3.0..3.0) } else { row.previous_reward };
+                advisor
+                    .decide_row(&Row { series: series.to_string(), ..shift_row(&replace_reward(row, reward), shift) })
+            });
+            advisor.get_supervisor_state().save_file(path).unwrap();
+            assert_eq!(&SupervisorState::load_file(path).unwrap(), advisor.get_supervisor_state(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_loss_account_that_was_stored_with_nulls_opens_exhausted() {
+    let directory = tempfile::tempdir().unwrap();
+    let ((_, advisor), path) = (start_with_price(1.0), &directory.path().join("policy.onnx"));
+    advisor.get_supervisor_state().save_file(path).unwrap();
+    let mut stored: serde_json::Value =
+        serde_json::from_slice(&fs::read(SupervisorState::get_path(path)).unwrap()).unwrap();
+    stored["series"][""]["loss"]["debts"]["fortnight"].take();
+    fs::write(SupervisorState::get_path(path), format!("{stored}\n")).unwrap();
+    assert_eq!(read_pause_reason(path).unwrap().as_deref(), Some("the loss budget is spent"));
+}
+
+#[test]
+fn wrong_rewards_in_the_log_widen_no_budget() {
+    for (reward, row_count) in [(-999_999.0, 12), (-999.0, 288), (1e20, 40)] {
+        let mut plant = Plant::new("");
+        let mut log = plant.import_log();
+        log.rewards[3000..3000 + row_count].fill(reward);
+        let mut policy = fit_model(&TASK, &log).derive_site_policy(&create_constant_policy(&TASK, 110.0)).unwrap();
+        policy.verdict.kind = VerdictKind::Adopted;
+        let mut advisor = plant.create_advisor(&policy.to_onnx(), None);
+        let loss = measure_loss(&mut plant, |row| advisor.decide_row(row));
+        assert!(loss < 0.04, "{row_count} rewards of {reward}: {loss}");
+    }
+}
+
+#[test]
+fn import_drops_a_repeated_marker_in_the_reward() {
+    let log = Plant::new("").import_log();
+    let copy_column = |index: usize| (0..5000).map(|row| f64::from(log.get_observation(row)[index])).collect();
+    let mut rewards: Vec<_> = log.rewards[..5000].iter().map(|&reward| f64::from(reward)).collect();
+    rewards[3000..3012].fill(-999_999.0);
+    let values: [Vec<_>; 5] = [
+        copy_column(0),
+        copy_column(1),
+        copy_column(2),
+        log.actions[..5000].iter().map(|&value| value.into()).collect(),
+        rewards,
+    ];
+    let names = ["load", "flow", "surplus", "supply", "reward"];
+    let columns: Vec<_> = names.into_iter().zip(values.iter().map(Vec::as_slice)).collect();
+    let (config, times) =
+        (toml::from_str("constants.design_temperature = 115").unwrap(), Vec::from_iter((0..5000).map(|row| 300 * row)));
+    let (log, _) = import_columns(&TASK, &config, &times, &[], &columns).unwrap();
+    let mut rows = log.segments.iter().flat_map(|segment| segment.get_transition_rows());
+    assert!(log.count_transitions() > 4900 && rows.all(|row| log.rewards[row] > -100.0));
+}
+
+#[test]
+fn an_optional_meter_of_the_log_is_needed_live() {
+    let task = Task::parse_toml(
+        r#"name = "test"
+        step_seconds = 300
+        discount = 0.9
+        observations = [{ name = "load", min = 0, max = 2, role = "disturbance" }]
+        actions = [{ name = "supply", min = 40, max = 120 }]
+        inputs = [{ name = "fuel", min = 0, max = 99 }, { name = "pump", min = 0, max = 99, optional = true }]
+        reward.expression = "-next(fuel) - next(pump)""#,
+    )
+    .unwrap();
+    let names = ["load", "supply", "fuel", "pump"];
+    let create_row = |step: usize| {
+        let load = 1.0 + 0.5 * (step as f64 / 50.0).sin();
+        [load, 70.0 + 20.0 * load, 10.0 * load, load]
+    };
+    let rows: Vec<_> = (0..20 * STEPS_PER_DAY).map(create_row).collect();
+    let short_rows: Vec<_> = rows.iter().map(|&[load, supply, fuel, _]| [load, supply, fuel]).collect();
+    let logs = [
+        import_rows(&task, &Default::default(), ["load", "supply", "fuel"], &short_rows),
+        import_rows(&task, &Default::default(), names, &rows),
+    ];
+    for (is_logged, is_reported) in [(true, false), (true, true), (false, false)] {
+        let mut reader = RowReader::new(&task, &Default::default()).unwrap();
+        let mut advisor = Advisor::new(&task, &reader, None).unwrap();
+        advisor.set_policy(create_adopted_policy(&task, &logs[usize::from(is_logged)]));
+        for step in rows.len()..rows.len() + 20 {
+            let tags: Vec<_> = names.into_iter().zip(create_row(step)).take(3 + usize::from(is_reported)).collect();
+            let row = reader.push_values(jiff::Timestamp::from_second(300 * step as i64).unwrap(), "", &tags);
+            let expected =
+                (is_logged && !is_reported).then_some("pump has no reading, although the logged reward includes it");
+            assert_eq!(advisor.decide_row(&row).reason.as_deref(), expected);
+        }
+    }
+}
+
+/// Returns a feed that sends each `period`-th row, at a plant that follows each advice until the next.
+fn create_sparse_feed(period: i64, mut decide_row: impl FnMut(&Row) -> Decision) -> impl FnMut(&Row) -> Decision {
+    let (mut decision, mut settled_rewards) = (Decision::decline_row(1, Some(String::new())), Vec::new());
+    let mut sent_load = 0.0;
+    move |row| {
+        settled_rewards.extend(&row.settled_rewards);
+        if row.step_index % period == 0 {
+            decision = decide_row(&Row { settled_rewards: std::mem::take(&mut settled_rewards), ..row.clone() });
+            sent_load = row.observation[0];
+        }
+        // The plant holds the offset from its own curve.
+        let setpoint = decision.setpoints[0].map(|supply| supply + 20.0 * f64::from(row.observation[0] - sent_load));
+        Decision { setpoints: vec![setpoint], ..decision.clone() }
+    }
+}
+
+#[test]
+fn a_sparse_feed_is_charged_by_elapsed_time() {
+    for period in [2, 5, 12] {
+        let start_plant = || {
+            let plant = Plant::new("");
+            let advisor = plant.create_advisor(&encode_adopted_policy(), None);
+            (plant, advisor)
+        };
+        let (mut plant, mut advisor) = start_plant();
+        let mut feed = create_sparse_feed(period, |row| advisor.decide_row(row));
+        let decisions = plant.run_steps(14 * STEPS_PER_DAY, &mut feed);
+        assert!(count_advised_steps(&decisions) > 10 * STEPS_PER_DAY, "period {period}: harmless advice was paused");
+        let loss = measure_loss(&mut plant, &mut feed);
+        assert!(loss < 0.04, "period {period}: {loss}");
+
+        let (mut plant, mut advisor) = start_plant();
+        let feed = create_sparse_feed(period, |row| advisor.decide_row(&replace_reward(row, f32::NAN)));
+        let count = count_advised_steps(&plant.run_steps(14 * STEPS_PER_DAY, feed));
+        assert!(count <= STEPS_PER_DAY + 36, "period {period}: {count} advised steps without a reward");
+
+        let ((mut plant, mut advisor), mut was_advised, mut count) = (start_plant(), false, 0);
+        let feed = create_sparse_feed(period, |row| {
+            count += i64::from(was_advised) * period;
+            let violating_row = replace_constraint(row, -1.0 - 0.01 * (row.step_index % 17) as f32);
+            let decision = advisor.decide_row(if was_advised { &violating_row } else { row });
+            was_advised = decision.reason.is_none();
+            decision
+        });
+        plant.run_steps(14 * STEPS_PER_DAY, feed);
+        assert!(count < 10 * 12, "period {period}: {count} violating steps");
+    }
+}
+
+fn open_process(path: &Path, plant_text: &str, supervisor_text: &str, is_shadow: bool) -> JournaledAdvisor {
+    let config = toml::from_str(&format!("constants.design_temperature = 115\n{plant_text}")).unwrap();
+    let options = AdvisorOptions { trial: None, supervisor: toml::from_str(supervisor_text).unwrap(), is_shadow };
+    JournaledAdvisor::open_files(&TASK, &RowReader::new(&TASK, &config).unwrap(), &options, path).unwrap()
+}
+
+/// Runs the loops `names`, and returns the reason of the last one's last step. With `is_violating`, that loop violates
+/// its constraint after each advice.
+fn run_loops(plant: &mut Plant, process: &mut JournaledAdvisor, names: &[&str], is_violating: bool) -> Option<String> {
+    let mut was_advised = false;
+    let decisions = plant.run_steps(if is_violating { 6 * STEPS_PER_DAY } else { 15 }, |row| {
+        let (name, others) = names.split_last().unwrap();
+        others.iter().for_each(|&other| drop(process.decide_row(&Row { series: other.into(), ..row.clone() })));
+        let violating_row = replace_constraint(row, -1.0 - 0.01 * (row.step_index % 17) as f32);
+        let row = if is_violating && was_advised { violating_row } else { row.clone() };
+        let decision = process.decide_row(&Row { series: name.to_string(), ..row });
+        was_advised = decision.reason.is_none();
+        decision
+    });
+    decisions.last().unwrap().reason.clone()
+}
+
+#[test]
+fn only_a_later_equipment_change_resets_the_accounts() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let first_text = "equipment_changed = 1970-01-05";
+    run_loops(&mut plant, &mut open_process(&path, first_text, "", false), &[""], true);
+    for (text, is_shadow, is_reset) in [
+        ("", false, false),
+        (first_text, false, false),
+        ("equipment_changed = 1970-01-05\nformat.time_zone = 'America/Chicago'", false, false),
+        ("equipment_changed = 1970-01-02", false, false),
+        ("equipment_changed = 1970-01-10", true, false),
+        ("equipment_changed = 1970-01-10", false, true),
+    ] {
+        run_loops(&mut plant, &mut open_process(&path, text, "", is_shadow), &[""], false);
+        let expected = (!is_reset).then_some(VIOLATION_REASON);
+        assert_eq!(read_pause_reason(&path).unwrap().as_deref(), expected, "{text:?}, is_shadow {is_shadow}");
+    }
+}
+
+#[test]
+fn a_shadow_process_changes_no_file_of_real_advice() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut process = open_process(&path, "", "", false);
+    plant.run_steps(3 * STEPS_PER_DAY, |row| process.decide_row(row));
+    let read_files =
+        || ["supervisor.json", "monitors.json", "trial.json"].map(|name| fs::read(path.with_extension(name)).unwrap());
+    let (expected, mut shadow) = (read_files(), open_process(&path, "", "settling_hours = 2", true));
+    let decisions = plant.run_steps(100, |row| shadow.decide_row(&replace_constraint(row, -1.0)));
+    shadow.save_state().unwrap();
+    assert!(count_status(&decisions, Status::Ok) == 0 && read_files() == expected);
+}
+
+#[test]
+fn a_loop_that_is_renamed_after_a_pause_keeps_its_usage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let open_loops = |loops: &[&str]| open_process(&path, "", &format!("loops = {loops:?}"), false);
+    run_loops(&mut plant, &mut open_loops(&["south", "old"]), &["south", "old"], false);
+    run_loops(&mut plant, &mut open_loops(&["south", "north"]), &["south", "north"], true);
+    // Each entry has the loops during the pause, the later ones, and the new name.
+    for (paused_loops, loops, name) in [
+        (&["south", "north"][..], &["south", "north-1"][..], "north-1"),
+        (&["south"], &["south", "old"], "old"),
+        (&["south", "old"], &["south", "old", "north-2"], "north-2"),
+        (&["south"], &["south"], "undeclared"),
+        (&["south"], &["south", "north-3"], "north-3"),
+    ] {
+        let reason = run_loops(&mut plant, &mut open_loops(paused_loops), &["south"], false);
+        assert_ne!(reason.as_deref(), Some(VIOLATION_REASON));
+        let reason = run_loops(&mut plant, &mut open_loops(loops), &["south", name], false);
+        assert_eq!(reason.as_deref(), Some(VIOLATION_REASON), "{name}");
+    }
+}
