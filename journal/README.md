@@ -72,15 +72,18 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Decisions: supervisor
 
+- [account-inputs](decisions/supervisor/account-inputs.md): What may reach the accounts
 - [advice](decisions/supervisor/advice.md): Advice: what the fleet has seen, and where a ramp starts
 - [baseline-blocks](decisions/supervisor/baseline-blocks.md): Baseline blocks in every mode, fixed allowances, and a step journal
 - [closed-loop](decisions/supervisor/closed-loop.md): What limits the closed loop
 - [comfort-violations](decisions/supervisor/comfort-violations.md): Comfort violations from delayed effects
 - [frozen-sensors](decisions/supervisor/frozen-sensors.md): When a constant reading is a fault
+- [handover](decisions/supervisor/handover.md): A ramped setpoint returns first
 - [loss-smoother](decisions/supervisor/loss-smoother.md): The loss is estimated by a Kalman smoother
 - [measured-savings](decisions/supervisor/measured-savings.md): Measuring a saving for any period
 - [period-report](decisions/supervisor/period-report.md): The report for a period
 - [soft-sensors](decisions/supervisor/soft-sensors.md): Soft sensors
+- [sum-of-months](decisions/supervisor/sum-of-months.md): A period is the sum of its months
 - [supervisor](decisions/supervisor/supervisor.md): One supervisor instead of the trial's search
 - [trial-equipment-faults](decisions/supervisor/trial-equipment-faults.md): Trials after an equipment fault
 - [trials](decisions/supervisor/trials.md): Trials: how offsets move, and how a saving is measured
@@ -587,6 +590,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: supervisor
 
+- [absent-optional-meter-hides-loss](bugs/fixed/supervisor/bug-absent-optional-meter-hides-loss.md): An optional meter without live readings counted as 0
 - [advice-test-timing](bugs/fixed/supervisor/bug-advice-test-timing.md): The advice test depended on timing
 - [advised-periods](bugs/fixed/supervisor/bug-advised-periods.md): A restart erased the advised periods (restart-erases-advised-periods)
 - [bad-quality-on-overrange](bugs/fixed/supervisor/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad`
@@ -604,14 +608,18 @@ One file for each design decision, measurement and bug, with the options that we
 - [dry-run-with-constant-setpoint](bugs/fixed/supervisor/bug-dry-run-with-constant-setpoint.md): A constant setpoint made a dry run look followed
 - [edited-limits-ignored](bugs/fixed/supervisor/bug-edited-limits-ignored.md): Running advice ignored edited limits (E37)
 - [estimated-gain-too-high](bugs/fixed/supervisor/bug-estimated-gain-too-high.md): A short log's estimated gain can be too high (K25)
+- [fallback-causes-the-loss](bugs/fixed/supervisor/bug-fallback-causes-the-loss.md): The fallback caused a loss that advice would not have had
 - [feed-start-minute-breaks-barrier](bugs/fixed/supervisor/bug-feed-start-minute-breaks-barrier.md): A one-minute feed learned a wrong barrier unless it started at a multiple of the step
 - [file-name-resets-supervisor](bugs/fixed/supervisor/bug-file-name-resets-supervisor.md): A renamed export reset the supervisor
 - [filter-ignores-edited-bound](bugs/fixed/supervisor/bug-filter-ignores-edited-bound.md): The filter kept the bound of the last derivation, not that of `[limits]`
+- [former-equipment-hides-violation-rise](bugs/fixed/supervisor/bug-former-equipment-hides-violation-rise.md): The former equipment's rows hid a rise of violations
 - [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
 - [future-row-resets-supervisor](bugs/fixed/supervisor/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets
 - [held-feed-without-meter](bugs/fixed/supervisor/bug-held-feed-without-meter.md): A held live feed without its meter got no answer
 - [held-long-feed-sums-uneven-steps](bugs/fixed/supervisor/bug-held-long-feed-sums-uneven-steps.md): A held long feed summed rewards over uneven steps
+- [hourly-feed-stretches-accounts](bugs/fixed/supervisor/bug-hourly-feed-stretches-accounts.md): An hourly feed stretched the accounts twelvefold
 - [ignored-advice-spends-violation-budget](bugs/fixed/supervisor/bug-ignored-advice-spends-violation-budget.md): Ignored advice spends the violation budget
+- [invalid-reward-marker-disables-supervisor](bugs/fixed/supervisor/bug-invalid-reward-marker-disables-supervisor.md): A marker in the reward disabled the loss account
 - [irregular-meter-hides-loss](bugs/fixed/supervisor/bug-irregular-meter-hides-loss.md): A slow, coarse or irregular meter hid a loss
 - [late-mount-erases-trial-state](bugs/fixed/supervisor/bug-late-mount-erases-trial-state.md): `control` that started before its disk was mounted overwrote the trial's state
 - [late-mount-gap-ends-fallback](bugs/fixed/supervisor/bug-late-mount-gap-ends-fallback.md): A late data disk and a gap in the rows ended a fallback
@@ -627,12 +635,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [live-spreadsheet-days](bugs/fixed/supervisor/bug-live-spreadsheet-days.md): Live spreadsheet days were read as Unix seconds
 - [live-state-lost-on-restart](bugs/fixed/supervisor/bug-live-state-lost-on-restart.md): A restart of live advice lost part of its state
 - [live-wide-rows-not-held](bugs/fixed/supervisor/bug-live-wide-rows-not-held.md): `hold_seconds` did not hold wide live rows
+- [logged-marker-widens-loss-budget](bugs/fixed/supervisor/bug-logged-marker-widens-loss-budget.md): One wrong hour in the log widened the loss budget 140-fold
 - [low-price-widens-loss-budget](bugs/fixed/supervisor/bug-low-price-widens-loss-budget.md): A price far below the log's widened the loss budget
 - [many-series-save-per-row](bugs/fixed/supervisor/bug-many-series-save-per-row.md): Every series' step stored the state of all series
 - [many-series-slow-the-journal](bugs/fixed/supervisor/bug-many-series-slow-the-journal.md): Live advice for many series was eight times slower
 - [minute-feed-invalidates-meter](bugs/fixed/supervisor/bug-minute-feed-invalidates-meter.md): A one-minute feed with a meter that is read once a step had no reward
 - [missed-withdrawal-keeps-trust-region](bugs/fixed/supervisor/bug-missed-withdrawal-keeps-trust-region.md): A missed withdrawal kept the trust region
 - [missing-reading-spends-violation-budget](bugs/fixed/supervisor/bug-missing-reading-spends-violation-budget.md): Blank readings spent the violation budget
+- [monthly-totals-erode](bugs/fixed/supervisor/bug-monthly-totals-erode.md): A rolling export eroded the cluster's monthly savings
 - [new-block-length-misreports-saving](bugs/fixed/supervisor/bug-new-block-length-misreports-saving.md): After a change of `block_hours`, `savings` reported half of the saving
 - [next-tasks-amplitude-stops-advice](bugs/fixed/supervisor/bug-next-tasks-amplitude-stops-advice.md): The next task's trial amplitude stops live advice
 - [noise-pauses-advice](bugs/fixed/supervisor/bug-noise-pauses-advice.md): Noise paused advice that saved little, or delayed a pause
@@ -640,6 +650,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-policy-unsupervised](bugs/fixed/supervisor/bug-old-policy-unsupervised.md): A policy of 0.2.0 acted unsupervised, or was misreported
 - [on-change-setpoint-breaks-ramp](bugs/fixed/supervisor/bug-on-change-setpoint-breaks-ramp.md): A setpoint that is sent on change broke the ramp
 - [on-change-tag-autumn-hour](bugs/fixed/supervisor/bug-on-change-tag-autumn-hour.md): A tag that is sent on change skipped the first autumn hour
+- [one-total-breaks-savings-report](bugs/fixed/supervisor/bug-one-total-breaks-savings-report.md): One site's total made the alliance's report fail
 - [opc-ua-empty-certificate](bugs/fixed/supervisor/bug-opc-ua-empty-certificate.md): A failed write of the trusted certificate blocks OPC UA for good
 - [operator-overridden](bugs/fixed/supervisor/bug-operator-overridden.md): Without a trial, advice overrode an operator
 - [overlapping-feed-hides-frozen-meter](bugs/fixed/supervisor/bug-overlapping-feed-hides-frozen-meter.md): A feed that repeats the last hour hid a frozen meter
@@ -649,14 +660,20 @@ One file for each design decision, measurement and bug, with the options that we
 - [prorated-sub-step-rows-hide-loss](bugs/fixed/supervisor/bug-prorated-sub-step-rows-hide-loss.md): Prorating rows within a step lost rewards, and hid a loss
 - [punctual-row](bugs/fixed/supervisor/bug-punctual-row.md): One punctual row erased a trial's record (punctual-row-erases-trial-record)
 - [rare-gaps-give-false-saving](bugs/fixed/supervisor/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks gave a false saving
+- [reboot-resets-trust-region](bugs/fixed/supervisor/bug-reboot-resets-trust-region.md): A start before the first lease reset the trust region
 - [recorded-setpoint](bugs/fixed/supervisor/bug-recorded-setpoint.md): A recorded row held another step's setpoint (shadow-records-next-setpoint, K26)
 - [reference-error-hides-loss](bugs/fixed/supervisor/bug-reference-error-hides-loss.md): An error of the cost reference hides a loss
+- [renamed-loop-resets-accounts](bugs/fixed/supervisor/bug-renamed-loop-resets-accounts.md): Renaming one of two loops reset its accounts
+- [renamed-series-loses-advice-records](bugs/fixed/supervisor/bug-renamed-series-loses-advice-records.md): A renamed series lost its saving and its adoption
+- [reordered-task-misstates-savings](bugs/fixed/supervisor/bug-reordered-task-misstates-savings.md): `savings` applied the old roles to reordered observations
 - [repeated-live-rows-drop-history](bugs/fixed/supervisor/bug-repeated-live-rows-drop-history.md): Repeated live rows discard the history of the lags
+- [report-interval-differs](bugs/fixed/supervisor/bug-report-interval-differs.md): `savings --output` gave another interval
 - [resent-rows-move-setpoint](bugs/fixed/supervisor/bug-resent-rows-move-setpoint.md): Rows that a feed repeats to a running process count as new steps
 - [restart-history-moves-setpoint](bugs/fixed/supervisor/bug-restart-history-moves-setpoint.md): History after a restart moved the setpoint beyond the trust region
 - [savings-omits-violation-before-trip](bugs/fixed/supervisor/bug-savings-omits-violation-before-trip.md): `savings` reported 0% violations if each violation tripped the plant (savings-omits-violation-before-trip)
 - [savings-pools-revoked-site](bugs/fixed/supervisor/bug-savings-pools-revoked-site.md): `savings` pooled a revoked site's last figure
 - [savings-understates-missing-days](bugs/fixed/supervisor/bug-savings-understates-missing-days.md): `missing_days` omitted gaps that covered no whole block (savings-understates-missing-days)
+- [savings-vanish-with-policy](bugs/fixed/supervisor/bug-savings-vanish-with-policy.md): A withdrawal removed a plant's measured saving
 - [savings-wrong-after-step-change](bugs/fixed/supervisor/bug-savings-wrong-after-step-change.md): A trial's saving is wrong after the task's step changes
 - [scheduled-gaps-spend-violation-budget](bugs/fixed/supervisor/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget
 - [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
@@ -665,7 +682,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [sensor-fault-hides-violations](bugs/fixed/supervisor/bug-sensor-fault-hides-violations.md): A constraint's sensor that lost gain hid violations
 - [series-of-recorded-rows](bugs/fixed/supervisor/bug-series-of-recorded-rows.md): Recorded rows got another series than the log
 - [setpoint-jump-starts-fallback](bugs/fixed/supervisor/bug-setpoint-jump-starts-fallback.md): An operator's large setpoint jump starts a fallback
+- [settling-change-drops-measured-savings](bugs/fixed/supervisor/bug-settling-change-drops-measured-savings.md): Another block length removed all earlier months
 - [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step
+- [shadow-advice-resets-accounts](bugs/fixed/supervisor/bug-shadow-advice-resets-accounts.md): One row of a shadow process erased the accounts
+- [shadow-rows-charge-accounts](bugs/fixed/supervisor/bug-shadow-rows-charge-accounts.md): A shadow process exhausted the accounts of real advice
 - [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks
@@ -676,6 +696,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stale-bias-hides-loss](bugs/fixed/supervisor/bug-stale-bias-hides-loss.md): The bias of an old cost reference hides losses under a new one
 - [stale-timestamp](bugs/fixed/supervisor/bug-stale-timestamp.md): One stale timestamp erased a trial's samples (K5)
 - [start-up-step-counts-as-running](bugs/fixed/supervisor/bug-start-up-step-counts-as-running.md): `control` counted a violation in a step that `running` excludes (start-up-step-counts-as-running)
+- [step-change-stops-trial](bugs/fixed/supervisor/bug-step-change-stops-trial.md): A task with another step stopped advice at a site with a trial
 - [stepwise-meter-hides-loss](bugs/fixed/supervisor/bug-stepwise-meter-hides-loss.md): A meter that is read every 15 minutes made the loss budgets 16 times as large
 - [stop-between-rows-counts-as-violation](bugs/fixed/supervisor/bug-stop-between-rows-counts-as-violation.md): A stop between two rows counts as a violation (a limit)
 - [stop-within-a-step-is-free](bugs/fixed/supervisor/bug-stop-within-a-step-is-free.md): A stop that ended before the next step spent no allowance
@@ -684,6 +705,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series
 - [trial-stuck-after-future-timestamp](bugs/fixed/supervisor/bug-trial-stuck-after-future-timestamp.md): One future timestamp stopped a trial for good
 - [trip-cancels-violation](bugs/fixed/supervisor/bug-trip-cancels-violation.md): A trip cancelled a violation
+- [two-wrong-readings-pause-for-a-year](bugs/fixed/supervisor/bug-two-wrong-readings-pause-for-a-year.md): Two wrong readings paused advice for a year
 - [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
 - [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region
 - [unlogged-harm-within-allowance](bugs/fixed/supervisor/bug-unlogged-harm-within-allowance.md): A cost without a reading was charged only as time

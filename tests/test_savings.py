@@ -203,6 +203,33 @@ def test_cluster_keeps_the_shared_totals_until_the_consent_ends(alliance, rows):
     wait_until(lambda: "no site shares" in alliance.run_process("savings", "--month=2025-02").stderr, "the deletion")
 
 
+def test_measured_saving_outlasts_a_withdrawal(alliance):
+    def read_record():
+        return json.loads((alliance.root / "c/data/latest/release.json").read_text())
+
+    expected = read_record()["measured_savings"]
+    alliance.run_command("releases", "withdraw")
+    alliance.start_agent("c")
+    wait_until(lambda: read_record()["reason"] == "the alliance withdrew the policy", "the withdrawal at the site")
+    assert expected and read_record()["measured_savings"]["trial_days"] == expected["trial_days"]
+
+
+@pytest.mark.parametrize("fault", [{"sample_count": 2}, {"standard_error": 1e200}])
+def test_report_leaves_out_and_names_a_site_with_an_invalid_total(binary, tmp_path, fault):
+    total = {"month": "2025-02", "sample_count": 9, "trial_days": 28, "baseline": 20000}
+    total |= {"saving": 1000, "lower": 700, "upper": 1400, "standard_error": 50}
+    sites = [
+        {"id": name, "measured_savings": {"quantities": [{"name": "cost", "unit": "EUR", "months": [month]}]}}
+        for name, month in [("a", total), ("b", total | fault)]
+    ]
+    (tmp_path / "summary.json").write_text(json.dumps({"sites": sites}))
+    command = [binary, "savings", "--summary=summary.json", "--month=2025-02", "--json"]
+    result = subprocess.run(command, cwd=tmp_path, check=True, capture_output=True, text=True)
+    report = json.loads(result.stdout)
+    assert report["quantities"][0]["total"]["saving"]["mean"] == 1000
+    assert report["invalid_sites"] == ["b"] and "left out: b" in result.stderr
+
+
 @test_dashboard.pytestmark
 def test_page_sums_the_sites_and_shows_names_as_text(binary, page, tmp_path):
     amounts = {"trial_days": 28, "saving": 1000, "lower": 700, "upper": 1400, "standard_error": 50, "baseline": 20000}

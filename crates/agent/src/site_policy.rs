@@ -171,6 +171,8 @@ impl Derivation {
             checked_at_ms,
             diagnosis: diagnosis.clone(),
             problem: is_problem.then(|| reason.clone()),
+            // What earlier policies have saved or lost stays measured.
+            measured_savings: store.read_status().ok().and_then(|status| status.latest?.measured_savings),
             reason,
             ..PolicyRecord::default()
         };

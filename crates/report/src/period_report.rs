@@ -21,6 +21,8 @@ pub struct PeriodReport {
     pub last_day: String,
     /// The cost is first.
     pub quantities: Vec<QuantityReport>,
+    /// The sites with a total in the period that no measurement can give. Such a total is left out.
+    pub invalid_sites: BTreeSet<String>,
 }
 
 #[derive(Serialize)]
@@ -52,11 +54,13 @@ type Entry<'a> = (&'a str, &'a MonthlyTotal);
 
 impl ReportRow {
     fn from_entries(site: Option<&str>, month: Option<&str>, entries: &[Entry]) -> Option<Self> {
-        let sum = SavingsSum::from_totals(&entries.iter().map(|(_, total)| *total).collect::<Vec<_>>())?;
+        let sites = group_entries(entries.iter().map(|&entry| (entry.0, entry))).into_values();
+        let sites: Vec<Vec<_>> = sites.map(|entries| entries.into_iter().map(|(_, total)| total).collect()).collect();
+        let sum = SavingsSum::from_totals(&sites)?;
         Some(Self {
             site: site.map(String::from),
             month: month.map(String::from),
-            site_count: entries.iter().map(|(site, _)| site).collect::<BTreeSet<_>>().len(),
+            site_count: sites.len(),
             percent: sum.saving.scale_bounds(100.0 / sum.baseline),
             sum,
         })
@@ -82,12 +86,14 @@ impl PeriodReport {
         [first_day, last_day]: [Option<Date>; 2],
     ) -> anyhow::Result<Self> {
         let months = format_month(first_day.unwrap_or(Date::ZERO))..=format_month(last_day.unwrap_or(Date::MAX));
-        let mut entries = Vec::new();
+        let (mut entries, mut invalid_sites) = (Vec::new(), BTreeSet::new());
         for (site, QuantityTotals { name, unit, months: totals }) in
             sites.iter().flat_map(|(site, quantities)| quantities.iter().map(move |quantity| (site.as_str(), quantity)))
         {
             let totals = totals.iter().filter(|total| months.contains(&total.month));
-            entries.extend(totals.map(|total| ((name != Metric::COST_NAME, name, unit), (site, total))));
+            let (totals, invalid): (Vec<_>, Vec<_>) = totals.partition(|total| SavingsSum::accepts_total(total));
+            invalid_sites.extend(invalid.first().map(|_| site.to_string()));
+            entries.extend(totals.into_iter().map(|total| ((name != Metric::COST_NAME, name, unit), (site, total))));
         }
         let reported_months: BTreeSet<_> = entries.iter().map(|(_, (_, total))| &total.month).collect();
         let (first_month, last_month) = reported_months.first().zip(reported_months.last()).context(
@@ -113,7 +119,14 @@ impl PeriodReport {
             first_day: first_day.unwrap_or(start?).to_string(),
             last_day: last_day.unwrap_or(end?.last_of_month()).to_string(),
             quantities: quantities.context("a shared total has too few baseline blocks for an interval")?,
+            invalid_sites,
         })
+    }
+
+    /// Names the sites whose invalid totals are left out, if there are any.
+    pub fn describe_invalid_sites(&self) -> Option<String> {
+        let sites = Vec::from_iter(self.invalid_sites.iter().map(String::as_str)).join(", ");
+        (!sites.is_empty()).then(|| format!("The invalid totals of these sites are left out: {sites}."))
     }
 
     /// A row with an empty `site` or `month` is the sum over all of them.
@@ -147,6 +160,7 @@ impl PeriodReport {
 
     pub fn render_html(&self) -> String {
         let content = html! {
+            @if let Some(text) = self.describe_invalid_sites() { p.warning { (text) } }
             .columns { @for (index, quantity) in self.quantities.iter().enumerate() { (quantity.render_summary(index)) } }
             @for (index, quantity) in self.quantities.iter().enumerate() { (quantity.render_details(index)) }
             p.note {

@@ -28,8 +28,8 @@ pub fn list_savings_notes(savings: &MeasuredSavings, task: &Task, log: &Log) -> 
         // Less would be printed as 0.0.
         (missing_days >= 0.05).then(|| {
             format!(
-                "{missing_days:.1} days of the trial are not counted, because the log has no usable row for them; \
-                 `pessimist check-log` names stuck meters and other faults."
+                "{missing_days:.1} days of the trial are not counted, because the log has no usable row for them, \
+                 or their blocks give no figure; `pessimist check-log` names stuck meters and other faults."
             )
         }),
         (reconstructed_days > 0.0).then(|| {

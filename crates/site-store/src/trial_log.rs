@@ -14,6 +14,8 @@ pub struct TrialLog<'a> {
     /// Absent if no trial has run.
     assignments: Option<TrialAssignments>,
     plant: PlantConfig,
+    /// Also has `equipment_changed`, which `plant` lacks.
+    reader: RowReader,
 }
 
 impl<'a> TrialLog<'a> {
@@ -26,6 +28,7 @@ impl<'a> TrialLog<'a> {
         task: &Task,
         training_log: &'a Log,
     ) -> anyhow::Result<Self> {
+        let reader = RowReader::new(task, &plant)?;
         let log = match plant.equipment_changed.take() {
             None => Cow::Borrowed(training_log),
             Some(_) => Cow::Owned(import_log(task, &config.list_log_paths(), &plant)?.0),
@@ -33,7 +36,7 @@ impl<'a> TrialLog<'a> {
         let policy_path = &config.get_policy_path();
         let trial = config.get_trial();
         let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
-        Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log, plant })
+        Ok(Self { assignments: TrialAssignments::load_files(source, task, &log)?, log, plant, reader })
     }
 
     pub fn has_trial(&self) -> bool {
@@ -41,11 +44,14 @@ impl<'a> TrialLog<'a> {
     }
 
     pub fn fit_estimator(&self) -> Result<SavingsEstimator<'_>, MeasurementError> {
-        SavingsEstimator::fit_log(&self.log, self.assignments.as_ref().ok_or(MeasurementError::TooFewBlocks)?)
+        let assignments = self.assignments.as_ref().ok_or(MeasurementError::TooFewBlocks)?;
+        SavingsEstimator::fit_log(&self.log, assignments, self.reader.get_time_zone())
     }
 
+    /// The former equipment's violations are no baseline for the present one.
     pub fn measure_violations(&self) -> Vec<ViolationRates> {
-        ViolationRates::measure_constraints(&self.log, self.assignments.as_ref())
+        let start = self.reader.get_equipment_change_time().map_or(i64::MIN, |time| time.as_microsecond());
+        ViolationRates::measure_since(&self.log, self.assignments.as_ref(), start)
     }
 
     /// A metric takes another import, so only a site that shares its totals measures them.
@@ -55,10 +61,8 @@ impl<'a> TrialLog<'a> {
         if config.share_costs {
             let (policy_path, trial) = (&config.get_policy_path(), config.get_trial());
             let source = TrialSource { config: trial.as_ref(), policy_path, site_id: Some(site_id), start: None };
-            let reader = RowReader::new(task, &self.plant).ok()?;
             let import_metric = |task: &Task| Ok(import_log(task, &config.list_log_paths(), &self.plant)?.0);
-            let period = (estimator.get_period(), reader.get_time_zone());
-            for result in estimator.measure_quantities(task, source, period, import_metric) {
+            for result in estimator.measure_quantities(task, source, estimator.get_period(), import_metric) {
                 quantities.extend(result.inspect_err(|error| tracing::warn!("{error:#}")));
             }
         }

@@ -110,6 +110,11 @@ impl Advisor {
         self.set_shared_policy(Err(Fallback::Baseline(NO_POLICY_REASON.into())));
     }
 
+    /// Stops the policy for a cause that says nothing about it, so the trust regions stay.
+    pub(crate) fn suspend_policy(&mut self, reason: String) {
+        self.policy = Err(Fallback::Baseline(reason));
+    }
+
     /// [`Fallback::Baseline`] stands for a withdrawal, and ends the offsets.
     pub(crate) fn set_shared_policy(&mut self, policy: Result<Arc<AdvicePolicy>, Fallback>) {
         if let Ok(policy) = &policy {
@@ -156,7 +161,13 @@ impl Advisor {
         {
             schedule = stored.schedule.clone();
         }
-        self.trial_state.take_if(|stored| stored.schedule != schedule && (stored.is_implicit || !self.has_trial));
+        // The default block length follows the task's step, which is not the site's choice.
+        let follows_step = |stored: &TrialState| {
+            self.trial.block_hours.is_none() && stored.step_microseconds != self.settings.step_microseconds
+        };
+        self.trial_state.take_if(|stored| {
+            stored.schedule != schedule && (stored.is_implicit || !self.has_trial || follows_step(stored))
+        });
         let state = self.trial_state.get_or_insert_with(|| TrialState::new(schedule.clone()));
         self.is_trial_accepted = state.schedule == schedule;
         ensure!(

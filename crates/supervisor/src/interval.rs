@@ -12,6 +12,8 @@ const MIXTURE_PRECISION: f64 = 1.0;
 /// The fraction of a measured effect that its carry-over into the baseline blocks may hide. It exceeds the largest mean
 /// understatement in `journal/decisions/supervisor/measured-savings.md`.
 const CARRY_OVER_FRACTION: f64 = 0.15;
+/// The bound on each term of a sum, whose fourth power must stay finite.
+pub(crate) const MAX_AMOUNT: f64 = 1e50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interval {
@@ -82,14 +84,23 @@ pub struct PercentEstimate {
 }
 
 impl PercentEstimate {
-    /// Returns the mean over plants, which randomise independently.
+    fn convert_estimate(&self) -> Estimate {
+        Estimate {
+            interval: self.percent,
+            standard_error: self.standard_error_percent,
+            sample_count: self.baseline_block_count,
+        }
+    }
+
+    /// Returns false for values that no measurement gives.
+    pub fn is_valid(&self) -> bool {
+        self.convert_estimate().is_summable() && u32::try_from(self.baseline_block_count).is_ok()
+    }
+
+    /// Returns the mean over the valid `plants`, which randomise independently.
     pub fn pool_plants(plants: &[Self]) -> Option<Self> {
-        let convert_plant = |plant: &Self| Estimate {
-            interval: plant.percent,
-            standard_error: plant.standard_error_percent,
-            sample_count: plant.baseline_block_count,
-        };
-        let sum = Estimate::sum_independent(&plants.iter().map(convert_plant).collect::<Vec<_>>())?;
+        let plants: Vec<_> = plants.iter().filter(|plant| plant.is_valid()).collect();
+        let sum = Estimate::sum_independent(&plants.iter().map(|plant| plant.convert_estimate()).collect::<Vec<_>>())?;
         Some(Self {
             percent: sum.interval.scale_bounds((plants.len() as f64).recip())?,
             standard_error_percent: sum.standard_error / plants.len() as f64,
@@ -99,6 +110,7 @@ impl PercentEstimate {
 }
 
 /// `interval` covers the random error, and an allowance for carry-over.
+#[derive(Clone, Copy)]
 pub(crate) struct Estimate {
     pub interval: Interval,
     pub standard_error: f64,
@@ -106,14 +118,27 @@ pub(crate) struct Estimate {
 }
 
 impl Estimate {
+    /// Returns whether any number of such estimates have a sum. One that a faulty site has sent may have none.
+    pub fn is_summable(&self) -> bool {
+        let Interval { mean, lower, upper } = self.interval;
+        [mean, lower, upper, self.standard_error].iter().all(|value| value.abs() < MAX_AMOUNT)
+            && Interval::from_mean(mean, self.standard_error, self.sample_count).is_some()
+    }
+
     /// Uses Satterthwaite's degrees of freedom.
     pub fn sum_independent(terms: &[Self]) -> Option<Self> {
         let sum_terms = |get_value: fn(&Self) -> f64| terms.iter().map(get_value).sum::<f64>();
         let variance = sum_terms(|term| term.standard_error.powi(2));
         let spread = sum_terms(|term| term.standard_error.powi(4) / (term.sample_count as f64 - 1.0));
         let min_count = terms.iter().map(|term| term.sample_count).min()?;
-        let sample_count = ((1.0 + variance * variance / spread).round() as usize).max(min_count);
-        let mut interval = Interval::from_mean(sum_terms(|term| term.interval.mean), variance.sqrt(), sample_count)?;
+        Self::sum_samples(terms, ((1.0 + variance * variance / spread).round() as usize).max(min_count))
+    }
+
+    /// Sums independent `terms`, whose variances together rest on `sample_count` samples.
+    pub fn sum_samples(terms: &[Self], sample_count: usize) -> Option<Self> {
+        let variance: f64 = terms.iter().map(|term| term.standard_error.powi(2)).sum();
+        let mean = terms.iter().map(|term| term.interval.mean).sum();
+        let mut interval = Interval::from_mean(mean, variance.sqrt(), sample_count)?;
         // An allowance for carry-over is a bias, which does not shrink with the number of terms.
         for term in terms {
             let random = Interval::from_mean(term.interval.mean, term.standard_error, term.sample_count)?;

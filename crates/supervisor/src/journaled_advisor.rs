@@ -116,8 +116,9 @@ impl JournaledAdvisor {
                 [Err(ErrorKind::NotFound), _] => Err(NO_POLICY_REASON.into()),
                 versions => Ok(versions),
             };
+        let has_file = version.is_ok();
         let is_known = self.policy_version.as_ref() == Some(&version);
-        if version.is_ok() && (!is_known || self.lease_checked_at.elapsed() >= LEASE_CHECK_INTERVAL) {
+        if has_file && (!is_known || self.lease_checked_at.elapsed() >= LEASE_CHECK_INTERVAL) {
             self.lease_checked_at = Instant::now();
             version = (self.check_lease)().map_or(version, Err);
         }
@@ -129,7 +130,11 @@ impl JournaledAdvisor {
             let policy = policy.map_err(|error| Fallback::Declined(format!("{error:#}")))?;
             Ok(Arc::new(policy))
         });
-        self.iterate_advisors().for_each(|advisor| advisor.set_shared_policy(policy.clone()));
+        self.iterate_advisors().for_each(|advisor| match &version {
+            // A lease also lacks after each reboot. If a withdrawal has ended it, the next policy's origin shows that.
+            Err(reason) if has_file => advisor.suspend_policy(reason.clone()),
+            _ => advisor.set_shared_policy(policy.clone()),
+        });
         (self.policy_version, self.monitors_saved_at) = (Some(version), None);
         true
     }
@@ -305,7 +310,7 @@ impl JournaledAdvisor {
         let path = TrialState::get_path(&self.state_path);
         if self.stored_trial.as_ref().is_some_and(|stored| stored.schedule != own.schedule) {
             // The two records cannot be merged, and the save must not destroy the stored one.
-            let archive_path = path.with_extension(format!("{}.json", Timestamp::now().as_millisecond()));
+            let archive_path = TrialState::create_archive_path(&self.state_path);
             fs::rename(&path, archive_path).with_context(|| format!("cannot move {} away", path.display()))?;
         }
         own.save_file(&self.state_path)?;

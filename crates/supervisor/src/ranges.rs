@@ -34,6 +34,10 @@ impl RangeSet {
         other.0.iter().all(|range| self.contains_range(range))
     }
 
+    pub fn get_span(&self) -> Option<Range<i64>> {
+        Some(self.0.first()?.start..self.0.last()?.end)
+    }
+
     pub fn count_values(&self) -> i64 {
         self.0.iter().map(|range| range.end - range.start).sum()
     }

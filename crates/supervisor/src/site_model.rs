@@ -5,7 +5,6 @@ use pessimist_task::{Log, Task};
 
 use crate::calibration::{Calibration, METADATA_KEY};
 use crate::standalone::{LOG_END_KEY, StandalonePeriods};
-use crate::trial::list_record_names;
 use crate::{OwnRows, SavingsEstimator, SupervisorState, TrialAssignments, TrialConfig, TrialSource, TrialState};
 
 /// What tells the rows of the plant's own controller from a policy's.
@@ -30,10 +29,12 @@ impl AdviceHistory<'_> {
     /// Returns whether the records leave a row, given by its series and time, to the own controller.
     fn create_row_test(self, site_id: &str, task: &Task, log: &Log) -> impl Fn(&str, i64) -> bool {
         let reserved_rows = self.trial.map(|config| OwnRows::from_log(config, site_id, task, log));
+        let trial = self.trial_state.map(|state| (state, state.match_names(log)));
+        let advised_names = self.supervisor_state.match_names(log);
         move |series: &str, time: i64| {
-            let assignment = self.trial_state.and_then(|state| state.find_log_assignment(log, series, time));
+            let assignment = trial.as_ref().and_then(|(state, names)| state.find_log_assignment(names, series, time));
             let is_reserved = || reserved_rows.as_ref().is_none_or(|rows| rows.contains_row(series, time));
-            !list_record_names(log, series).any(|name| self.supervisor_state.is_advised(name, time))
+            !advised_names.list_names(series).any(|name| self.supervisor_state.is_advised(name, time))
                 && assignment.map_or_else(is_reserved, |(is_policy, _)| !is_policy)
         }
     }

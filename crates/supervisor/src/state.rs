@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{AccountParameters, Accounts, Event};
 use crate::ranges::RangeSet;
+use crate::trial::RecordNames;
 use crate::{TrialState, journal};
 
 /// The most series with accounts. A further one replaces the longest idle one, so that episodes do not accumulate.
@@ -133,6 +135,15 @@ impl SupervisorState {
     pub fn is_advised(&self, series: &str, microseconds: i64) -> bool {
         self.advised_periods.get(series).is_some_and(|periods| periods.contains_value(microseconds))
             || self.get_current_period(series).is_some_and(|period| period.contains(&microseconds))
+    }
+
+    pub(crate) fn match_names(&self, log: &Log) -> RecordNames {
+        let names = self.series.keys().chain(self.advised_periods.keys());
+        let spans = names.filter_map(|name| {
+            let completed = self.advised_periods.get(name).and_then(RangeSet::get_span);
+            Some((name, completed.or_else(|| self.get_current_period(name))?))
+        });
+        RecordNames::from_spans(log, &spans.collect())
     }
 
     /// Returns `trial` with the blocks of its schedule that only the journal has.

@@ -25,8 +25,10 @@ const LOSS_SPIKE_FACTOR: f64 = 500.0;
 /// A spike must also be this many times the reward's usual change per step.
 const REWARD_JUMP_FACTOR: f64 = 200.0;
 /// The longest spike of the reward. One wrong reading of a meter makes two of its differences wrong, and a longer
-/// excursion is a real event, unless it repeats one value as a marker of invalid readings does.
+/// excursion is a real event, unless it is a marker.
 const MAX_SPIKE_ROW_COUNT: usize = 2;
+/// A repeated reward marks invalid readings if it exceeds the usual rewards of this duration, 30 days.
+const MARKER_MICROSECONDS: f64 = 30.0 * 86_400e6;
 /// The approximate number of rows, evenly spaced, that a column's statistics sample.
 const SAMPLE_COUNT: usize = 4096;
 
@@ -194,6 +196,7 @@ impl FaultFinder<'_> {
         let mean_change = usual_changes.iter().sum::<f64>() / usual_changes.len() as f64;
         let scale = (high - low).max(low.abs()).max(high.abs());
         let margin = (REWARD_SPIKE_FACTOR * scale).max(REWARD_JUMP_FACTOR * mean_change);
+        let marker_size = scale * (MARKER_MICROSECONDS / self.settings.step_microseconds as f64).max(LOSS_SPIKE_FACTOR);
         let is_outlier =
             |reward: &f32| reward.is_finite() && !(low - margin..=high + margin).contains(&f64::from(*reward));
         let (mut spikes, mut largest_real_size) = (Vec::new(), 0_f32);
@@ -207,8 +210,7 @@ impl FaultFinder<'_> {
                     continue;
                 }
                 let size = rewards.iter().fold(0_f32, |size, reward| size.max(reward.abs()));
-                let is_marker =
-                    f64::from(size) > LOSS_SPIKE_FACTOR * scale && rewards.iter().all(|&reward| reward == rewards[0]);
+                let is_marker = f64::from(size) > marker_size && rewards.iter().all(|&reward| reward == rewards[0]);
                 if rewards.len() > MAX_SPIKE_ROW_COUNT && !is_marker || self.rows.table.is_terminal(end_row - 1) {
                     largest_real_size = largest_real_size.max(size);
                 } else if f64::from(size) > LOSS_SPIKE_FACTOR * scale

@@ -19,10 +19,12 @@ impl Ledger<'_> {
         }
         let mut stored = self.store.get_site_savings(&site)?.map_or(Vec::new(), |savings| savings.quantities);
         let mut merged = Vec::new();
+        // Before version 6, each update could shorten a month by up to a day.
+        let tolerance_days = if self.has_version_6_rules() { 0.0 } else { 1.0 };
         for quantity in quantities {
             let is_same = |other: &mut QuantityTotals| (&other.name, &other.unit) == (&quantity.name, &quantity.unit);
             let earlier = stored.extract_if(.., is_same).flat_map(|other| other.months).collect();
-            merged.push(QuantityTotals { months: merge_months(earlier, quantity.months), ..quantity });
+            merged.push(QuantityTotals { months: merge_months(earlier, quantity.months, tolerance_days), ..quantity });
         }
         merged.extend(stored);
         merged.truncate(QuantityTotals::MAX_COUNT);
@@ -30,11 +32,11 @@ impl Ledger<'_> {
     }
 }
 
-/// A site may delete its oldest rows, so a month stays if `later` lacks it, or over a day of it.
-fn merge_months(earlier: Vec<MonthlyTotal>, later: Vec<MonthlyTotal>) -> Vec<MonthlyTotal> {
+/// A site may delete its oldest rows, so a month stays if `later` lacks it, or over `tolerance_days` of it.
+fn merge_months(earlier: Vec<MonthlyTotal>, later: Vec<MonthlyTotal>, tolerance_days: f64) -> Vec<MonthlyTotal> {
     let mut months = BTreeMap::<String, MonthlyTotal>::new();
     for total in earlier.into_iter().chain(later) {
-        if months.get(&total.month).is_none_or(|stored| total.trial_days + 1.0 >= stored.trial_days) {
+        if months.get(&total.month).is_none_or(|stored| total.trial_days + tolerance_days >= stored.trial_days) {
             months.insert(total.month.clone(), total);
         }
     }
@@ -91,8 +93,10 @@ mod tests {
             create_total("2026-03", 8.9, 5.0),
             create_total("2026-04", 1.0, 6.0),
         ];
-        let savings: Vec<_> = merge_months(earlier, later).iter().map(|total| total.saving).collect();
-        assert_eq!(savings, [1.0, 2.0, 5.0, 6.0]);
+        for (tolerance_days, expected) in [(0.0, [1.0, 2.0, 3.0, 6.0]), (1.0, [1.0, 2.0, 5.0, 6.0])] {
+            let months = merge_months(earlier.clone(), later.clone(), tolerance_days);
+            assert_eq!(months.iter().map(|total| total.saving).collect::<Vec<_>>(), expected);
+        }
     }
 
     #[test]

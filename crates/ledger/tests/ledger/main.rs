@@ -15,6 +15,7 @@ mod releases;
 mod request_pairs;
 mod requests;
 mod runs;
+mod savings;
 mod schedule;
 mod sites;
 mod staging;

@@ -2,7 +2,6 @@
 
 use jiff::Timestamp;
 use maud::{Markup, html};
-use pessimist_import::RowReader;
 use pessimist_site_policy::Verdict;
 use pessimist_site_store::SiteConfig;
 use pessimist_supervisor::{Interval, MeasuredSavings, MeasurementError, MonthlySavings, SavingsEstimator, TrialState};
@@ -30,9 +29,9 @@ pub struct Measurement {
 }
 
 impl Measurement {
-    pub fn from_plant(Plant { config, task, trial, .. }: &Plant) -> Option<Self> {
+    pub fn from_plant(Plant { trial, .. }: &Plant) -> Option<Self> {
         let estimator = trial.as_ref()?.fit_estimator().ok()?;
-        let (period, reader) = (estimator.get_period(), RowReader::new(task, &config.get_plant()).ok()?);
+        let period = estimator.get_period();
         let interval = period.end.duration_since(period.start) / MAX_POINT_COUNT;
         let times = (0..MAX_POINT_COUNT).rev().map(|index| period.end - interval * index);
         let history = times.filter_map(|time| Some((time, estimator.measure_period(period.start..time)?)));
@@ -42,7 +41,7 @@ impl Measurement {
             |savings: &MeasuredSavings| savings.baseline_block_count >= SavingsEstimator::MIN_VARIANCE_BLOCK_COUNT;
         Some(Self {
             history: history.filter(|(_, savings)| is_informative(savings)).collect(),
-            months: estimator.measure_months(period, reader.get_time_zone()),
+            months: estimator.measure_months(period),
             total,
         })
     }

@@ -4,13 +4,14 @@
 //! that a trial ran, and the schedule gives the blocks that are always the baseline's.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
 use jiff::Timestamp;
 use pessimist_site_policy::SitePolicy;
-use pessimist_task::{Log, Role, Task};
+use pessimist_task::{Log, Role, Task, Variable};
 
-use crate::trial::{DitherCorrelation, GROUP_BLOCK_COUNT, list_record_names};
+use crate::trial::{DitherCorrelation, GROUP_BLOCK_COUNT};
 use crate::{Schedule, SupervisorState, TrialConfig, TrialState};
 
 /// What identifies a plant's trial.
@@ -44,6 +45,8 @@ pub struct TrialAssignments {
     pub(super) fallback_count: Option<usize>,
     /// The assignment of each block, by the indices of the log's series and of the block.
     pub(super) blocks: BTreeMap<(usize, i64), Assignment>,
+    /// The blocks of the plant's earlier schedules. No two schedules' blocks overlap.
+    pub(super) earlier: Vec<Self>,
 }
 
 impl TrialAssignments {
@@ -51,17 +54,56 @@ impl TrialAssignments {
     pub fn load_files(source: TrialSource, task: &Task, log: &Log) -> anyhow::Result<Option<Self>> {
         let supervisor_state = SupervisorState::load_file(source.policy_path)?;
         let state = supervisor_state.complete_trial(TrialState::load_file(source.policy_path)?);
+        let mut states = Vec::from_iter(state.clone());
+        for archived in TrialState::load_archived_files(source.policy_path)?.into_iter().filter(|_| state.is_some()) {
+            match states.iter_mut().find(|other| other.schedule == archived.schedule) {
+                Some(other) => other.merge_from(archived),
+                None => states.push(archived),
+            }
+        }
+        let load_schedule = |source, state| Self::from_schedule(source, task, log, state, &supervisor_state);
+        let Some(mut current) = load_schedule(source, states.first()) else { return Ok(None) };
+        let earlier_source = TrialSource { config: None, ..source };
+        let mut earlier: Vec<_> =
+            states.iter().skip(1).flat_map(|state| load_schedule(earlier_source, Some(state))).collect();
+        // The schedule changed within a block of each, so neither describes all of its rows.
+        let spans: Vec<_> = [&current].into_iter().chain(&earlier).map(Self::list_recorded_spans).collect();
+        for (index, assignments) in [&mut current].into_iter().chain(&mut earlier).enumerate() {
+            let others = spans.iter().enumerate().filter(|&(other, _)| other != index);
+            others.flat_map(|(_, spans)| spans).for_each(|span| assignments.remove_blocks(span));
+        }
+        Ok(Some(Self { earlier, ..current }))
+    }
+
+    /// Returns the Unix microseconds of each recorded block.
+    pub(super) fn list_recorded_spans(&self) -> Vec<Range<i64>> {
+        let duration = self.schedule.block_microseconds;
+        self.recorded_blocks.iter().map(|index| index * duration..(index + 1) * duration).collect()
+    }
+
+    fn remove_blocks(&mut self, span: &Range<i64>) {
+        let indexes = self.schedule.find_block_index(span.start)..=self.schedule.find_block_index(span.end - 1);
+        self.blocks.retain(|(_, index), _| !indexes.contains(index));
+    }
+
+    fn from_schedule(
+        source: TrialSource,
+        task: &Task,
+        log: &Log,
+        state: Option<&TrialState>,
+        supervisor_state: &SupervisorState,
+    ) -> Option<Self> {
         // `log` has the step of `task`, which may have changed since the trial.
         let step_microseconds = (1e6 * task.step_seconds).round() as i64;
-        let mut assignments = match (&state, source.config) {
+        let mut assignments = match (state, source.config) {
             (Some(state), _) => Self::from_state(state, log, step_microseconds),
-            (None, None) => return Ok(None),
+            (None, None) => return None,
             (None, Some(config)) => {
                 let policy =
                     std::fs::read(source.policy_path).ok().and_then(|bytes| SitePolicy::from_onnx(&bytes).ok());
                 let policy = policy.filter(|policy| policy.get_observation_count() == log.observation_count);
                 let site_id = policy.as_ref().and_then(|policy| policy.metadata.get("site_id"));
-                let Some(site_id) = site_id.map(String::as_str).or(source.site_id) else { return Ok(None) };
+                let site_id = site_id.map(String::as_str).or(source.site_id)?;
                 let list_roles = |policy: &SitePolicy| {
                     (0..log.observation_count).map(|index| policy.is_disturbance(index)).collect()
                 };
@@ -73,12 +115,18 @@ impl TrialAssignments {
                     recorded_blocks: Vec::new(),
                     fallback_count: None,
                     blocks: BTreeMap::new(),
+                    earlier: Vec::new(),
                 }
             }
         };
-        if assignments.is_disturbance.len() != log.observation_count {
-            let roles = task.observations.iter().map(|variable| variable.role == Some(Role::Disturbance));
-            assignments.is_disturbance = roles.collect();
+        if state.is_some() || assignments.is_disturbance.len() != log.observation_count {
+            // The task may have reordered or replaced its observations since the state was stored.
+            let is_disturbance = |variable: &Variable| {
+                let stored =
+                    state.iter().flat_map(|state| &state.observations).find(|other| other.name == variable.name);
+                stored.map_or(variable.role == Some(Role::Disturbance), |stored| stored.is_disturbance)
+            };
+            assignments.is_disturbance = task.observations.iter().map(is_disturbance).collect();
         }
         // A task that names its controlled observations may leave a load without a role, since supply changes it a little.
         let has_roles = task.observations.iter().any(|variable| variable.role == Some(Role::Controlled));
@@ -91,10 +139,10 @@ impl TrialAssignments {
             let dither = DitherCorrelation::from_log(config, &assignments.schedule, task, log);
             assignments.reconstruct_blocks(log, &dither, source.start);
             if assignments.blocks.values().any(|assignment| assignment.is_reconstructed) {
-                assignments.reassign_advised_blocks(log, &supervisor_state);
+                assignments.reassign_advised_blocks(log, supervisor_state);
             }
         }
-        Ok((state.is_some() || !assignments.blocks.is_empty()).then_some(assignments))
+        (state.is_some() || !assignments.blocks.is_empty()).then_some(assignments)
     }
 
     /// Returns whether the log lacks the rows of most blocks that the state records.
@@ -113,9 +161,11 @@ impl TrialAssignments {
             fallback_count: Some(state.count_fallbacks()),
             recorded_blocks: end_times.map(|time| schedule.find_block_index(time - 1)).collect(),
             blocks: BTreeMap::new(),
+            earlier: Vec::new(),
         };
+        let names = state.match_names(log);
         assignments.assign_blocks(log, |series, time| {
-            let (is_policy, baseline_probability) = state.find_log_assignment(log, series, time)?;
+            let (is_policy, baseline_probability) = state.find_log_assignment(&names, series, time)?;
             Some(Assignment { is_policy, baseline_probability, is_reconstructed: false })
         });
         assignments
@@ -153,14 +203,15 @@ impl TrialAssignments {
     /// which the dither does not depend.
     fn reassign_advised_blocks(&mut self, log: &Log, supervisor_state: &SupervisorState) {
         let duration = self.schedule.block_microseconds;
-        let (mut baseline_count, mut advised_count) = (0, 0);
+        let (names, mut baseline_count, mut advised_count) = (supervisor_state.match_names(log), 0, 0);
         for (&(series_index, index), assignment) in &mut self.blocks {
             if assignment.is_reconstructed && !assignment.is_policy {
                 // The previous block's advice is on record for half a block longer.
                 let mut times =
                     (index * duration + duration / 2..(index + 1) * duration).step_by(self.step_microseconds as usize);
                 assignment.is_policy = times.any(|time| {
-                    list_record_names(log, &log.series_names[series_index])
+                    names
+                        .list_names(&log.series_names[series_index])
                         .any(|name| supervisor_state.is_advised(name, time))
                 });
                 baseline_count += 1;

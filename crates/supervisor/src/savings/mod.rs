@@ -6,6 +6,7 @@
 //! against the policy.
 
 mod assignments;
+mod periods;
 mod prediction;
 mod quantities;
 #[cfg(test)]
@@ -18,8 +19,9 @@ use std::ops::Range;
 
 use assignments::Assignment;
 pub use assignments::{TrialAssignments, TrialSource};
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
+pub use periods::SavingsEstimator;
 use pessimist_task::Log;
 use prediction::{PredictedWindow, predict_baseline};
 pub use quantities::SavingsSum;
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use validity::MeasurementError;
 pub use violations::{RECENT_DAY_COUNT, RecentPeriod, ViolationRates, is_violation_rise};
 
+use crate::interval::Estimate;
 use crate::{Interval, TrialState};
 
 /// The fewest baseline blocks from which a saving is measured. Any month of a trial has as many.
@@ -84,11 +87,15 @@ pub struct MonthlySavings {
 }
 
 impl MeasuredSavings {
-    /// Measures the whole trial. Returns `None` after a [`MeasurementError`].
+    /// Measures the whole trial, by the months of UTC. Returns `None` after a [`MeasurementError`].
     pub fn from_log(log: &Log, state: &TrialState) -> Option<Self> {
-        SavingsEstimator::fit_log(log, &TrialAssignments::from_state(state, log, state.step_microseconds))
-            .ok()?
-            .measure_trial()
+        SavingsEstimator::fit_log(
+            log,
+            &TrialAssignments::from_state(state, log, state.step_microseconds),
+            &TimeZone::UTC,
+        )
+        .ok()?
+        .measure_trial()
     }
 }
 
@@ -109,8 +116,22 @@ impl WeightedSum {
     }
 }
 
-/// Measures any period of one trial. The savings of consecutive periods add up to that of their union.
-pub struct SavingsEstimator<'a> {
+/// The saving of one schedule's blocks within one month.
+struct Part {
+    estimate: Estimate,
+    baseline_cost: f64,
+    trial_days: f64,
+    reconstructed_days: f64,
+    step_count: f64,
+    policy_step_count: f64,
+    /// The start of each block, and whether it measures the baseline.
+    blocks: Vec<(i64, bool)>,
+    /// The percentages of violated steps under the own controller and under the policy.
+    violations: [WeightedSum; 2],
+}
+
+/// The regression over the blocks of one schedule.
+struct ScheduleFit<'a> {
     log: &'a Log,
     assignments: &'a TrialAssignments,
     /// Each with the number of the trial's steps for which one of its steps stands as baseline.
@@ -119,19 +140,14 @@ pub struct SavingsEstimator<'a> {
     baseline_blocks: BTreeMap<i64, WeightedSum>,
     /// The mean of those residuals.
     bias: f64,
+    /// The size of the mean residual in the unsettled half of the baseline blocks, as a fraction of the mean cost. One
+    /// month's few blocks would overstate it by their noise.
+    relative_transient: f64,
     /// See [`Self::estimate_late_trend`].
     late_trend: Option<[f64; 2]>,
 }
 
-impl<'a> SavingsEstimator<'a> {
-    /// A period with fewer baseline blocks borrows the nearest ones to estimate its variance.
-    pub const MIN_VARIANCE_BLOCK_COUNT: usize = 8;
-
-    pub fn fit_log(log: &'a Log, assignments: &'a TrialAssignments) -> Result<Self, MeasurementError> {
-        let estimator = Self::fit_blocks(log, assignments).ok_or(MeasurementError::TooFewBlocks)?;
-        estimator.check_trial().map(|()| estimator)
-    }
-
+impl<'a> ScheduleFit<'a> {
     fn fit_blocks(log: &'a Log, assignments: &'a TrialAssignments) -> Option<Self> {
         if log.observation_count != assignments.is_disturbance.len() {
             return None;
@@ -159,48 +175,31 @@ impl<'a> SavingsEstimator<'a> {
             }
         }
         let bias = residuals.compute_mean().filter(|_| baseline_blocks.len() >= MIN_BASELINE_BLOCK_COUNT)?;
-        let estimator = Self { log, assignments, windows, baseline_blocks, bias, late_trend: None };
+        let (mut transient, mut cost) = (WeightedSum::default(), WeightedSum::default());
+        for (PredictedWindow { window, assignment, prediction }, _) in &windows {
+            let step_count = window.rows.len() as f64;
+            cost.add_value((prediction / step_count + bias).abs(), step_count);
+            if !assignment.is_policy && !window.is_settled {
+                transient.add_value((window.reward - prediction) / step_count - bias, step_count);
+            }
+        }
+        let relative_transient = transient.compute_mean().unwrap_or(0.0).abs() / cost.compute_mean()?;
+        let estimator = Self { log, assignments, windows, baseline_blocks, bias, relative_transient, late_trend: None };
         Some(Self { late_trend: estimator.estimate_late_trend(), ..estimator })
     }
 
-    pub fn measure_trial(&self) -> Option<MeasuredSavings> {
-        let savings = self.measure_period(Timestamp::MIN..Timestamp::MAX)?;
-        Some(MeasuredSavings { fallback_count: self.assignments.fallback_count, ..savings })
-    }
-
     /// Returns the time from the trial's first usable row to the end of its last.
-    pub fn get_period(&self) -> Range<Timestamp> {
+    fn get_period(&self) -> Range<Timestamp> {
         let spans = self.windows.iter().map(|(predicted, _)| self.get_span(predicted));
         let [start, end] = [spans.clone().map(|span| span.start).min(), spans.map(|span| span.end).max()]
             .map(|time| time.and_then(|time| Timestamp::from_microsecond(time).ok()).unwrap_or(Timestamp::MAX));
         start..end
     }
 
-    /// Measures the part of `period` in each calendar month of `time_zone`.
-    pub fn measure_months(&self, period: Range<Timestamp>, time_zone: &TimeZone) -> Vec<MonthlySavings> {
-        let Range { start, end } = self.get_period();
-        let [first_day, last_day] = [start, end].map(|time| time_zone.to_datetime(time).date());
-        let measure_month = |month: jiff::civil::Date| {
-            let [start, end] =
-                [month, month.saturating_add(1.month())].map(|date| time_zone.to_timestamp(date.into()).ok());
-            let savings = self.measure_period(start?.max(period.start)..end?.min(period.end))?;
-            Some(MonthlySavings { month: month.strftime("%Y-%m").to_string(), savings })
-        };
-        let months = first_day.first_of_month().series(1.month()).take_while(|&month| month <= last_day);
-        months.filter_map(measure_month).collect()
-    }
-
-    /// Returns what could explain a saving in `period`, although not in the whole trial.
-    pub fn check_period(&self, period: &Range<Timestamp>) -> Result<(), MeasurementError> {
-        self.check_unknown_steps(&(period.start.as_microsecond()..period.end.as_microsecond()))
-    }
-
-    /// Returns `None` if the log has no usable row of the policy's blocks in `period`, or [`Self::check_period`] fails.
-    pub fn measure_period(&self, period: Range<Timestamp>) -> Option<MeasuredSavings> {
-        self.check_period(&period).ok()?;
-        let period = period.start.as_microsecond()..period.end.as_microsecond();
+    /// Measures a period within one month. Returns `None` if the log has no usable row of the policy's blocks in it.
+    fn measure_part(&self, period: Range<i64>) -> Option<Part> {
         let (mut total, mut step_count, mut policy_reward) = (0.0, 0.0, WeightedSum::default());
-        let mut transient = WeightedSum::default();
+        let mut cost = 0.0;
         let mut violations = [WeightedSum::default(); 2];
         // For each block, the number of the period's steps for which it stands as baseline.
         let mut block_weights: BTreeMap<i64, f64> = BTreeMap::new();
@@ -212,12 +211,10 @@ impl<'a> SavingsEstimator<'a> {
             let (count, baseline_reward) = (rows.len() as f64, prediction / window.rows.len() as f64 + self.bias);
             let residual = window.reward / window.rows.len() as f64 - baseline_reward;
             total += (1.0 - weight) * count * residual;
-            step_count += count;
+            (step_count, cost) = (step_count + count, cost + count * baseline_reward.abs());
             *block_weights.entry(window.block_index).or_default() += weight * count;
             if assignment.is_policy {
                 policy_reward.add_value(baseline_reward, count);
-            } else if !window.is_settled {
-                transient.add_value(residual, count);
             }
             // The baseline's rows stand for the policy's, so that both rates refer to the same seasons.
             let weight = if assignment.is_policy { 1.0 } else { weight * (1.0 - assignment.baseline_probability) };
@@ -240,26 +237,21 @@ impl<'a> SavingsEstimator<'a> {
         }
         let (variance, sample_count) = self.estimate_variance(&block_weights, step_count)?;
         let baseline_cost = policy_reward.sum.abs();
-        let allowance = TRANSIENT_FRACTION * transient.compute_mean().unwrap_or(0.0).abs() * step_count;
+        let allowance = TRANSIENT_FRACTION * self.relative_transient * cost;
         let hidden_saving = LATE_TREND_FACTOR * self.late_trend.map_or(0.0, |[trend, _]| trend) * policy_reward.weight;
         let total =
             Interval::from_mean(total, variance.sqrt(), sample_count)?.allow_carry_over(allowance, hidden_saving);
         let count_days = |is_selected: fn(&PredictedWindow) -> bool| self.count_days(&period, is_selected);
-        Some(MeasuredSavings {
+        let block_microseconds = self.assignments.schedule.block_microseconds;
+        (baseline_cost > 0.0).then(|| Part {
+            estimate: Estimate { interval: total, standard_error: variance.sqrt(), sample_count },
+            baseline_cost,
             trial_days: count_days(|_| true),
             reconstructed_days: count_days(|predicted| predicted.assignment.is_reconstructed),
-            missing_days: self.count_missing_days(&period),
-            policy_share: policy_reward.weight / step_count,
-            block_count: block_weights.len(),
-            baseline_block_count: block_weights.values().filter(|&&weight| weight > 0.0).count(),
-            fallback_count: None,
-            total,
-            baseline_cost,
-            percent: total.scale_bounds(100.0 / baseline_cost)?,
-            standard_error_percent: 100.0 / baseline_cost * variance.sqrt(),
-            sample_count,
-            violations: (violations[0].compute_mean().zip(violations[1].compute_mean()))
-                .map(|(baseline_percent, policy_percent)| ViolationChange { baseline_percent, policy_percent }),
+            step_count,
+            policy_step_count: policy_reward.weight,
+            blocks: block_weights.iter().map(|(index, &weight)| (index * block_microseconds, weight > 0.0)).collect(),
+            violations,
         })
     }
 
@@ -268,7 +260,8 @@ impl<'a> SavingsEstimator<'a> {
         let (first, last) = (*block_weights.first_key_value()?.0, *block_weights.last_key_value()?.0);
         let mut sample: Vec<_> = self.baseline_blocks.iter().collect();
         sample.sort_by_key(|&(index, _)| (first - index).max(index - last));
-        sample.truncate(self.baseline_blocks.range(first..=last).count().max(Self::MIN_VARIANCE_BLOCK_COUNT));
+        sample
+            .truncate(self.baseline_blocks.range(first..=last).count().max(SavingsEstimator::MIN_VARIANCE_BLOCK_COUNT));
         let sum_sample =
             |get_term: &dyn Fn(&WeightedSum) -> f64| sample.iter().map(|(_, block)| get_term(block)).sum::<f64>();
         let block_variance = sum_sample(&|block| (block.sum - self.bias * block.weight).powi(2))

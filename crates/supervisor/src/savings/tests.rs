@@ -97,7 +97,7 @@ impl Trial {
     /// Returns the measured and the true saving of each period.
     fn measure_days<const N: usize>(&self, periods: [Range<i64>; N]) -> [(MeasuredSavings, f64); N] {
         let assignments = self.load_assignments().unwrap();
-        let estimator = SavingsEstimator::fit_log(&self.log, &assignments).unwrap();
+        let estimator = SavingsEstimator::fit_log(&self.log, &assignments, &TimeZone::UTC).unwrap();
         periods.map(|days| {
             let [start, end] = [days.start, days.end].map(|day| Timestamp::from_second(86_400 * day).unwrap());
             let steps = (days.start * STEPS_PER_DAY) as usize..(days.end * STEPS_PER_DAY) as usize;
@@ -142,7 +142,7 @@ fn every_period_is_unbiased_and_its_interval_contains_the_truth() {
             };
             let totals: Vec<_> = months.clone().map(convert_month).collect();
             let Interval { lower, upper, .. } =
-                SavingsSum::from_totals(&totals.iter().collect::<Vec<_>>()).unwrap().saving;
+                SavingsSum::from_totals(&totals.chunks(3).map(Vec::from_iter).collect::<Vec<_>>()).unwrap().saving;
             (lower..upper).contains(&months.map(|(_, truth)| truth).sum())
         };
         let covered_count = trials.chunks(plant_count).filter(is_covered).count();
@@ -227,8 +227,9 @@ fn pause_or_another_block_length_gives_no_advised_baseline_block() {
 fn months_follow_the_plants_time_zone() {
     let trial = Trial::simulate_days(0, 10..59);
     let assignments = trial.load_assignments().unwrap();
-    let estimator = SavingsEstimator::fit_log(&trial.log, &assignments).unwrap();
-    let months = estimator.measure_months(estimator.get_period(), &TimeZone::fixed(jiff::tz::offset(-6)));
+    let estimator =
+        SavingsEstimator::fit_log(&trial.log, &assignments, &TimeZone::fixed(jiff::tz::offset(-6))).unwrap();
+    let months = estimator.measure_months(estimator.get_period());
     let days: Vec<_> = months.iter().map(|month| format!("{} {:.2}", month.month, month.savings.trial_days)).collect();
     assert_eq!(days, ["1970-01 21.25", "1970-02 27.74"]);
 }
@@ -281,7 +282,7 @@ fn measure_temperatures(get_temperature: impl Fn(i64) -> Option<f64>) -> (Measur
     let (policy_path, start) = (Path::new("absent/policy.onnx"), Some(Timestamp::UNIX_EPOCH));
     let source = TrialSource { config: Some(&CONFIG), policy_path, site_id: Some("0"), start };
     let assignments = TrialAssignments::load_files(source, &task, &log).unwrap().unwrap();
-    let savings = SavingsEstimator::fit_log(&log, &assignments).unwrap().measure_trial().unwrap();
+    let savings = SavingsEstimator::fit_log(&log, &assignments, &TimeZone::UTC).unwrap().measure_trial().unwrap();
     (savings, ViolationRates::measure_constraints(&log, Some(&assignments)).remove(0))
 }
 
@@ -312,7 +313,7 @@ fn gap_within_a_block_is_missing_but_a_stop_is_not() {
 }
 
 fn find_objection(trial: &Trial) -> Option<MeasurementError> {
-    SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()).err()
+    SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap(), &TimeZone::UTC).err()
 }
 
 /// See `journal/bugs/fixed/supervisor/bug-slow-network-biases-savings.md`.
@@ -321,7 +322,7 @@ fn a_network_that_settles_slowly_usually_gets_no_figure_and_never_a_wrong_interv
     let mut withheld_count = 0;
     for seed in 0..40 {
         let trial = Trial::simulate_network(seed, -20..90, 90, 0.05);
-        match SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap()) {
+        match SavingsEstimator::fit_log(&trial.log, &trial.load_assignments().unwrap(), &TimeZone::UTC) {
             Err(error) => withheld_count += usize::from(error == MeasurementError::UnsettledBaseline),
             Ok(estimator) => {
                 let (total, truth) = (estimator.measure_trial().unwrap().total, trial.true_savings.iter().sum());
@@ -419,7 +420,7 @@ fn rows_of_a_slow_or_fast_logger_stay_in_their_blocks() {
         let (policy_path, start) = (Path::new("absent/policy.onnx"), Some(Timestamp::UNIX_EPOCH));
         let source = TrialSource { config: Some(&CONFIG), policy_path, site_id: Some("0"), start };
         let assignments = TrialAssignments::load_files(source, &TASK, &log).unwrap().unwrap();
-        let savings = SavingsEstimator::fit_log(&log, &assignments).unwrap().measure_trial().unwrap();
+        let savings = SavingsEstimator::fit_log(&log, &assignments, &TimeZone::UTC).unwrap().measure_trial().unwrap();
         assert!((savings.percent.mean - 10.0).abs() < 1.0, "a row every {row_seconds} s: {savings:?}");
     }
 }

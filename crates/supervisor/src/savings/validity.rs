@@ -10,7 +10,7 @@ use pessimist_stats::{LeastSquares, compute_mean};
 use pessimist_task::Log;
 
 use super::prediction::PredictedWindow;
-use super::{SavingsEstimator, TrialAssignments};
+use super::{SavingsEstimator, ScheduleFit, TrialAssignments};
 use crate::trial::GROUP_BLOCK_COUNT;
 
 /// The difference, in standard errors, that invalidates a measurement. It is high, since each reading of the saving
@@ -65,15 +65,17 @@ fn is_in_second_half(predicted: &PredictedWindow, block_microseconds: i64) -> bo
 }
 
 impl SavingsEstimator<'_> {
+    /// Returns an [`MeasurementError::LowerDelivery`] that is clear enough to veto the site's policy.
+    pub(crate) fn find_undersupply(log: &Log, assignments: &TrialAssignments) -> Option<MeasurementError> {
+        ScheduleFit::fit_blocks(log, assignments)?.check_deliveries(MIN_VETO_SCORE).err()
+    }
+}
+
+impl ScheduleFit<'_> {
     pub(super) fn check_trial(&self) -> Result<(), MeasurementError> {
         self.check_unknown_steps(&(i64::MIN..i64::MAX))?;
         self.check_deliveries(MIN_SCORE)?;
         self.check_settling()
-    }
-
-    /// Returns an [`MeasurementError::LowerDelivery`] that is clear enough to veto the site's policy.
-    pub(crate) fn find_undersupply(log: &Log, assignments: &TrialAssignments) -> Option<MeasurementError> {
-        SavingsEstimator::fit_blocks(log, assignments)?.check_deliveries(MIN_VETO_SCORE).err()
     }
 
     fn check_deliveries(&self, min_score: f64) -> Result<(), MeasurementError> {
@@ -233,7 +235,7 @@ impl SavingsEstimator<'_> {
             rises.push(compute_residual(last) - compute_residual(first));
             switch_count += usize::from(switch != 0.0);
         }
-        estimate_effect(&features, &rises).filter(|_| switch_count >= Self::MIN_VARIANCE_BLOCK_COUNT)
+        estimate_effect(&features, &rises).filter(|_| switch_count >= SavingsEstimator::MIN_VARIANCE_BLOCK_COUNT)
     }
 
     /// Returns a window's means of what moves its residual within a block: the prediction, whose scale errs after a

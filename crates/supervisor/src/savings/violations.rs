@@ -50,15 +50,25 @@ pub struct ViolationRates {
 impl ViolationRates {
     /// Returns the rates of each constraint that the plant measures.
     pub fn measure_constraints(log: &Log, assignments: Option<&TrialAssignments>) -> Vec<Self> {
+        Self::measure_since(log, assignments, i64::MIN)
+    }
+
+    /// [`Self::measure_constraints`] for the steps from the Unix time `start_microseconds` on.
+    pub fn measure_since(log: &Log, assignments: Option<&TrialAssignments>, start_microseconds: i64) -> Vec<Self> {
+        let schedules = || assignments.into_iter().flat_map(|current| [current].into_iter().chain(&current.earlier));
         let rows = log.segments.iter().flat_map(|segment| {
             segment.get_transition_rows().map(|row| (row, segment.series_index, log.timestamps[row]))
         });
         let recent_period = RecentPeriod::from_log(log);
         let mut sums = vec![[WeightedSum::default(); 4]; log.constraints.len()];
         let mut add_step = |series_index, time: i64, find_violation: &dyn Fn(usize) -> Option<bool>| {
+            if time < start_microseconds {
+                return;
+            }
             let is_recent = recent_period.contains_time(time);
-            let is_baseline = assignments.map_or(!is_recent, |trial| trial.is_settled(series_index, time));
-            let assignment = assignments.and_then(|trial| trial.find_assignment(series_index, time));
+            let is_baseline =
+                assignments.map_or(!is_recent, |_| schedules().all(|trial| trial.is_settled(series_index, time)));
+            let assignment = schedules().find_map(|trial| trial.find_assignment(series_index, time));
             let is_policy = assignment.is_some_and(|block| block.is_policy);
             let weights = [is_baseline, is_baseline && assignment.is_some(), is_policy, is_recent].map(f64::from);
             for (index, sums) in sums.iter_mut().enumerate() {

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use pessimist_files::{decode_versioned, read_versioned, write_versioned};
 use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
-use super::{GROUP_BLOCK_COUNT, Schedule};
+use super::{GROUP_BLOCK_COUNT, RecordNames, Schedule};
 
 /// Version 1 has further fields, which are ignored.
 const FORMAT_VERSION: u32 = 2;
@@ -33,12 +34,6 @@ pub(crate) struct SeriesRecord {
     /// For the index of each block that began, the policy's blocks per group at that time.
     pub blocks: BTreeMap<i64, i64>,
     pub fallback_count: usize,
-}
-
-/// Returns the names under which the log's series `name` may be recorded. Live rows without a series are recorded under
-/// the empty name, and belong to a log's only series, whose name may be that of its file.
-pub(crate) fn list_record_names<'a>(log: &Log, name: &'a str) -> impl Iterator<Item = &'a str> {
-    (log.series_names.len() == 1 && !name.is_empty()).then_some("").into_iter().chain([name])
 }
 
 /// An observation's role and its range at the plant.
@@ -160,9 +155,22 @@ impl TrialState {
         Some(self.schedule.assign_block(series, block_index, policy_block_count))
     }
 
-    /// [`Self::find_assignment`] for a series of `log`. A block that two records share is the policy's if either says so.
-    pub(crate) fn find_log_assignment(&self, log: &Log, series: &str, microseconds: i64) -> Option<(bool, f64)> {
-        let assignments = list_record_names(log, series).filter_map(|name| self.find_assignment(name, microseconds));
+    pub(crate) fn match_names(&self, log: &Log) -> RecordNames {
+        let duration = self.schedule.block_microseconds;
+        let spans = self.series.iter().filter_map(|(name, SeriesRecord { blocks, .. })| {
+            Some((name, blocks.first_key_value()?.0 * duration..(blocks.last_key_value()?.0 + 1) * duration))
+        });
+        RecordNames::from_spans(log, &spans.collect())
+    }
+
+    /// [`Self::find_assignment`] for a series of a log. A block that two records share is the policy's if either says so.
+    pub(crate) fn find_log_assignment(
+        &self,
+        names: &RecordNames,
+        series: &str,
+        microseconds: i64,
+    ) -> Option<(bool, f64)> {
+        let assignments = names.list_names(series).filter_map(|name| self.find_assignment(name, microseconds));
         assignments.max_by_key(|&(is_policy, _)| is_policy)
     }
 
@@ -184,6 +192,28 @@ impl TrialState {
     /// Returns `None` if no trial has run with `policy_path`.
     pub fn load_file(policy_path: &Path) -> anyhow::Result<Option<Self>> {
         Ok(read_versioned(&Self::get_path(policy_path), 1..=FORMAT_VERSION)?)
+    }
+
+    /// Returns a new path for the record of a schedule that has been replaced.
+    pub(crate) fn create_archive_path(policy_path: &Path) -> PathBuf {
+        policy_path.with_extension(format!("trial.{}.json", jiff::Timestamp::now().as_millisecond()))
+    }
+
+    /// Returns the records at the paths of [`Self::create_archive_path`], the newest first.
+    pub(crate) fn load_archived_files(policy_path: &Path) -> anyhow::Result<Vec<Self>> {
+        let path = std::path::absolute(Self::get_path(policy_path))?;
+        let Some(directory) = path.parent().filter(|directory| directory.exists()) else { return Ok(Vec::new()) };
+        let mut archives = BTreeMap::new();
+        for entry in std::fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))? {
+            let other = entry?.path();
+            let stem = other.with_extension("");
+            if let Some(milliseconds) = stem.extension().and_then(|text| text.to_str()?.parse::<u64>().ok())
+                && other == path.with_extension(format!("{milliseconds}.json"))
+            {
+                archives.insert(milliseconds, read_versioned(&other, 1..=FORMAT_VERSION)?);
+            }
+        }
+        Ok(archives.into_values().rev().flatten().collect())
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {

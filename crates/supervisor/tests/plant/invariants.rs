@@ -288,3 +288,23 @@ fn a_loop_that_is_renamed_after_a_pause_keeps_its_usage() {
         assert_eq!(reason.as_deref(), Some(VIOLATION_REASON), "{name}");
     }
 }
+
+#[test]
+fn a_start_without_a_lease_keeps_the_trust_region() {
+    let (mut plant, directory) = (Plant::new(""), tempfile::tempdir().unwrap());
+    let (path, trial) = (directory.path().join("policy.onnx"), create_trial_config());
+    fs::write(&path, encode_minimum_policy()).unwrap();
+    let read_region = || {
+        let text = fs::read(path.with_extension("monitors.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&text).unwrap()["series"][""]["supervisor"]["region"].take()
+    };
+    let [expected, actual] = [None, Some("no lease")].map(|problem| {
+        let process = open_advisor(&plant.reader, Some(&trial), &path).unwrap();
+        let mut process = process.with_lease_check(move || problem.map(String::from));
+        let decisions = plant.run_steps(STEPS_PER_DAY, |row| process.decide_row(row));
+        assert_eq!(count_advised_steps(&decisions) > 0, problem.is_none());
+        process.save_state().unwrap();
+        read_region()
+    });
+    assert_eq!(actual, expected);
+}

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use pessimist_import::{Row, RowReader};
 use pessimist_supervisor::{
@@ -352,7 +353,10 @@ fn the_journal_completes_a_lost_record_of_the_blocks() {
     fs::remove_file(TrialState::get_path(policy_path)).unwrap();
     let source = TrialSource { config: Some(&config), policy_path, site_id: None, start: None };
     let assignments = TrialAssignments::load_files(source, &TASK, &log).unwrap().unwrap();
-    assert_eq!(SavingsEstimator::fit_log(&log, &assignments).unwrap().measure_trial(), Some(expected.unwrap()));
+    assert_eq!(
+        SavingsEstimator::fit_log(&log, &assignments, &TimeZone::UTC).unwrap().measure_trial(),
+        Some(expected.unwrap())
+    );
 }
 
 /// Release 0.3.0 wrote the files after 25 days of this plant's trial, and a violation in the last step.

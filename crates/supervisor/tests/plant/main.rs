@@ -14,6 +14,7 @@ mod losses;
 mod margins;
 mod meters;
 mod monitoring;
+mod periods;
 mod standalone;
 mod supervisor;
 mod support;

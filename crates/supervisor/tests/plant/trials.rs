@@ -1,5 +1,6 @@
 use std::sync::LazyLock;
 
+use jiff::tz::TimeZone;
 use pessimist_import::Row;
 use pessimist_site_policy::VerdictKind;
 use pessimist_supervisor::{
@@ -74,7 +75,7 @@ fn a_saving_depends_neither_on_the_stored_step_nor_on_a_later_series_name() {
         serde_json::from_value::<pessimist_supervisor::TrialState>(state).unwrap().save_file(policy_path).unwrap();
         let source = TrialSource { config: None, policy_path, site_id: None, start: None };
         let assignments = TrialAssignments::load_files(source, &TASK, &log).unwrap()?;
-        let savings = SavingsEstimator::fit_log(&log, &assignments).ok()?.measure_trial()?;
+        let savings = SavingsEstimator::fit_log(&log, &assignments, &TimeZone::UTC).ok()?.measure_trial()?;
         Some((savings.total.mean, savings.trial_days))
     });
     assert_eq!(results, [Some((expected.total.mean, expected.trial_days)); 2]);

@@ -4,6 +4,6 @@ Case: `logged-marker-widens-loss-budget`. **Found by** a tester of the plant's l
 
 **Cause.** Import dropped spikes of at most two rows, and the accounts' unit was a plain mean of the logged costs.
 
-**Fix.** Import drops, with a warning, an excursion of any length that repeats one value of over 500 times the usual size. Independently, the cost reference leaves out hours that cost over 48 times the median day's mean. The case's loss is now 2.2%. [The decision](../../../decisions/supervisor/account-inputs.md) has the alternatives.
+**Fix.** Import drops, with a warning, an excursion of any length that repeats one value above a month's cost. Independently, the cost reference leaves out hours that cost over 48 times the median day's mean. The case's loss is now 2.2%. [The decision](../../../decisions/supervisor/account-inputs.md) has the alternatives.
 
 **Test.** `import_drops_a_repeated_marker_in_the_reward` and `wrong_rewards_in_the_log_widen_no_budget`.

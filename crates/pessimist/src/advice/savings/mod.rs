@@ -115,7 +115,8 @@ fn fetch_totals(
 }
 
 fn report_alliance(sites: &[SiteSavings<PercentEstimate>], output: Output) -> anyhow::Result<()> {
-    let estimates: Vec<_> = sites.iter().filter_map(|site| site.measured_savings).collect();
+    let estimates: Vec<_> =
+        sites.iter().filter_map(|site| site.measured_savings).filter(PercentEstimate::is_valid).collect();
     let pooled = PercentEstimate::pool_plants(&estimates);
     output.print_result(&json!({"sites": sites, "measured_savings": pooled}), || {
         let rows = sites.iter().map(|site| (site.id.clone(), site.measured_savings));

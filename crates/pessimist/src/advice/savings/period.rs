@@ -75,6 +75,7 @@ impl PeriodArguments {
             let bytes = if has_extension(path, "csv") { report.encode_csv()? } else { report.render_html().into() };
             write_atomically(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))?;
         }
+        report.describe_invalid_sites().iter().for_each(|text| eprintln!("warning: {text}"));
         output.print_result(report, || {
             let rows = report.quantities.iter().map(|quantity| {
                 let (total, missing_count) = (&quantity.total, quantity.missing_sites.len());

@@ -56,7 +56,7 @@ pub fn report_plant(
         };
         format!("{} does not exist, and {cause}", TrialState::get_path(policy_path).display())
     })?;
-    let estimator = SavingsEstimator::fit_log(&log, &assignments);
+    let estimator = SavingsEstimator::fit_log(&log, &assignments, &time_zone);
     let estimator = match estimator.and_then(|estimator| estimator.check_period(&(start..end)).map(|()| estimator)) {
         Ok(estimator) => estimator,
         Err(error) => {
@@ -77,10 +77,10 @@ pub fn report_plant(
         let [first, last] = list_days(logged.start, logged.end);
         format!("the period has no usable row of the policy's blocks; the log has the trial from {first} to {last}")
     })?;
-    let months = estimator.measure_months(start..end, &time_zone);
+    let months = estimator.measure_months(start..end);
     let [first_day, last_day] = list_days(start.max(logged.start), end.min(logged.end));
     if arguments.report_path.is_some() {
-        let results = estimator.measure_quantities(task, source, (start..end, &time_zone), import_rows).into_iter();
+        let results = estimator.measure_quantities(task, source, start..end, import_rows).into_iter();
         let quantities = results.filter_map(|result| result.inspect_err(|error| eprintln!("warning: {error:#}")).ok());
         let sites = [(site_id.unwrap_or("this plant".into()), quantities.collect())].into();
         return arguments.deliver_report(&PeriodReport::from_sites(&sites, [first_day, last_day].map(Some))?, output);
