@@ -55,7 +55,9 @@ def test_missed_reversal_applies_before_the_next_release_arrives_and_survives_a_
         start_agent_behind_relay(cluster, relay)
         wait_until(lambda: not has_policy(cluster), "the removal of the policy")
         state_path = cluster.root / "north/data/state.json"
-        wait_until(lambda: undone_hash not in state_path.read_text(), "the stored lease")
+        wait_until(
+            lambda: undone_hash not in json.loads(state_path.read_text())["permitted_versions"], "the stored lease"
+        )
         cluster.reboot_site("north")
         assert "withdrew or rolled back" in cluster.run_process("policy", "approve", machine="north").stderr
 

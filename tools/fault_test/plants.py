@@ -28,7 +28,8 @@ def read_installed_policy(agent: Process) -> bytes | None:
 
 
 def read_leased_versions(agent: Process) -> list[str]:
-    versions: list[str] = json.loads(agent.lease_path.read_text())["state"]["permitted_versions"]
+    [path] = agent.lease_directory.glob("*-lease.json")
+    versions: list[str] = json.loads(path.read_text())["state"]["permitted_versions"]
     return versions
 
 

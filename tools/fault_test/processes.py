@@ -40,7 +40,7 @@ class Process:
         self.directory = cluster.root / machine
         self.name = self.directory.name
         self.binary = cluster.binary
-        self.lease_path = cluster.get_lease_directory(machine) / "lease.json"
+        self.lease_directory = cluster.get_lease_directory(machine)
         self.environment = cluster.environments.setdefault(machine, {})
         # If true, an exit is a violation.
         self.is_supervised = True

@@ -11,7 +11,7 @@ use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
 use pessimist_site_store::{
-    BootTime, HealthRecord, PolicyStore, SENT_HEALTH_FILE, Storage, WarningLimiter, write_record,
+    BootTime, HealthRecord, PolicyStore, PollContext, SENT_HEALTH_FILE, Storage, WarningLimiter, write_record,
 };
 use pessimist_types::SiteHealth;
 use tokio::sync::watch;
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::background::measure_background_cpu_time;
 use crate::decisions::DecisionStore;
 use crate::report::Report;
+use crate::state::get_current_release;
 
 /// One heartbeat reports all changes of the health within this time.
 const HEALTH_CHANGE_DELAY: Duration = Duration::from_millis(100);
@@ -67,6 +68,38 @@ async fn wait_for_health_change(report: &RefCell<Report>, sent_health: &SiteHeal
     }
 }
 
+fn record_lease(
+    store: &PolicyStore,
+    request: &PollRequest,
+    requested_at: BootTime,
+    view: &SiteView,
+) -> anyhow::Result<()> {
+    let lease = view.lease.clone().context("the cluster grants no lease, so no policy acts; upgrade the cluster")?;
+    let context = PollContext {
+        requested_at,
+        stored_releases: &request.stored_releases,
+        release: get_current_release(view),
+        // Without `decisions`, the cluster has not shown that it has every withdrawal that the site knows.
+        is_restricting_only: view.is_restoring || request.decisions.is_none(),
+    };
+    store.states.record_lease(lease, context)
+}
+
+/// Applies the cluster's withdrawals at a site that cannot report to a recovery, and so gets no ordinary reply.
+async fn narrow_lease(client: &Client, store: &PolicyStore, request: PollRequest) -> anyhow::Result<()> {
+    let request = PollRequest { revision: None, highest_seen: None, decisions: None, ..request };
+    let requested_at = BootTime::read_now();
+    match client.poll_cluster(&request).await {
+        Ok(view) => record_lease(store, &request, requested_at, &view),
+        Err(error) => {
+            if matches!(error, ClientError::Refused(_)) {
+                store.end_lease();
+            }
+            Err(error.into())
+        }
+    }
+}
+
 /// Returns only if the cluster refuses the site for good. Each new health is recorded in `data_directory`, then sent.
 pub(crate) async fn run_heartbeat(
     client: &Client,
@@ -83,13 +116,16 @@ pub(crate) async fn run_heartbeat(
     let instance_id = Some(rand::random());
     // The poll after an interrupted one neither waits nor is interrupted, so a health that keeps changing blocks no view.
     let (mut recorded_health, mut was_interrupted) = (None, false);
+    let mut named_releases = Vec::new();
     loop {
         report.borrow_mut().progress.record_cpu_time(measure_background_cpu_time(), Instant::now());
         let request = {
-            let report = report.borrow();
+            let (report, stored_releases) = (report.borrow(), store.list_stored_releases());
+            // One prompt poll decides on a release, unless the cluster may only narrow the lease.
+            let is_lease_due = stored_releases != named_releases && store.has_undecided_release(&stored_releases);
             PollRequest {
                 revision: revision.take(),
-                wait_ms: if was_interrupted || decisions.is_behind {
+                wait_ms: if was_interrupted || decisions.is_behind || is_lease_due {
                     0
                 } else {
                     report.progress.compute_poll_wait_ms(&report.timing, Instant::now())
@@ -100,7 +136,7 @@ pub(crate) async fn run_heartbeat(
                 instance_id,
                 decisions: Some(decisions.get_cursor()),
                 is_from_command: false,
-                stored_releases: store.list_stored_releases(),
+                stored_releases,
                 hold: store.states.select_reported_hold(),
             }
         };
@@ -130,6 +166,10 @@ pub(crate) async fn run_heartbeat(
             }
             Err(ClientError::Refused(error)) if error.code == ErrorCode::DecisionsRequired => {
                 if let Err(error) = decisions.return_decisions(client, storage, request.highest_seen).await {
+                    if !error.is::<ClientError>() {
+                        report.borrow_mut().lease_problem = Some("cannot report to the cluster's recovery".into());
+                        narrow_lease(client, store, request).await.unwrap_or_else(|error| warnings.log_warning(error));
+                    }
                     warnings.log_warning(error.context("cannot return the decisions to the cluster"));
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
@@ -143,9 +183,8 @@ pub(crate) async fn run_heartbeat(
             }
         };
         retry_delay = Duration::ZERO;
-        let result =
-            (view.lease.clone().context("the cluster grants no lease, so no policy acts; upgrade the cluster"))
-                .and_then(|lease| store.states.record_lease(lease, requested_at, view.release, view.is_restoring));
+        let result = record_lease(store, &request, requested_at, &view);
+        named_releases.clone_from(&request.stored_releases);
         report.borrow_mut().lease_problem = result.as_ref().err().map(ToString::to_string);
         result.unwrap_or_else(|error| warnings.log_warning(error));
         if request.revision.is_none() {

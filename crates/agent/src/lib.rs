@@ -36,7 +36,7 @@ pub mod state;
 mod trainer;
 mod training_config;
 
-pub use agent::{RestartRequired, create_client, lock_credentials, run_agent_from_file};
+pub use agent::{RestartRequired, create_client, lock_credentials, open_policy_store, run_agent_from_file};
 pub use background::get_hosted_site_label;
 pub use heartbeat::SiteRevoked;
 pub use host::host_sites;

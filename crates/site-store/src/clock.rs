@@ -29,6 +29,10 @@ impl BootTime {
         }
     }
 
+    pub(crate) fn get_uptime_ms(&self) -> i64 {
+        self.uptime_ms
+    }
+
     /// Returns `None` for a time of another boot.
     pub(crate) fn measure_age(&self) -> Option<Duration> {
         let now = Self::read_now();

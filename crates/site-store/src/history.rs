@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use pessimist_files::{AppendFile, PRIVATE_MODE, copy_atomically, reload_file, sync_directory};
-use pessimist_types::{Release, Upload};
+use pessimist_types::{Hash, Release, Upload};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::read_unix_time_ms;
@@ -17,7 +17,7 @@ pub const HISTORY_FILE: &str = "history.jsonl";
 const FORMAT_VERSION: u32 = 1;
 
 /// The history's first line, which names its owner.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HistoryHeader {
     format_version: u32,
     cluster: String,
@@ -27,6 +27,16 @@ pub struct HistoryHeader {
 impl HistoryHeader {
     pub fn new(cluster_id: String, site_name: String) -> Self {
         Self { format_version: FORMAT_VERSION, cluster: cluster_id, site: site_name }
+    }
+
+    /// Returns `None` if `data_directory` has no readable history.
+    pub(crate) fn read_directory(data_directory: &Path) -> Option<Self> {
+        let file = File::open(data_directory.join(HISTORY_FILE)).ok()?;
+        serde_json::from_str(&BufReader::new(file).lines().next()?.ok()?).ok()
+    }
+
+    pub(crate) fn compute_hash(&self) -> Hash {
+        Hash::digest_bytes(format!("{}/{}", self.cluster, self.site).as_bytes())
     }
 }
 

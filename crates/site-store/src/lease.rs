@@ -1,25 +1,19 @@
 //! The lease: the cluster's permission for a policy to act. It is kept in memory, so no disk or copy can bring one back.
 
 use std::cell::RefCell;
-use std::fs::{self, DirBuilder, Permissions};
-use std::io::ErrorKind;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use pessimist_files::PUBLIC_MODE;
 use pessimist_site_policy::{SitePolicy, VerdictKind};
 use pessimist_types::Hash;
-use rustix::process::geteuid;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::SiteConfig;
 use crate::clearance::{Clearance, METER_VERIFIED_KEY};
 use crate::clock::BootTime;
-use crate::records::{read_record, write_record};
-use crate::site_state::{LocalHold, SiteState, StateStore};
+use crate::site_state::{SiteState, StateStore};
 
 /// The lifetime of a lease. It covers an outage over a weekend, and bounds the time for which an offline site misses a
 /// withdrawal.
@@ -27,9 +21,6 @@ const LEASE_DURATION: Duration = Duration::from_hours(72);
 /// The time in which the policy of a rollback may replace the installed file atomically. Then that file is removed, so
 /// that the rollback reaches programs that read it directly, whatever delays the download or the derivation.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(15);
-const LEASE_FILE: &str = "lease.json";
-/// The plant's last command. It has its own file, so that the agent and the command need no common lock.
-const HOLD_FILE: &str = "hold.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StoredLease {
@@ -45,88 +36,6 @@ impl StoredLease {
     pub(crate) fn awaits_replacement(&self) -> bool {
         let age = self.rollback.as_ref().and_then(|(_, received_at)| received_at.measure_age());
         age.is_some_and(|age| age < REPLACEMENT_TIMEOUT)
-    }
-}
-
-/// A site's directory in tmpfs.
-#[derive(Clone)]
-pub(crate) struct LeaseDirectory {
-    path: PathBuf,
-    data_directory: PathBuf,
-}
-
-impl LeaseDirectory {
-    /// The path depends only on that of `data_directory`, and not on the disk or the link's target that is found there.
-    /// It also has the owner, since an account that takes over the site cannot write to its predecessor's directory.
-    pub fn new(data_directory: &Path) -> Self {
-        let absolute = std::path::absolute(data_directory).unwrap_or_default();
-        let resolve_parent = || Some(absolute.parent()?.canonicalize().ok()?.join(absolute.file_name()?));
-        let data_directory = resolve_parent().or_else(|| absolute.canonicalize().ok()).unwrap_or(absolute);
-        let name = Hash::digest_bytes(data_directory.as_os_str().as_encoded_bytes());
-        let owner =
-            data_directory.ancestors().find_map(|path| path.metadata().ok()).map_or(0, |metadata| metadata.uid());
-        Self { path: format!("/dev/shm/pessimist-lease-{name:.32}-{owner}").into(), data_directory }
-    }
-
-    /// Every user can create a directory in `/dev/shm`, but only the site's account and root may grant a lease.
-    fn check_owner(&self) -> Result<()> {
-        let owner = fs::symlink_metadata(&self.path)?.uid();
-        let is_trusted = [0, geteuid().as_raw()].contains(&owner)
-            || self.data_directory.metadata().is_ok_and(|metadata| metadata.uid() == owner);
-        ensure!(is_trusted, "{} belongs to user {owner}, who does not own data_directory", self.path.display());
-        Ok(())
-    }
-
-    fn read_file<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        self.check_owner().ok()?;
-        read_record(&self.path.join(name)).ok()?
-    }
-
-    fn create_directory(&self) -> Result<()> {
-        match DirBuilder::new().mode(0o755).create(&self.path) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => return self.check_owner(),
-            result => result.with_context(|| format!("cannot create {}", self.path.display()))?,
-        }
-        // `control` may run as another user, whatever the agent's umask is.
-        fs::set_permissions(&self.path, Permissions::from_mode(0o755))?;
-        if let (true, Ok(owner)) = (geteuid().is_root(), self.data_directory.metadata()) {
-            chown(&self.path, Some(owner.uid()), Some(owner.gid()))?;
-        }
-        Ok(())
-    }
-
-    /// After a failure the earlier lease ends, since it may permit what `contents` forbids.
-    fn write_file(&self, name: &str, contents: &impl Serialize) -> Result<()> {
-        let result = self.create_directory().and_then(|()| write_record(&self.path.join(name), contents, PUBLIC_MODE));
-        result.inspect_err(|_| self.remove_lease())
-    }
-
-    /// Ignores errors. The removal fails only without a lease, or for a user who is not the site's.
-    pub(crate) fn remove_lease(&self) {
-        fs::remove_file(self.path.join(LEASE_FILE)).ok();
-    }
-
-    pub(crate) fn read_lease(&self) -> Option<StoredLease> {
-        self.read_file(LEASE_FILE)
-    }
-
-    pub(crate) fn write_lease(&self, lease: &StoredLease) -> Result<()> {
-        self.write_file(LEASE_FILE, lease).context("cannot store the lease, so no policy acts")
-    }
-
-    pub(crate) fn read_hold(&self) -> Option<LocalHold> {
-        self.read_file(HOLD_FILE)
-    }
-
-    pub(crate) fn write_hold(&self, hold: LocalHold) -> Result<()> {
-        self.write_file(HOLD_FILE, &hold)
-    }
-
-    pub(crate) fn remove_files(&self) -> Result<()> {
-        match fs::remove_dir_all(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot remove {}", self.path.display())),
-        }
     }
 }
 
@@ -157,7 +66,16 @@ impl PolicyOrigin {
 pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigin>) -> Option<String> {
     let lease = store.read_lease();
     let age = lease.as_ref().and_then(|lease| lease.obtained_at.as_ref()?.measure_age());
-    let state = store.read_state_with(lease);
+    let age = if store.needs_lease() { age } else { Some(Duration::ZERO) };
+    decide_lease_problem(&store.read_state_with(lease), age, policy)
+}
+
+/// The only rule for what may act at a site. `lease_age` is `None` without a lease of this boot.
+fn decide_lease_problem(
+    state: &SiteState,
+    lease_age: Option<Duration>,
+    policy: Option<&PolicyOrigin>,
+) -> Option<String> {
     let problem = if state.is_revoked {
         "the cluster refuses this site, which was revoked or enrolled elsewhere"
     } else if state.hold.hold.withdrawn_at_ms.is_some() {
@@ -166,9 +84,10 @@ pub(crate) fn find_lease_problem(store: &StateStore, policy: Option<&PolicyOrigi
         "data_directory has no valid state.json: its disk is unmounted, or it was lost"
     } else if policy.is_some_and(|policy| state.is_version_refused(policy.version_hash)) {
         "the policy was withdrawn or rolled back, or the site's lease does not name it"
-    } else if store.needs_lease() && age.is_none() {
-        "the site has no lease: its agent cannot run, or has not reached the cluster since this machine started"
-    } else if store.needs_lease() && age > Some(LEASE_DURATION) {
+    } else if lease_age.is_none() {
+        "the site has no lease: its agent cannot run, has not reached the cluster since this machine started, or \
+         now uses another data_directory"
+    } else if lease_age > Some(LEASE_DURATION) {
         "the site's lease has expired: its agent has not reached the cluster for 72 hours"
     } else {
         let policy = policy?;

@@ -10,6 +10,7 @@ mod config;
 mod history;
 mod known_tasks;
 mod lease;
+mod lease_directory;
 mod plant_mode;
 mod policy_directory;
 mod policy_store;
@@ -41,7 +42,7 @@ pub use sharing::{
     is_consent_narrowed, list_cost_names, list_shared_columns, list_task_columns, read_cost_columns,
     record_cost_columns, record_outbox_consent, record_upload_columns, upgrade_shared_columns, write_shared_columns,
 };
-pub use site_state::{STATE_FILE, StateStore};
-pub use storage::{Slot, Storage, read_outbox};
+pub use site_state::{PollContext, STATE_FILE, StateStore};
+pub use storage::{DECISIONS_FILE, Slot, Storage, read_outbox};
 pub use trial_log::TrialLog;
 pub use warning_limiter::WarningLimiter;

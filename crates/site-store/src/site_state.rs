@@ -13,40 +13,67 @@ use serde::{Deserialize, Serialize};
 use crate::SiteConfig;
 use crate::clearance::end_disproved_flags;
 use crate::clock::BootTime;
+use crate::history::HistoryHeader;
 use crate::known_tasks::list_tasks;
-use crate::lease::{LeaseDirectory, StoredLease};
+use crate::lease::StoredLease;
+use crate::lease_directory::LeaseDirectory;
 use crate::records::{read_record, write_record};
 use crate::upgrade::{has_earlier_format, import_earlier_state, remove_earlier_state};
 
 pub const STATE_FILE: &str = "state.json";
+/// Bounds `SiteState::undone_versions`. The file of a forgotten version stays until the next poll names it.
+const MAX_UNDONE_VERSION_COUNT: usize = 64;
 
 /// A hold as the site knows it. All changes between two confirmations share one sequence number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LocalHold {
     #[serde(flatten)]
     pub hold: SiteHold,
     /// The ledger has stored `hold`.
     pub(crate) is_confirmed: bool,
+    /// The site's earlier holds with this sequence number. The ledger may have stored one, and its reply been lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced_holds: Vec<SiteHold>,
+}
+
+fn rank_hold(hold: SiteHold) -> (bool, bool) {
+    (hold.withdrawn_at_ms.is_some(), hold.is_held)
 }
 
 impl LocalHold {
+    fn from_confirmed(hold: SiteHold) -> Self {
+        Self { hold, is_confirmed: true, replaced_holds: Vec::new() }
+    }
+
     /// Returns the unconfirmed hold that follows this one.
-    pub(crate) fn create_successor(self, is_held: bool, withdrawn_at_ms: Option<u64>) -> Self {
+    pub(crate) fn create_successor(&self, is_held: bool, withdrawn_at_ms: Option<u64>) -> Self {
         let sequence = self.hold.sequence.saturating_add(self.is_confirmed.into()).max(1);
-        Self { hold: SiteHold { sequence, is_held, withdrawn_at_ms }, is_confirmed: false }
+        let hold = SiteHold { sequence, is_held, withdrawn_at_ms };
+        let earlier_holds = self.replaced_holds.iter().copied().chain([self.hold]);
+        let replaced_holds = earlier_holds.filter(|earlier| earlier.sequence == sequence && *earlier != hold).collect();
+        Self { hold, is_confirmed: false, replaced_holds }
     }
 
     /// The higher sequence number wins, and `other` wins a tie. An unconfirmed hold may have been made on an earlier
-    /// copy of the site, so it survives a higher number, but only if it is stricter.
+    /// copy of the site, so it survives a higher number, but only if it is stricter, or has replaced `other`.
     fn merge_hold(self, other: Self) -> Self {
-        let rank_hold = |hold: SiteHold| (hold.withdrawn_at_ms.is_some(), hold.is_held);
+        let is_replaced = other.is_confirmed && self.replaced_holds.contains(&other.hold);
         if other.hold.sequence < self.hold.sequence {
             self
-        } else if !self.is_confirmed && rank_hold(self.hold) > rank_hold(other.hold) {
+        } else if is_replaced || self.is_stricter_command(&other) {
             other.create_successor(self.hold.is_held, self.hold.withdrawn_at_ms)
         } else {
             other
         }
+    }
+
+    fn is_stricter_command(&self, other: &Self) -> bool {
+        !self.is_confirmed && rank_hold(self.hold) > rank_hold(other.hold)
+    }
+
+    /// Merges the last command since boot. Its sequence number is too low if the state file was out of reach.
+    fn merge_command(self, command: Self) -> Self {
+        if command.is_stricter_command(&self) { command.merge_hold(self) } else { self.merge_hold(command) }
     }
 }
 
@@ -55,6 +82,12 @@ pub struct SiteState {
     pub(crate) hold: LocalHold,
     /// The manifest hashes of the versions that the last lease named. Absent before the first lease.
     pub(crate) permitted_versions: Option<Vec<Hash>>,
+    /// The versions that the cluster has refused by name, oldest first. Any other that a lease omits is only unknown.
+    #[serde(default)]
+    pub(crate) undone_versions: Vec<Hash>,
+    /// The cluster's current release is a withdrawal.
+    #[serde(default)]
+    pub(crate) is_withdrawn_by_cluster: bool,
     /// One for each task, oldest first.
     pub(crate) judgements: Vec<Judgement>,
     pub is_revoked: bool,
@@ -68,11 +101,17 @@ impl SiteState {
         self.hold.hold.is_held || self.is_missing
     }
 
-    /// Whether the plant may have no policy, whatever the alliance has released.
-    pub(crate) fn forbids_policy(&self) -> bool {
-        self.hold.hold.withdrawn_at_ms.is_some() || self.is_missing
+    pub(crate) fn is_withdrawn_at_plant(&self) -> bool {
+        self.hold.hold.withdrawn_at_ms.is_some()
     }
 
+    /// Whether the cluster has said that a version must not act, which alone permits removing its file. `hash` is
+    /// `None` for an unreadable file.
+    pub(crate) fn is_version_undone(&self, hash: Option<Hash>) -> bool {
+        self.is_revoked || self.is_withdrawn_by_cluster || hash.is_some_and(|hash| self.undone_versions.contains(&hash))
+    }
+
+    /// Whether the last lease omits a version, which may be undone or unknown.
     pub fn is_version_refused(&self, hash: Hash) -> bool {
         self.permitted_versions.as_ref().is_some_and(|versions| !versions.contains(&hash))
     }
@@ -91,10 +130,23 @@ impl SiteState {
         Self {
             hold: self.hold.merge_hold(later.hold),
             permitted_versions: later.permitted_versions,
+            undone_versions: later.undone_versions,
+            is_withdrawn_by_cluster: later.is_withdrawn_by_cluster,
             is_revoked: later.is_revoked,
             ..self
         }
     }
+}
+
+/// The request and the view that belong to a lease.
+pub struct PollContext<'a> {
+    pub requested_at: BootTime,
+    /// The releases that the request named. The lease decides on these, and may omit any other.
+    pub stored_releases: &'a [Release],
+    /// The cluster's current release or withdrawal.
+    pub release: Option<Release>,
+    /// The cluster may lack a withdrawal, so it can only narrow the lease.
+    pub is_restricting_only: bool,
 }
 
 /// Combines the state file with what was learned since boot, which applies even if no disk can store it.
@@ -109,8 +161,14 @@ pub struct StateStore {
 
 impl StateStore {
     pub fn new(config: &SiteConfig) -> Self {
+        Self::with_identity(config, None)
+    }
+
+    /// `identity` is that of the credentials. It names the site while `data_directory` has no history.
+    pub(crate) fn with_identity(config: &SiteConfig, identity: Option<HistoryHeader>) -> Self {
         let directory = &config.data_directory;
-        let lease_directory = (!is_output_of_local(directory)).then(|| LeaseDirectory::new(directory));
+        let lease_directory = (!is_output_of_local(directory))
+            .then(|| LeaseDirectory::new(directory, HistoryHeader::read_directory(directory).or(identity)));
         Self { config: config.clone().into(), lease_directory, received_lease: Arc::default() }
     }
 
@@ -142,7 +200,7 @@ impl StateStore {
 
     fn add_runtime_state(&self, mut state: SiteState, lease: Option<StoredLease>) -> SiteState {
         if let Some(hold) = self.lease_directory.as_ref().and_then(LeaseDirectory::read_hold) {
-            state.hold = state.hold.merge_hold(hold);
+            state.hold = state.hold.merge_command(hold);
         }
         match lease {
             Some(lease) => state.merge_state(lease.state),
@@ -177,12 +235,20 @@ impl StateStore {
         self.lease_directory.iter().try_for_each(LeaseDirectory::remove_files)
     }
 
+    /// Ends the leases that this site has under another `data_directory` or account.
+    pub fn end_other_leases(&self) {
+        self.lease_directory.iter().for_each(LeaseDirectory::remove_other_leases);
+    }
+
     pub fn end_lease(&self) {
+        if let Some(lease) = self.received_lease.lock().expect("lock is not poisoned").as_mut() {
+            lease.obtained_at = None;
+        }
         self.lease_directory.iter().for_each(LeaseDirectory::remove_lease);
     }
 
     /// Makes `hold` apply until the next boot.
-    pub(crate) fn publish_hold(&self, hold: LocalHold) -> Result<()> {
+    pub(crate) fn publish_hold(&self, hold: &LocalHold) -> Result<()> {
         self.lease_directory.iter().try_for_each(|directory| directory.write_hold(hold))
     }
 
@@ -193,18 +259,12 @@ impl StateStore {
 
     /// Returns the site's hold, given that the ledger has `confirmed`.
     pub(crate) fn merge_confirmed_hold(&self, confirmed: SiteHold) -> LocalHold {
-        self.read_state().hold.merge_hold(LocalHold { hold: confirmed, is_confirmed: true })
+        self.read_state().hold.merge_hold(LocalHold::from_confirmed(confirmed))
     }
 
-    /// Stores the answer to a poll that was sent at `requested_at`. `release` is the cluster's current one.
-    /// A cluster that `is_restoring` may lack a withdrawal, so it can only narrow the lease.
-    pub fn record_lease(
-        &self,
-        lease: Lease,
-        requested_at: BootTime,
-        release: Option<Release>,
-        is_restoring: bool,
-    ) -> Result<()> {
+    /// Stores the answer to a poll.
+    pub fn record_lease(&self, lease: Lease, context: PollContext) -> Result<()> {
+        let PollContext { requested_at, stored_releases, release, is_restricting_only } = context;
         let (known, Lease { mut versions, hold, mut judgements, lost_judgement }) = (self.read_state(), lease);
         let (earlier_time, earlier_rollback) =
             self.read_lease().map(|earlier| (earlier.obtained_at, earlier.rollback)).unwrap_or_default();
@@ -212,23 +272,35 @@ impl StateStore {
         let last_round = known.judgements.iter().chain(&judgements).map(|judgement| judgement.round).max();
         let is_unknown = |lost: &Judgement| earlier_time.is_none() && last_round.is_some_and(|last| last < lost.round);
         judgements.extend(lost_judgement.filter(|lost| self.needs_lease() && is_unknown(lost)));
-        versions.retain(|hash| !(is_restoring && known.is_version_refused(*hash)));
+        let named_versions = stored_releases.iter().filter(|stored| !stored.is_withdrawal).map(|stored| stored.hash);
+        let mut undone_versions = known.undone_versions.clone();
+        for hash in named_versions.filter(|hash| !versions.contains(hash)) {
+            undone_versions.retain(|earlier| *earlier != hash);
+            undone_versions.push(hash);
+        }
+        versions.retain(|hash| !(is_restricting_only && known.is_version_refused(*hash)));
+        undone_versions.retain(|hash| !versions.contains(hash));
+        undone_versions.drain(..undone_versions.len().saturating_sub(MAX_UNDONE_VERSION_COUNT));
         let reported = SiteState {
-            hold: LocalHold { hold, is_confirmed: true },
+            hold: LocalHold::from_confirmed(hold),
             permitted_versions: Some(versions),
+            undone_versions,
+            is_withdrawn_by_cluster: release.is_some_and(|release| release.is_withdrawal)
+                || is_restricting_only && known.is_withdrawn_by_cluster,
             judgements,
             ..SiteState::default()
         };
         // The lease keeps the ledger's own hold, so that a later command can still replace an unconfirmed one.
-        let mut state = SiteState { hold: reported.hold, ..known.merge_state(reported) };
+        let mut state = SiteState { hold: reported.hold.clone(), ..known.merge_state(reported) };
         end_disproved_flags(&mut state.judgements, || list_tasks(&self.config.data_directory));
-        let obtained_at = if is_restoring { earlier_time } else { Some(requested_at) };
-        let rollback =
-            release.filter(|release| release.restored_release.is_some()).map(|Release { release, .. }| {
+        let obtained_at = if is_restricting_only { earlier_time } else { Some(requested_at) };
+        let rollback = release.filter(|release| release.restored_release.is_some() && !release.is_withdrawal).map(
+            |Release { release, .. }| {
                 earlier_rollback
                     .filter(|(number, _)| *number == release)
                     .unwrap_or_else(|| (release, BootTime::read_now()))
-            });
+            },
+        );
         self.write_lease(StoredLease { obtained_at, rollback, state })
     }
 
@@ -257,7 +329,7 @@ mod tests {
     /// The sequence number, 0 for no hold, 1 for a hold or 2 for a withdrawal, and whether it is confirmed.
     fn create_hold((sequence, strictness, is_confirmed): (u64, u8, bool)) -> LocalHold {
         let hold = SiteHold { sequence, is_held: strictness > 0, withdrawn_at_ms: (strictness > 1).then_some(1) };
-        LocalHold { hold, is_confirmed }
+        LocalHold { hold, is_confirmed, ..LocalHold::default() }
     }
 
     #[test]

@@ -15,6 +15,8 @@ use pessimist_types::Hash;
 
 use crate::policy_directory::TASK_FILE;
 
+/// The agent's copy of the cluster's decisions.
+pub const DECISIONS_FILE: &str = "decisions.bin";
 const MAGIC: &[u8; 8] = b"PSMSITE1";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>() + size_of::<Hash>();
 

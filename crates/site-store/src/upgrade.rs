@@ -13,11 +13,11 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::SiteConfig;
-use crate::policy_directory::{PolicyDirectory, RECORD_FILE, TASK_FILE};
+use crate::policy_directory::{PolicyDirectory, TASK_FILE};
 use crate::records::{CostColumns, read_record, write_record};
 use crate::sharing::{list_task_columns, read_cost_columns, record_cost_columns, write_cost_columns};
 use crate::site_state::{LocalHold, SiteState};
-use crate::storage::{Slot, Storage};
+use crate::storage::{DECISIONS_FILE, Slot, Storage};
 
 const DIRECTORY_ID_FILE: &str = "data-directory-id.txt";
 const HOLD_FILES: [&str; 3] = ["hold.json", "hold-copy.json", "withdrawal-copy.json"];
@@ -65,10 +65,14 @@ fn remove_files(config: &SiteConfig, names: &[&str]) {
     }
 }
 
-/// Whether an earlier agent has used `data_directory`. This one creates none of these files without a state file.
+/// Whether `data_directory` is as an agent before 0.4.0 left it, and not a later one that has lost its state file.
 pub(crate) fn has_earlier_format(config: &SiteConfig) -> bool {
     let paths = [DIRECTORY_ID_FILE, HOLD_FILES[0], FIRST_COLUMNS_FILE].map(|name| config.data_directory.join(name));
-    paths.iter().chain([&config.get_released_directory().join(RECORD_FILE)]).any(|path| path.exists())
+    // Every release writes a record, but those without a directory ID gave it no verdict.
+    let record = || PolicyDirectory(config.get_released_directory()).read_valid_record();
+    let has_decisions = config.data_directory.join(DECISIONS_FILE).metadata().is_ok_and(|file| file.len() > 0);
+    !has_decisions
+        && (paths.iter().any(|path| path.exists()) || record().is_some_and(|record| record.verdict.is_none()))
 }
 
 /// Returns the strictest state that the earlier files show. Without any, that is the state of a new site.
@@ -82,12 +86,15 @@ pub(crate) fn import_earlier_state(config: &SiteConfig) -> SiteState {
         let releases = stored.filter(|release| !is_undone(release.release)).chain([current?]);
         Some(releases.filter(|release| !release.is_withdrawal).map(|release| release.hash).collect())
     };
-    SiteState {
+    let mut state = SiteState {
         hold: LocalHold::default().create_successor(!holds.is_empty(), withdrawn_at_ms),
         permitted_versions: read_files(config, RELEASE_STATE_FILE).find_map(list_permitted_versions),
-        judgements: import_judgements(config, &directories),
+        judgements: if has_earlier_format(config) { import_judgements(config, &directories) } else { Vec::new() },
         ..SiteState::default()
-    }
+    };
+    let stored_versions = directories.iter().filter_map(|directory| Some(directory.read_valid_record()?.release.hash));
+    state.undone_versions = stored_versions.filter(|hash| state.is_version_refused(*hash)).collect();
+    state
 }
 
 /// Returns judgements of round 0, which the next merge replaces. Until then a policy that could act keeps a clearance,

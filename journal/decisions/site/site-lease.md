@@ -13,6 +13,10 @@ histories leave the same files, so no further file could fix it.
   `CLOCK_BOOTTIME`. `state.json` keeps the last answer too, but only to keep undone files from being derived again after a reboot.
 - **The cluster decides about releases.** The site names its stored releases, and the lease lists the manifest hashes that may act. The check reads the hash from the
   policy file itself, so a copy of that file alone is covered. The site keeps no history of releases.
+- **A version is permitted, undone or unknown.** It is undone if a poll named it and the lease omits it, or if the current release is a withdrawal. Only that, a revocation and the
+  plant's own withdrawal remove a file. An unknown version does not act, and the next poll names it without waiting.
+- **A lease and a hold name their cluster and site,** from the history's header, or from the credentials while the disk is unmounted. The directory still has the path, so a copy of
+  the site grants nothing to the original. An agent's start and a withdrawal end the site's leases under all other paths. Each account writes its own directory, and the newest file counts.
 - **The ledger stores the plant's hold,** with a sequence number. `policy` commands send it themselves, and each poll repeats it, which also repairs a restored ledger.
 - **The files follow the state.** One function lists the differences, and the agent and the commands both apply it.
 - **A missing state file holds releases.** The agent does not create it, since it cannot tell a lost directory from an empty mount point. The exception is a site for
@@ -26,7 +30,9 @@ histories leave the same files, so no further file could fix it.
 | A signed lease on disk | An earlier copy stays valid until it expires |
 | A lease that lists every permitted release | It grows by one hash a night |
 | A lease that covers only what the request named | A release that is installed during the long poll is missing from its reply. So the three newest are always covered |
-| A lease named after the site's identity | Copies of `local`'s output and test fixtures share an identity on one machine |
+| A lease named only after the site's identity | A restored copy of the site in a drill would grant the original a lease, and its `resume` would end the original's hold |
+| Readers that search `/dev/shm` for the site's newest lease | Each of n hosted sites would list n directories every second. The writer searches instead, once |
+| A lease that lists the undone versions | It grows with each rollback, and needs a new field. The site knows which releases it named |
 | A lease named after a random ID in the state file | A backup from before a data loss has the earlier ID, whose lease no agent ends |
 | A lease named after the resolved path | A link that points to an empty mount point for a while leaves the earlier lease valid. Only the parent is resolved |
 | One lease directory for all accounts | After `chown`, the service could neither write nor remove the lease of the agent that was started by hand. The name now has the owner |

@@ -59,7 +59,7 @@ pub async fn run_agent_from_file(config_path: &Path) -> anyhow::Result<()> {
     let mut config = SiteConfig::load_file(config_path)?;
     // A full disk must not keep the agent from applying a withdrawal.
     upgrade_shared_columns(config_path, &mut config).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    let store = PolicyStore::new(&config);
+    let store = open_policy_store(&config);
     let result = run_agent(config).await;
     // No agent can start on this disk, so no withdrawal would end the lease.
     if result.as_ref().is_err_and(|error| error.chain().any(|cause| cause.is::<std::io::Error>())) {
@@ -82,7 +82,10 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     }
     let probe_listener = ProbeListener::bind_address(config.probe_listen_address)?;
     let decisions = DecisionStore::open_directory(&config.data_directory, state.get_history())?;
-    let store = PolicyStore::new(&config);
+    let store = PolicyStore::with_identity(&config, Some(create_history_header(credentials)));
+    store.states.end_other_leases();
+    // An earlier release's files count as a lost state once the first poll has stored a decision.
+    store.enforce_state(true).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     let open_history = OpenHistory::new(&config.data_directory, history.share_length())?;
     // A directory of release 0.2.0 has only these copies.
     storage.list_task_texts()?.iter().for_each(|text| record_task(&config.data_directory, text, None));
@@ -161,6 +164,12 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
 
 pub(crate) fn create_history_header(credentials: &Credentials) -> HistoryHeader {
     HistoryHeader::new(credentials.compute_cluster_id(), credentials.get_identity().name)
+}
+
+/// Returns a store that finds the site's lease and hold even while `data_directory` is unmounted.
+pub fn open_policy_store(config: &SiteConfig) -> PolicyStore {
+    let credentials = Credentials::load_directory(&config.credentials_directory).ok();
+    PolicyStore::with_identity(config, credentials.as_ref().map(create_history_header))
 }
 
 /// Returns a client with the site's credentials, proxy and addresses.

@@ -13,9 +13,8 @@ use anyhow::{Context, ensure};
 use pessimist_files::{AppendFile, PRIVATE_MODE, reload_file, sync_directory};
 use pessimist_ledger::{DecisionRecord, Generation, RecordMark, Statement, decode_value, encode_value};
 use pessimist_protocol::wire::{OpaqueBytes, SignedRecords, SignedStatement, StatementBody};
+use pessimist_site_store::DECISIONS_FILE;
 use pessimist_types::Hash;
-
-const FILE_NAME: &str = "decisions.bin";
 
 /// What the frames add up to.
 #[derive(Default)]
@@ -34,7 +33,7 @@ pub struct StoredChain {
 impl StoredChain {
     /// The agent may be running. A missing file gives an empty chain.
     pub fn read_directory(data_directory: &Path) -> anyhow::Result<Self> {
-        Ok(replay_file(&data_directory.join(FILE_NAME), |_, _| {})?.0)
+        Ok(replay_file(&data_directory.join(DECISIONS_FILE), |_, _| {})?.0)
     }
 
     pub fn count_records(&self) -> u64 {
@@ -124,7 +123,7 @@ pub struct DecisionLog {
 
 impl DecisionLog {
     pub fn open_directory(data_directory: &Path) -> anyhow::Result<Self> {
-        let path = data_directory.join(FILE_NAME);
+        let path = data_directory.join(DECISIONS_FILE);
         if let Ok(file) = File::open(&path) {
             reload_file(&file).unwrap_or_else(|error| tracing::warn!(%error, "cannot reload {}", path.display()));
         }

@@ -9,10 +9,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use pessimist_agent::{RestartRequired, SiteRevoked, create_client, host_sites, lock_credentials, run_agent_from_file};
+use pessimist_agent::{
+    RestartRequired, SiteRevoked, create_client, host_sites, lock_credentials, open_policy_store, run_agent_from_file,
+};
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, upgrade_shared_columns, write_shared_columns};
+use pessimist_site_store::{SiteConfig, list_task_columns, upgrade_shared_columns, write_shared_columns};
 use pessimist_task::Task;
 use serde_json::json;
 
@@ -179,7 +181,7 @@ async fn enrol_site(
     std::fs::remove_dir_all(pending_directory)?;
     drop(lock);
     // A site that enrols again after losing its state must still confirm that loss.
-    if !was_enrolled && let Err(error) = PolicyStore::new(&config).initialize_site() {
+    if !was_enrolled && let Err(error) = open_policy_store(&config).initialize_site() {
         eprintln!("warning: cannot create the site's state file: {error:#}");
     }
     if let Err(error) = write_first_columns(config_path, &mut config).await {

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use pessimist_agent::run_policy_command;
+use pessimist_agent::{open_policy_store, run_policy_command};
 use pessimist_report::format_percent_interval;
-use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, PolicyStore, SiteConfig};
+use pessimist_site_store::{PolicyCommand, PolicyRecord, PolicyStatus, SiteConfig};
 
 use crate::administration::run_to_completion;
 use crate::local::find_unlinked_output_directory;
@@ -40,7 +40,7 @@ enum Command {
 
 pub fn run_command(Arguments { config, output, command }: Arguments) -> anyhow::Result<()> {
     let config = SiteConfig::load_file(&config)?;
-    let store = PolicyStore::new(&config);
+    let store = open_policy_store(&config);
     let command = match command {
         Command::Show => None,
         Command::Hold => Some(PolicyCommand::Hold),

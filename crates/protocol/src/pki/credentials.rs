@@ -57,6 +57,9 @@ struct SharedCredentials {
     address_override: OnceLock<Vec<String>>,
     /// Each is an `Identity` as text.
     revoked_identities: RwLock<BTreeSet<String>>,
+    /// A list applies in memory even if its write has failed. The next update then repeats the write.
+    has_unsaved_addresses: AtomicBool,
+    has_unsaved_revocations: AtomicBool,
 }
 
 /// Returns the PEM private key of `directory`, and creates both if they are missing.
@@ -148,6 +151,8 @@ impl Credentials {
             key_pem,
             replica_addresses: RwLock::new(replica_addresses),
             address_override: OnceLock::new(),
+            has_unsaved_addresses: AtomicBool::new(false),
+            has_unsaved_revocations: AtomicBool::new(false),
         })))
     }
 
@@ -217,10 +222,12 @@ impl Credentials {
 
     /// Stores `addresses` if they differ, so that the holder still finds the cluster after replicas were replaced.
     pub fn set_replica_addresses(&self, addresses: &[String]) -> Result<(), PkiError> {
-        if *self.0.replica_addresses.read().expect("lock is not poisoned") != addresses {
+        let is_unsaved = self.0.has_unsaved_addresses.swap(false, Ordering::Relaxed);
+        if is_unsaved || *self.0.replica_addresses.read().expect("lock is not poisoned") != addresses {
             addresses.clone_into(&mut self.0.replica_addresses.write().expect("lock is not poisoned"));
             if let Some(directory) = &self.0.directory {
-                directory.write_layer(REPLICAS_FILE, |layer| write_replica_list(layer, addresses))?;
+                let result = directory.write_layer(REPLICAS_FILE, |layer| write_replica_list(layer, addresses));
+                result.inspect_err(|_| self.0.has_unsaved_addresses.store(true, Ordering::Relaxed))?;
             }
         }
         Ok(())
@@ -245,10 +252,12 @@ impl Credentials {
         let mut revoked = self.0.revoked_identities.write().expect("lock is not poisoned");
         let previous_count = revoked.len();
         revoked.extend(identities);
+        let is_unsaved = self.0.has_unsaved_revocations.swap(false, Ordering::Relaxed);
         match &self.0.directory {
-            Some(directory) if revoked.len() > previous_count => {
+            Some(directory) if is_unsaved || revoked.len() > previous_count => {
                 let list = RevokedList { format_version: FORMAT_VERSION, identities: revoked.clone() };
-                directory.write_layer(REVOKED_FILE, |layer| write_list(&layer.join(REVOKED_FILE), &list))
+                let result = directory.write_layer(REVOKED_FILE, |layer| write_list(&layer.join(REVOKED_FILE), &list));
+                result.inspect_err(|_| self.0.has_unsaved_revocations.store(true, Ordering::Relaxed))
             }
             _ => Ok(()),
         }

@@ -21,7 +21,7 @@ pub use status::PolicyStatus;
 use crate::SiteConfig;
 use crate::clearance::Clearance;
 use crate::clock::read_unix_time_ms;
-use crate::history::HISTORY_FILE;
+use crate::history::{HISTORY_FILE, HistoryHeader};
 use crate::lease::{PolicyOrigin, StoredLease};
 use crate::policy_directory::{POLICY_FILE, PolicyDirectory, PolicyFiles, compute_task_hash};
 use crate::records::PolicyRecord;
@@ -68,6 +68,11 @@ pub struct PolicyStore {
 
 impl PolicyStore {
     pub fn new(config: &SiteConfig) -> Self {
+        Self::with_identity(config, None)
+    }
+
+    /// `identity` is that of the credentials. It names the site while `data_directory` has no history.
+    pub fn with_identity(config: &SiteConfig, identity: Option<HistoryHeader>) -> Self {
         Self {
             share_costs: config.share_costs,
             has_trial: config.trial.as_ref().is_some_and(TrialConfig::has_dither),
@@ -76,7 +81,7 @@ impl PolicyStore {
             data_directory: config.data_directory.clone(),
             latest_directory: PolicyDirectory(config.data_directory.join("latest")),
             released_directory: PolicyDirectory(config.get_released_directory()),
-            states: StateStore::new(config),
+            states: StateStore::with_identity(config, identity),
         }
     }
 
@@ -129,6 +134,16 @@ impl PolicyStore {
         releases
     }
 
+    /// Whether the last lease says nothing about a stored release, so that the next poll must not wait.
+    pub fn has_undecided_release(&self, stored_releases: &[Release]) -> bool {
+        let state = self.states.read_state();
+        stored_releases.iter().any(|release| {
+            !release.is_withdrawal
+                && state.is_version_refused(release.hash)
+                && !state.is_version_undone(Some(release.hash))
+        })
+    }
+
     /// Whether `latest/` lacks the result of a derivation from `release`. An unmounted disk may still have it.
     pub fn is_derivation_missing(&self, release: &Release) -> bool {
         let is_result = |record: PolicyRecord| {
@@ -150,10 +165,17 @@ impl PolicyStore {
         };
         let hold = state.hold.create_successor(is_held, withdrawn_at_ms);
         if let PolicyCommand::Hold | PolicyCommand::Withdraw = command {
-            let result = self.states.publish_hold(hold);
+            let result = self.states.publish_hold(&hold);
             result.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            if command == PolicyCommand::Withdraw {
+                self.states.end_other_leases();
+            }
             let _lock = lock?;
             state.hold = hold;
+            // A directory with a policy is no empty mount point, and `hold` is the only command that keeps that policy.
+            if !self.data_directory.join(STATE_FILE).try_exists()? && self.released_directory.has_policy()? {
+                state.is_missing = false;
+            }
             // On a full disk the policy is removed all the same, which frees space for the state.
             self.apply_corrections(&state, false)?;
             let directory = self.data_directory.display();
@@ -178,15 +200,15 @@ impl PolicyStore {
             ensure!(files.is_some(), "release {release} has no policy for this plant: {}", latest.reason);
         }
         latest.iter().try_for_each(|record| self.install_policy(&state, record, files.as_ref()))?;
-        self.states.save_state(&SiteState { hold, ..state })?;
-        self.states.publish_hold(hold)
+        self.states.save_state(&SiteState { hold: hold.clone(), ..state })?;
+        self.states.publish_hold(&hold)
     }
 
     /// Records that the ledger has `confirmed`, and applies it if it is later than the site's own hold.
     pub fn record_confirmed_hold(&self, confirmed: SiteHold) -> Result<()> {
         let _lock = self.lock_directory();
         let state = SiteState { hold: self.states.merge_confirmed_hold(confirmed), ..self.states.read_state() };
-        self.states.publish_hold(state.hold).and(self.apply_corrections(&state, false))
+        self.states.publish_hold(&state.hold).and(self.apply_corrections(&state, false))
     }
 
     /// Makes the files follow the site's state, also after earlier ones have returned with a disk or a copy.
@@ -222,8 +244,8 @@ impl PolicyStore {
         let is_latest_later = latest_record.map(rank_record) > released.read_valid_record().map(rank_record);
         let is_installed_undone = has_undone_policy(state, released) && (state.is_held() || !awaits_replacement);
         let corrections = [
-            (Correction::RemoveWithdrawn, state.forbids_policy() && released.has_policy().unwrap_or(false)),
-            (Correction::RemoveUndoneInstalled, is_installed_undone && !state.forbids_policy()),
+            (Correction::RemoveWithdrawn, state.is_withdrawn_at_plant() && released.has_policy().unwrap_or(false)),
+            (Correction::RemoveUndoneInstalled, is_installed_undone && !state.is_withdrawn_at_plant()),
             (Correction::RemoveUndoneLatest, is_latest_undone),
             (Correction::RestrictLatest, is_latest_restricted),
             (Correction::InstallLatest, is_latest_later && !is_latest_restricted && !state.is_held()),
@@ -254,7 +276,8 @@ impl PolicyStore {
             get_verdict(&installed) <= weakest_verdict && !state.is_version_refused(installed.release.hash)
         };
         let is_interrupted = !self.released_directory.has_policy()?
-            || state.forbids_policy()
+            || state.is_withdrawn_at_plant()
+            || state.is_missing
             || !self.released_directory.read_valid_record().is_none_or(could_act);
         if files.is_some() && is_interrupted {
             record_resumption(&self.released_directory.0.join(POLICY_FILE))?;
@@ -366,10 +389,10 @@ fn restrict_record(record: &mut PolicyRecord, clearance: &Clearance) -> bool {
 fn has_undone_policy(state: &SiteState, directory: &PolicyDirectory) -> bool {
     directory.has_policy().unwrap_or(false)
         && match directory.read_valid_record() {
-            Some(record) => record.release.is_withdrawal || state.is_version_refused(record.release.hash),
+            Some(record) => record.release.is_withdrawal || state.is_version_undone(Some(record.release.hash)),
             None => {
                 let origin = PolicyOrigin::read_file(&directory.0.join(POLICY_FILE));
-                state.is_version_refused(origin.map(|origin| origin.version_hash).unwrap_or_default())
+                state.is_version_undone(origin.map(|origin| origin.version_hash))
             }
         }
 }

@@ -72,7 +72,7 @@ impl PolicyStore {
             lease_problem,
             has_policy,
             is_removal_pending: has_policy
-                && (state.forbids_policy() || has_undone_policy(&state, &self.released_directory)),
+                && (state.is_withdrawn_at_plant() || has_undone_policy(&state, &self.released_directory)),
             installed,
             latest: self.latest_directory.read_record()?,
         })

@@ -1,3 +1,6 @@
+mod faults;
+mod identity;
+
 use std::fs;
 use std::path::Path;
 
@@ -8,13 +11,14 @@ use pessimist_types::{Judgement, Lease};
 use tempfile::TempDir;
 
 use super::*;
-use crate::LeaseCheck;
 use crate::clock::BootTime;
 use crate::policy_directory::RECORD_FILE;
+use crate::{LeaseCheck, PollContext};
 
 /// An enrolled site. Release n has version 10 n, unless a test says otherwise.
 struct TestSite {
     root: TempDir,
+    identity: HistoryHeader,
     config: SiteConfig,
     /// The agent's store. Each command has its own.
     store: PolicyStore,
@@ -52,20 +56,32 @@ fn block_writes(directory: &PolicyDirectory) -> PathBuf {
     path
 }
 
+fn write_history(config: &SiteConfig, identity: &HistoryHeader) {
+    fs::write(config.data_directory.join(HISTORY_FILE), serde_json::to_string(identity).unwrap() + "\n").unwrap();
+}
+
+fn record_reply(store: &PolicyStore, lease: Lease, time: BootTime, release: Option<Release>, is_restoring: bool) {
+    let stored_releases = &store.list_stored_releases();
+    let context = PollContext { requested_at: time, stored_releases, release, is_restricting_only: is_restoring };
+    store.states.record_lease(lease, context).unwrap();
+}
+
 impl TestSite {
     fn new() -> Self {
-        let root = TempDir::new().unwrap();
+        // In tmpfs, the many fsyncs take no time.
+        let root = TempDir::new_in("/dev/shm").unwrap();
         let config = SiteConfig { data_directory: root.path().join("data"), ..SiteConfig::default() };
-        let store = PolicyStore::new(&config);
+        let identity = HistoryHeader::new(root.path().display().to_string(), "north".into());
+        let store = PolicyStore::with_identity(&config, Some(identity.clone()));
         store.initialize_site().unwrap();
-        fs::write(config.data_directory.join(HISTORY_FILE), "").unwrap();
-        let site = Self { root, config, store };
+        write_history(&config, &identity);
+        let site = Self { root, identity, config, store };
         site.receive_lease(create_lease(&[1, 2, 3, 4], None));
         site
     }
 
     fn receive_lease(&self, lease: Lease) {
-        self.store.states.record_lease(lease, BootTime::read_now(), None, false).unwrap();
+        record_reply(&self.store, lease, BootTime::read_now(), None, false);
     }
 
     fn store_record(&self, record: PolicyRecord) -> Result<()> {
@@ -78,12 +94,16 @@ impl TestSite {
     }
 
     fn run_command(&self, command: PolicyCommand) -> Result<()> {
-        PolicyStore::new(&self.config).apply_command(command)
+        self.open_store().apply_command(command)
+    }
+
+    fn open_store(&self) -> PolicyStore {
+        PolicyStore::with_identity(&self.config, Some(self.identity.clone()))
     }
 
     fn reboot_machine(&mut self) {
         self.store.states.clear_runtime_state().unwrap();
-        self.store = PolicyStore::new(&self.config);
+        self.store = self.open_store();
     }
 
     fn copy_data(&self) -> PathBuf {
@@ -157,14 +177,14 @@ fn policy_acts_only_under_a_lease_of_this_boot_that_has_not_expired() {
         let without_config = LeaseCheck::new(&SiteConfig::default(), &path);
         assert!(without_config.find_problem().unwrap().contains("has no lease"), "{path:?}");
     }
-    site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), None, true).unwrap();
+    record_reply(&site.store, create_lease(&[1], None), BootTime::read_now(), None, true);
     assert!(site.find_problem().contains("has no lease"), "a cluster that is being restored grants none");
     for (time, expected) in [
         (BootTime::read_now().subtract_hours(71), ""),
         (BootTime::read_now().subtract_hours(73), "the site's lease has expired"),
         (BootTime::read_now().with_other_boot(), "the site has no lease"),
     ] {
-        site.store.states.record_lease(create_lease(&[1], None), time, None, false).unwrap();
+        record_reply(&site.store, create_lease(&[1], None), time, None, false);
         assert_eq!(site.find_problem().split(':').next(), Some(expected));
     }
     assert_eq!(site.read_installed_release(), Some(1));
@@ -290,7 +310,7 @@ fn lost_directory_gets_no_policy_until_the_engineer_resumes() {
     fs::create_dir(&site.config.data_directory).unwrap();
     site.store_record(create_record(2)).unwrap_err();
     assert!(site.run_command(Resume).unwrap_err().to_string().contains("unmounted"));
-    fs::write(site.config.data_directory.join(HISTORY_FILE), "").unwrap();
+    write_history(&site.config, &site.identity);
     site.store_release(2);
     site.store.enforce_state(false).unwrap();
     assert!(site.store.read_status().unwrap().is_held_after_data_loss && site.read_installed_release().is_none());
@@ -349,7 +369,7 @@ fn rolled_back_policy_stops_acting_at_once_and_its_file_awaits_the_replacement_u
         site.store_release(2);
         is_held.then(|| site.run_command(Hold).unwrap());
         let release = Release { release: 3, restored_release: is_rollback.then_some(1), ..create_record(1).release };
-        site.store.states.record_lease(create_lease(&[1], None), BootTime::read_now(), Some(release), false).unwrap();
+        record_reply(&site.store, create_lease(&[1], None), BootTime::read_now(), Some(release), false);
         assert!(site.find_problem().contains("rolled back"));
         // The agent has restarted, and has no view yet.
         PolicyStore::new(&site.config).enforce_state(true).unwrap();
