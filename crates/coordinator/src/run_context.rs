@@ -48,6 +48,9 @@ impl RunContext {
 impl Reference {
     /// Blocks while it imports the log.
     pub fn from_bundle(bundle: Arc<TaskBundle>, sandbox: Sandbox) -> Result<Self> {
+        if bundle.get_task().reference.command.is_some() && !Sandbox::has_own_mounts() {
+            tracing::warn!("without user namespaces, the reference command can change file modes and empty /dev/shm");
+        }
         let mut log = None;
         if bundle.get_task().reference.log.is_some() {
             let directory = sandbox.copy_bundle(&bundle).map_err(|error| {

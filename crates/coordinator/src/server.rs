@@ -1,5 +1,7 @@
 //! Starts a node's parts, and stops them together.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
@@ -37,6 +39,10 @@ pub async fn run_coordinator(
     let blobs = BlobStore::open_directory(&config.data_directory, config.storage.reserved_bytes)
         .with_context(|| format!("cannot open data_directory {}", config.data_directory.display()))?;
 
+    // The log holds the archive's key and the webhook's URL. Only the owner can change the mode, which a node is not for
+    // the root of a container's volume; the files' own modes then protect them.
+    std::fs::set_permissions(&config.data_directory, Permissions::from_mode(0o700)).ok();
+
     let marker_path = maintenance::get_joined_marker_path(&config);
     if bootstrap && marker_path.exists() {
         tracing::info!(path = %marker_path.display(), "ignoring --bootstrap, since this file records an earlier cluster");
@@ -47,8 +53,7 @@ pub async fn run_coordinator(
     crate::backup::record_cluster_id(&config.data_directory, &credentials.compute_cluster_id());
     let listener = TlsListener::new(listener, &credentials);
     let coordinator = Coordinator::new(config, credentials, authority, blobs, consensus)?;
-    // A killed node leaves the directories of its reference commands.
-    std::fs::remove_dir_all(coordinator.config.create_sandbox().scratch_directory).ok();
+    coordinator.config.create_sandbox().remove_scratch_directory().ok();
     tracing::info!(name = coordinator.config.name, %address, "coordinator started");
 
     let router = api::create_router(coordinator.clone());

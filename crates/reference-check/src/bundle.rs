@@ -12,12 +12,11 @@ use pessimist_import::import_reference_log;
 use pessimist_task::{Log, Task, read_text_file};
 use tar::{EntryType, Header};
 
+use crate::private_files::{PrivatePaths, has_secret};
+
 const TASK_FILE: &str = "task.toml";
 /// Holds a reference log whose path leads out of the task directory.
 const EXTERNAL_LOG_DIRECTORY: &str = ".reference-log";
-/// A directory with one of these holds keys: credentials, a cluster directory or backup, or the output of `local`.
-const KEY_PATHS: [&str; 5] =
-    ["key.pem", "root-key.pem", "ca-key.pem", "authority/ca-key.pem", "state/authority/ca-key.pem"];
 /// These change without an edit of the task, and would give every proposal another hash.
 const IGNORED_NAMES: [&str; 2] = [".git", "__pycache__"];
 const TAR_BLOCK_BYTES: u64 = 512;
@@ -59,17 +58,16 @@ impl TaskBundle {
         Ok(bundle)
     }
 
-    /// Adds the reference log and, for a command, every other file of `directory` but the sites' logs and keys.
+    /// Adds the reference log and, for a command, every other file of `directory` but the private ones.
     fn read_reference_files(&mut self, directory: &Path) -> Result<()> {
-        let sites_directory = directory.join("sites").canonicalize().ok();
-        let mut reader =
-            DirectoryReader { sites_directory, ancestors: Vec::new(), entries: BTreeMap::new(), byte_count: 0 };
+        let mut reader = DirectoryReader::default();
         if self.task.reference.command.is_some() {
+            reader.private_paths = PrivatePaths::from_directory(directory)?;
             reader.read_entry(directory, Path::new(""))?;
         }
         if let Some((source, target)) = self.task.reference.log.as_ref().zip(self.find_log_path()) {
             // A log that the task names is shared on purpose, wherever it is.
-            reader.sites_directory = None;
+            reader.private_paths = PrivatePaths::default();
             reader.read_entry(&directory.join(source), &target).context("cannot import the reference log")?;
         }
         self.entries = reader.entries;
@@ -198,8 +196,9 @@ fn normalize_path(path: &Path) -> Option<PathBuf> {
     components.map(|component| matches!(component, Component::Normal(_)).then_some(component)).collect()
 }
 
+#[derive(Default)]
 struct DirectoryReader {
-    sites_directory: Option<PathBuf>,
+    private_paths: PrivatePaths,
     /// The resolved directories that are being read. A link to one of them would never end.
     ancestors: Vec<PathBuf>,
     entries: BTreeMap<PathBuf, Entry>,
@@ -215,11 +214,9 @@ impl DirectoryReader {
         }
         let (metadata, resolved_path) =
             (source.metadata().with_context(describe_error)?, source.canonicalize().with_context(describe_error)?);
-        let is_root = self.ancestors.is_empty();
         if self.entries.contains_key(target)
             || self.ancestors.contains(&resolved_path)
-            || self.sites_directory.as_ref().is_some_and(|sites| resolved_path.starts_with(sites))
-            || (!is_root && metadata.is_dir() && KEY_PATHS.iter().any(|path| source.join(path).exists()))
+            || self.private_paths.contains_path(&resolved_path)
         {
             return Ok(());
         }
@@ -232,7 +229,10 @@ impl DirectoryReader {
             TaskBundle::MAX_BYTES >> 20
         );
         if metadata.is_file() {
-            let content = fs::read(source).with_context(describe_error)?.into();
+            let content = Bytes::from(fs::read(source).with_context(describe_error)?);
+            if has_secret(&content) {
+                return Ok(());
+            }
             let is_executable = metadata.permissions().mode() & 0o100 != 0;
             self.entries.insert(target.into(), Entry::File { content, is_executable });
         } else if metadata.is_dir() {

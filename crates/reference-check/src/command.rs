@@ -56,7 +56,11 @@ impl ExternalCommand {
         };
         let [stdout, stderr] = [&files.stdout, &files.stderr].map(read_tail);
         let (stdout, stderr) = (stdout?, stderr?);
-        let hint = if stderr.contains("Permission denied") { SANDBOX_HINT } else { "" };
+        let hint = if ["Permission denied", "Read-only file system"].iter().any(|text| stderr.contains(text)) {
+            SANDBOX_HINT
+        } else {
+            ""
+        };
         ensure!(status.success(), "{description} failed with {status}: {stderr}{hint}");
         let last_line = stdout.lines().next_back().unwrap_or_default().trim();
         last_line.parse().with_context(|| format!("{description} printed {last_line:?} on its last line, not a score"))
@@ -77,11 +81,10 @@ impl ExternalCommand {
         // `current_dir` leaves it to the platform whether a relative program path is resolved before or after it.
         let mut command =
             Command::new(if program.contains('/') { task_directory.join(program) } else { program.into() });
-        self.sandbox.confine_command(&mut command, call_directory)?;
+        self.sandbox.confine_command(command.current_dir(&task_directory), call_directory)?;
         command
             .args(&self.arguments[1..])
             .arg(policy_path)
-            .current_dir(&task_directory)
             .env("PESSIMIST_CHECK_SEED", "0")
             .env("TMPDIR", call_directory)
             // The node's credentials for the archive.

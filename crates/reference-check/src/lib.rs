@@ -2,6 +2,8 @@
 
 mod bundle;
 mod command;
+mod mounts;
+mod private_files;
 mod sandbox;
 mod watchdog;
 

@@ -1,5 +1,6 @@
-//! Confines a reference command with Landlock, so that it cannot read a node's keys or its ledger.
+//! Confines a reference command with Landlock and its own mounts, so that it can neither read nor change a node's files.
 
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,6 +15,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use tempfile::TempDir;
 
 use crate::TaskBundle;
+use crate::mounts::{HAS_MOUNT_NAMESPACES, Mount, add_mounts};
 
 /// An older kernel enforces the rights that it knows. The first version already covers reading.
 const LANDLOCK_ABI: ABI = ABI::V6;
@@ -32,8 +34,9 @@ const SYSTEM_PATHS: [&str; 12] = [
     "/sys",
     "/run/systemd/resolve",
 ];
-/// Python's `multiprocessing` creates its semaphores in `/dev/shm`.
-const DEVICE_PATHS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom", "/dev/shm"];
+const DEVICE_PATHS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/random", "/dev/urandom", SHARED_MEMORY_PATH];
+/// Python's `multiprocessing` creates its semaphores here.
+const SHARED_MEMORY_PATH: &str = "/dev/shm";
 /// A node's own secrets, such as a passphrase or the keys of a bucket.
 const SECRET_VARIABLE_PREFIXES: [&str; 2] = ["PESSIMIST_", "AWS_"];
 
@@ -57,7 +60,33 @@ impl BundleCopy {
     }
 }
 
+impl Drop for BundleCopy {
+    fn drop(&mut self) {
+        remove_tree(self.0.path()).ok();
+    }
+}
+
+/// Unlike `remove_dir_all`, it also removes the entries of a directory that a command has made read-only.
+fn remove_tree(root: &Path) -> io::Result<()> {
+    let mut directories = vec![root.to_owned()];
+    while let Some(directory) = directories.pop() {
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o700)).ok();
+        directories.extend(list_entries(&directory).filter(|path| !path.is_symlink() && path.is_dir()));
+    }
+    fs::remove_dir_all(root)
+}
+
 impl Sandbox {
+    /// Removes the directories of calls that a killed node has left.
+    pub fn remove_scratch_directory(&self) -> io::Result<()> {
+        remove_tree(&self.scratch_directory)
+    }
+
+    /// Whether a command is kept from changing the mode of the node's files, and from the node's `/dev/shm`.
+    pub fn has_own_mounts() -> bool {
+        *HAS_MOUNT_NAMESPACES
+    }
+
     /// For a process that holds no keys, and runs its own user's command.
     pub fn allow_everything() -> Self {
         Self { scratch_directory: env::temp_dir(), allowed_paths: vec!["/".into()], denied_paths: Vec::new() }
@@ -102,6 +131,14 @@ impl Sandbox {
                 ruleset = allow_path(ruleset, &path, rights, &denied_paths)?;
             }
         }
+        if Self::has_own_mounts() {
+            let mounts = self.list_mounts(call_directory, denied_paths)?;
+            // A rule applies to a directory, and not to its path, so each new mount needs its own.
+            let moved_paths = mounts.iter().filter(|mount| mount.source != mount.target).map(|mount| &mount.source);
+            ruleset = ruleset.add_rules(path_beneath_rules(moved_paths, write_rights))?;
+            let working_directory = command.get_current_dir().unwrap_or(call_directory).to_owned();
+            add_mounts(command, mounts, &working_directory)?;
+        }
         for (name, _) in env::vars_os() {
             if SECRET_VARIABLE_PREFIXES.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix.as_bytes())) {
                 command.env_remove(name);
@@ -118,6 +155,32 @@ impl Sandbox {
         // SAFETY: the closure makes only system calls and does not allocate, so it is safe between fork and exec.
         unsafe { command.pre_exec(restrict_child) };
         Ok(())
+    }
+
+    /// A later mount overrides the earlier ones beneath its path.
+    fn list_mounts(&self, call_directory: &Path, denied_paths: Vec<PathBuf>) -> io::Result<Vec<Mount>> {
+        let (mut allowed_paths, call_directory) =
+            (resolve_paths(self.allowed_paths.clone()), call_directory.canonicalize()?);
+        let mut shared_memory = Path::new(SHARED_MEMORY_PATH).canonicalize().ok();
+        // A directory of the call's own would hide the paths that the command needs there.
+        let is_related = |shared: &mut PathBuf| {
+            allowed_paths
+                .iter()
+                .chain([&call_directory])
+                .any(|path| path.starts_with(&*shared) || shared.starts_with(path))
+        };
+        let visible_shared_memory = shared_memory.take_if(is_related);
+        allowed_paths.extend(visible_shared_memory);
+        let mut mounts = vec![Mount::from_path("/".into(), allowed_paths.contains(&"/".into()))];
+        mounts.extend(allowed_paths.into_iter().map(|path| Mount::from_path(path, true)));
+        mounts.extend(denied_paths.into_iter().map(|path| Mount::from_path(path, false)));
+        mounts.push(Mount::from_path(call_directory.clone(), true));
+        if let Some(target) = shared_memory {
+            let source = call_directory.join(".shm");
+            fs::create_dir(&source)?;
+            mounts.push(Mount { source, target, is_writable: true });
+        }
+        Ok(mounts)
     }
 }
 

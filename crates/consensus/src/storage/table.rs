@@ -2,14 +2,14 @@
 //!
 //! The backend verifies the pages that it reads from the disk, and a row's checksum also covers redb's cache.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use pessimist_files::reload_file;
+use pessimist_files::{PRIVATE_MODE, reload_file};
 use redb::{Durability, ReadableDatabase, ReadableTable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -49,7 +49,7 @@ pub struct Database {
 impl Database {
     /// Creates the table in the new or empty file at `path`.
     pub fn create_file(path: &Path) -> StorageResult<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).mode(PRIVATE_MODE).open(path)?;
         disable_copy_on_write(&file);
         let database = Self::from_file(file, path)?;
         database.run_transaction(Durability::None, |_| Ok(()))?;
@@ -65,6 +65,8 @@ impl Database {
         if file.metadata()?.len() == 0 {
             return Err(Fault::Corrupt(format!("{} is empty", path.display())));
         }
+        // Earlier releases created the log with the umask's mode. Only the file's owner can change it.
+        file.set_permissions(Permissions::from_mode(PRIVATE_MODE)).ok();
         reload_file(&file)?;
         // redb reads the pages in the order of its tree, which is far slower from a disk. It reports any error itself.
         std::io::copy(&mut &file, &mut std::io::sink()).ok();

@@ -1,0 +1,115 @@
+//! Finds the files below a task's directory that must stay on their machine: logs, a site's state, tokens and keys.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use pessimist_import::strip_log_extensions;
+use pessimist_task::read_text_file;
+use toml::{Table, Value};
+
+/// A directory with one of these holds keys: credentials, a cluster directory or backup, or the output of `local`.
+const KEY_PATHS: [&str; 5] =
+    ["key.pem", "root-key.pem", "ca-key.pem", "authority/ca-key.pem", "state/authority/ca-key.pem"];
+const SITE_FILE: &str = "site.toml";
+/// A TOML file of any name with one of these keys configures a site or a node.
+const CONFIG_KEYS: [&str; 2] = ["credentials_directory", "shared_columns"];
+/// The keys of such a file, at any depth, whose values are private paths.
+const PATH_KEYS: [&str; 4] = ["logs", "data_directory", "credentials_directory", "password_file"];
+/// The start of every enrolment token: its prefix, and `{"` in base64.
+const TOKEN_START: &str = "pessimist-token-1.ey";
+
+/// Resolved paths.
+#[derive(Default)]
+pub struct PrivatePaths {
+    /// Everything beneath these is private.
+    roots: BTreeSet<PathBuf>,
+    /// A log directory contains the task's directory, so only a file's name shows a log.
+    is_inside_logs: bool,
+}
+
+impl PrivatePaths {
+    /// Follows links. It skips what it cannot read, which the bundle's reader then reports.
+    pub fn from_directory(directory: &Path) -> Result<Self> {
+        let (mut paths, directory) = (Self::default(), directory.canonicalize()?);
+        let mut named_paths = vec![directory.join("sites")];
+        let (mut unvisited, mut visited) = (vec![directory.clone()], BTreeSet::new());
+        while let Some(parent) = unvisited.pop() {
+            if !visited.insert(parent.clone()) {
+                continue;
+            }
+            let entries: Vec<_> =
+                fs::read_dir(&parent).into_iter().flatten().flatten().map(|entry| entry.path()).collect();
+            for path in &entries {
+                if path.is_dir() && KEY_PATHS.iter().any(|key_path| path.join(key_path).exists()) {
+                    named_paths.push(path.clone());
+                } else if path.is_dir() {
+                    unvisited.extend(path.canonicalize());
+                } else if let Some(config) = read_config(path)? {
+                    named_paths.push(path.clone());
+                    named_paths.extend(list_named_paths(&config).into_iter().map(|name| parent.join(name)));
+                    // A config without `logs` uses those with its own name.
+                    let is_adjacent_log =
+                        |entry: &&PathBuf| find_log_stem(entry).map(AsRef::as_ref) == path.file_stem();
+                    named_paths.extend(
+                        entries.iter().filter(|_| !config.contains_key("logs")).filter(is_adjacent_log).cloned(),
+                    );
+                }
+            }
+        }
+        for path in named_paths.iter().filter_map(|path| path.canonicalize().ok()) {
+            if directory.starts_with(&path) {
+                paths.is_inside_logs = true;
+            } else {
+                paths.roots.insert(path);
+            }
+        }
+        Ok(paths)
+    }
+
+    pub fn contains_path(&self, resolved_path: &Path) -> bool {
+        resolved_path.ancestors().any(|path| self.roots.contains(path))
+            || self.is_inside_logs && resolved_path.is_file() && find_log_stem(resolved_path).is_some()
+    }
+}
+
+fn find_log_stem(path: &Path) -> Option<&str> {
+    strip_log_extensions(path.file_name()?.to_str()?)
+}
+
+/// Returns `None` unless `path` configures a site or a node.
+fn read_config(path: &Path) -> Result<Option<Table>> {
+    if !path.is_file() || path.extension().is_none_or(|extension| extension != "toml") {
+        return Ok(None);
+    }
+    let is_site_file = path.ends_with(SITE_FILE);
+    match read_text_file(path).ok().and_then(|text| text.parse::<Table>().ok()) {
+        Some(table) if CONFIG_KEYS.iter().any(|key| table.contains_key(*key)) => Ok(Some(table)),
+        Some(table) => Ok((is_site_file && !list_named_paths(&table).is_empty()).then_some(table)),
+        // The parser's message would quote a line, which can hold a password.
+        None if is_site_file => {
+            bail!("{} is no valid TOML, so the logs that it names cannot be left out of the task", path.display())
+        }
+        None => Ok(None),
+    }
+}
+
+fn list_named_paths(table: &Table) -> Vec<&str> {
+    let mut paths = Vec::new();
+    for (key, value) in table {
+        match value {
+            Value::Table(table) => paths.extend(list_named_paths(table)),
+            _ if !PATH_KEYS.contains(&key.as_str()) => {}
+            Value::Array(values) => paths.extend(values.iter().filter_map(Value::as_str)),
+            value => paths.extend(value.as_str()),
+        }
+    }
+    paths
+}
+
+/// Tells whether a file is a private key in PEM, or holds an enrolment token, whatever its name.
+pub fn has_secret(content: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(content);
+    text.contains(TOKEN_START) || text.trim_start().starts_with("-----BEGIN ") && text.contains("PRIVATE KEY-----")
+}
