@@ -26,6 +26,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [long-history](decisions/cluster/long-history.md): Years of history at 15,000 sites
 - [membership](decisions/cluster/membership.md): Membership changes, and models that a restore lacks
 - [operator-changes](decisions/cluster/operator-changes.md): Who changed what
+- [private-files](decisions/cluster/private-files.md): What a bundle leaves out, and what a command can change
 - [raft-storage](decisions/cluster/raft-storage.md): Raft storage
 - [recovery-model](decisions/cluster/recovery-model.md): Model-checking restart recovery
 - [release-rule](decisions/cluster/release-rule.md): What a run may release
@@ -39,6 +40,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
 - [several-tasks](decisions/cluster/several-tasks.md): Several tasks in one cluster
 - [shards](decisions/cluster/shards.md): Shards
+- [shared-uplink](decisions/cluster/shared-uplink.md): Hosted sites share one uplink
 - [silent-replica](decisions/cluster/silent-replica.md): Restarting beside a silent replica
 - [site-traffic](decisions/cluster/site-traffic.md): A site's traffic
 - [slow-leader-disk](decisions/cluster/slow-leader-disk.md): A replica with a slow disk
@@ -221,6 +223,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [exhausted-descriptors-final-error](bugs/fixed/cluster/bug-exhausted-descriptors-final-error.md): A node without free file descriptors refused a run with a final error
 - [existing-page-mode](bugs/fixed/cluster/bug-existing-page-mode.md): An existing plant page stayed readable (existing-plant-page-stays-readable)
 - [experiment-flags-sites](bugs/fixed/cluster/bug-experiment-flags-sites.md): An experiment flagged and cleared sites
+- [experiment-merge-delays-scheduled-run](bugs/fixed/cluster/bug-experiment-merge-delays-scheduled-run.md): An experiment's merge delayed the scheduled run
 - [fail-on-skip](bugs/fixed/cluster/bug-fail-on-skip.md): An expected failure failed CI
 - [failed-call-keeps-outdated-check](bugs/fixed/cluster/bug-failed-call-keeps-outdated-check.md): One failed call let a leader keep an outdated check
 - [failed-renewal-hides-expiry](bugs/fixed/cluster/bug-failed-renewal-hides-expiry.md): A renewal that the site cannot store hides the certificate's expiry
@@ -234,6 +237,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [from-backup-issues-revoked-operator](bugs/fixed/cluster/bug-from-backup-issues-revoked-operator.md): `cluster create --from-backup` issued credentials under a revoked name
 - [full-copy-on-write-disk](bugs/fixed/cluster/bug-full-copy-on-write-disk.md): A full copy-on-write disk stops commits (a limit after a snapshot)
 - [full-disk-test-timed-out](bugs/fixed/cluster/bug-full-disk-test-timed-out.md): A test of the full disk's recovery timed out once (cause not established)
+- [full-disks-fail-run](bugs/fixed/cluster/bug-full-disks-fail-run.md): Full disks failed a run with a reference command, instead of delaying it
 - [full-leader-disk-stalls-run](bugs/fixed/cluster/bug-full-leader-disk-stalls-run.md): A leader's full disk stalled a run
 - [hang-in-first-cycle-slows-rounds](bugs/fixed/cluster/bug-hang-in-first-cycle-slows-rounds.md): A site that hangs in its first cycle slows the rounds
 - [held-site-misses-withdrawal-after-forced-restore](bugs/fixed/cluster/bug-held-site-misses-withdrawal-after-forced-restore.md): A held site missed a withdrawal whose number a forced restore used again
@@ -270,6 +274,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [majority-waits-after-reboot](bugs/fixed/cluster/bug-majority-waits-after-reboot.md): A running majority waited after a reboot beside a silent replica
 - [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
 - [memory-snapshot](bugs/fixed/cluster/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgot acknowledgements
+- [min-grace-skips-last-site](bugs/fixed/cluster/bug-min-grace-skips-last-site.md): From 200 sites on, the minimum grace did not wait for every live site
+- [min-grace-waits-for-dead-site](bugs/fixed/cluster/bug-min-grace-waits-for-dead-site.md): Every round waited the whole minimum grace for a site that had never sent a heartbeat
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
@@ -296,8 +302,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
 - [pilot-alarm-lost-on-broken-link](bugs/fixed/cluster/bug-pilot-alarm-lost-on-broken-link.md): One broken link hid a pilot's alarm from the leader
 - [ping-backlog-never-drains](bugs/fixed/cluster/bug-ping-backlog-never-drains.md): After one missed ping, the replicas kept counting each other as unreachable
+- [ping-timeout-below-connection-setup](bugs/fixed/cluster/bug-ping-timeout-below-connection-setup.md): With round trips of 0.4 s, an idle cluster changed its leader without end
 - [poll-waits-at-revoked-node](bugs/fixed/cluster/bug-poll-waits-at-revoked-node.md): A site missed a node's revocation, and the whole run
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
+- [raft-log-exposes-archive-key](bugs/fixed/cluster/bug-raft-log-exposes-archive-key.md): A replica's Raft log gave the archive's key to every local user
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recovered-node-directory-is-old-disk](bugs/fixed/cluster/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote was later an old disk
 - [recovery-around-an-experiment](bugs/fixed/cluster/bug-recovery-around-an-experiment.md): A recovery around an experiment lost production's lineage
@@ -306,7 +314,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
 - [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
+- [reference-command-changes-key-modes](bugs/fixed/cluster/bug-reference-command-changes-key-modes.md): A reference command could make the authority's key readable
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
+- [reference-command-copies-accumulate](bugs/fixed/cluster/bug-reference-command-copies-accumulate.md): A reference command's read-only files stayed on the node
+- [reference-command-deletes-runtime-record](bugs/fixed/cluster/bug-reference-command-deletes-runtime-record.md): A reference command could delete the runtime records
 - [refused-savings-exhaust-replica-memory](bugs/fixed/cluster/bug-refused-savings-exhaust-replica-memory.md): One site's refused requests exhausted every replica's memory
 - [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
@@ -342,6 +353,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [revoked-operator-keeps-tokens](bugs/fixed/cluster/bug-revoked-operator-keeps-tokens.md): A revoked operator's unused tokens still enrolled sites
 - [revoked-site-blocks-restore](bugs/fixed/cluster/bug-revoked-site-blocks-restore.md): A revoked site blocked a restore
 - [revoked-site-counts-against-attestation](bugs/fixed/cluster/bug-revoked-site-counts-against-attestation.md): A site that a restored cluster revoked counts against its attestation
+- [revoked-site-floods-node-log](bugs/fixed/cluster/bug-revoked-site-floods-node-log.md): A revoked site wrote 8,000 warnings with each request
 - [rollback-after-forced-restore-ends-held-policy](bugs/fixed/cluster/bug-rollback-after-forced-restore-ends-held-policy.md): After a forced restore, a late site misjudged the restored cluster's releases
 - [rollback-lost-with-its-model](bugs/fixed/cluster/bug-rollback-lost-with-its-model.md): A held site kept a rolled-back policy after a restore
 - [rollback-of-ledger-version-1](bugs/fixed/cluster/bug-rollback-of-ledger-version-1.md): Rollbacks during and after the upgrade from 0.1.0
@@ -355,6 +367,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [row-in-state-summary](bugs/fixed/cluster/bug-row-in-state-summary.md): An upload held a log row (`upload-holds-exact-log-row`)
 - [run-hangs-after-override](bugs/fixed/cluster/bug-run-hangs-after-override.md): A run publishes nothing after `override-quorum`
 - [run-overruns-finish-by](bugs/fixed/cluster/bug-run-overruns-finish-by.md): A run published and released after its finish-by time
+- [run-without-sites-never-ends](bugs/fixed/cluster/bug-run-without-sites-never-ends.md): A run without an active site never ended
 - [runs-wait-fails-during-restore](bugs/fixed/cluster/bug-runs-wait-fails-during-restore.md): `runs wait` failed during a restore
 - [runtime-record-deleted-across-namespaces](bugs/fixed/cluster/bug-runtime-record-deleted-across-namespaces.md): A node deleted the runtime records of nodes in other mount namespaces
 - [runtime-record-test](bugs/fixed/cluster/bug-runtime-record-test.md): The runtime record's corruption test failed now and then
@@ -386,6 +399,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [status-during-restore](bugs/fixed/cluster/bug-status-during-restore.md): During a restore, `status` and the dashboard misreported the release and the wait
 - [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
 - [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
+- [task-bundle-includes-logs-and-tokens](bugs/fixed/cluster/bug-task-bundle-includes-logs-and-tokens.md): A task's bundle held raw logs and enrolment tokens
 - [task-comparison-omits-live-replica](bugs/fixed/cluster/bug-task-comparison-omits-live-replica.md): One missed ping left a replica out of the comparison of tasks
 - [task-file-replaces-task-silently](bugs/fixed/cluster/bug-task-file-replaces-task-silently.md): `--task FILE` replaced the active task without a record
 - [test-expects-every-upload](bugs/fixed/cluster/bug-test-expects-every-upload.md): Two tests of `local` expected a slow site in every round
@@ -396,6 +410,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [uncommitted-record-wins-recovery](bugs/fixed/cluster/bug-uncommitted-record-wins-recovery.md): An uncommitted record displaced a confirmed one in a recovery
 - [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests
 - [unfinished-bodies-exhaust-node-memory](bugs/fixed/cluster/bug-unfinished-bodies-exhaust-node-memory.md): One site's unfinished request bodies exhausted a node's memory
+- [unlimited-handshakes](bugs/fixed/cluster/bug-unlimited-handshakes.md): Unfinished handshakes could take all descriptors
 - [unreachable-upload-declared-lost](bugs/fixed/cluster/bug-unreachable-upload-declared-lost.md): Unreachable uploads were declared lost
 - [unread-replies-block-other-sites](bugs/fixed/cluster/bug-unread-replies-block-other-sites.md): One site's unread replies kept other sites out of every run
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced

@@ -6,9 +6,10 @@ use pessimist_consensus::{Contact, Member, Phase, Status};
 use pessimist_protocol::probe::ProbeListener;
 use pessimist_protocol::runtime::{convert_to_ms, get_cluster_time_ms, get_system_time_ms};
 use pessimist_protocol::wire::NodeProblemKind::{self, *};
-use pessimist_protocol::wire::{ArchiveHealth, NodeHealth, NodeProblem, NodeReport};
+use pessimist_protocol::wire::{ArchiveHealth, ErrorCode, NodeHealth, NodeProblem, NodeReport};
 
 use crate::blob::DiskFault;
+use crate::error::Error;
 use crate::peers::{CLOCK_TOLERANCE_MS, Peer};
 use crate::state::Coordinator;
 
@@ -99,6 +100,14 @@ impl Coordinator {
             driver_phase: *self.driver_phase.lock(),
             archive: archive
                 .map(|archive| ArchiveHealth { url: archive.location.to_string(), is_current: archive.is_current }),
+        }
+    }
+
+    /// A reference check writes its files to the disk, so its failure on a full one says nothing about the task.
+    pub fn attribute_to_full_disk(&self, error: Error) -> Error {
+        match (error.get_code(), self.blobs.find_disk_fault()) {
+            (ErrorCode::InvalidRequest, Some(DiskFault::Full)) => Error::new(ErrorCode::DiskFull, error),
+            _ => error,
         }
     }
 

@@ -6,6 +6,7 @@
 mod administration;
 mod client;
 pub mod compression;
+mod handshakes;
 pub mod patch;
 pub mod pki;
 pub mod probe;

@@ -23,11 +23,14 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::handshakes::PendingHandshakes;
 use crate::pki::{CertificateInfo, Credentials, NODE_SERVER_NAME, Role};
 use crate::runtime::{convert_to_ms, get_now_ms};
 
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most handshakes in progress on a listener that no fleet connects to.
+const DEFAULT_MAX_HANDSHAKE_COUNT: usize = 256;
 /// Closes the connection of a peer that takes no byte of a response for this long.
 #[cfg(target_os = "linux")]
 /// The `TCP_USER_TIMEOUT` of an accepted connection: how long sent bytes may stay unacknowledged.
@@ -213,6 +216,8 @@ pub struct TlsListener {
     credentials: Credentials,
     /// Handshakes run concurrently, so that a slow client delays no other.
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, Peer)>>,
+    pending_handshakes: PendingHandshakes,
+    max_handshake_count: usize,
     descriptor_limit: u64,
     observe_accept: Box<dyn Fn(usize) + Send + Sync>,
 }
@@ -227,6 +232,8 @@ impl TlsListener {
             acceptor: TlsAcceptor::from(Arc::new(create_server_config(credentials))),
             own_certificate: Arc::new(credentials.get_certificate_info()),
             handshakes: JoinSet::new(),
+            pending_handshakes: PendingHandshakes::default(),
+            max_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
             descriptor_limit: u64::MAX,
             observe_accept: Box::new(|_| ()),
         }
@@ -234,12 +241,14 @@ impl TlsListener {
 
     /// Closes new connections at once while the process has `descriptor_limit` open descriptors. Each new connection
     /// calls `observe_accept` with the number of handshakes in progress, so that the caller can free a descriptor.
+    /// Handshakes get half of the descriptors.
     pub fn with_descriptor_limit(
         self,
         descriptor_limit: u64,
         observe_accept: impl Fn(usize) + Send + Sync + 'static,
     ) -> Self {
-        Self { descriptor_limit, observe_accept: Box::new(observe_accept), ..self }
+        let max_handshake_count = (descriptor_limit / 2) as usize;
+        Self { descriptor_limit, max_handshake_count, observe_accept: Box::new(observe_accept), ..self }
     }
 }
 
@@ -253,14 +262,17 @@ impl Listener for TlsListener {
                 (stream, address) = Listener::accept(&mut self.listener) => {
                     (self.observe_accept)(self.handshakes.len());
                     // POSIX assigns the lowest unused number.
-                    if stream.as_raw_fd() as u64 >= self.descriptor_limit {
+                    if stream.as_raw_fd() as u64 >= self.descriptor_limit
+                        || self.handshakes.len() >= self.max_handshake_count && !self.pending_handshakes.evict_handshake(address.ip())
+                    {
                         if is_refusal_warning_due() {
                             tracing::warn!(%address, "refused a connection; raise the limit on open files");
                         }
                         continue;
                     }
                     let (acceptor, current_verifier) = (self.acceptor.clone(), self.current_verifier.clone());
-                    self.handshakes.spawn(authenticate_peer(acceptor, current_verifier, self.credentials.clone(), stream, address));
+                    let handshake = authenticate_peer(acceptor, current_verifier, self.credentials.clone(), stream, address);
+                    self.pending_handshakes.add_handshake(address.ip(), self.handshakes.spawn(handshake));
                 }
                 Some(result) = self.handshakes.join_next() => {
                     if let Ok(Some(connection)) = result {

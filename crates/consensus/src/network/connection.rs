@@ -1,6 +1,7 @@
 //! Message framing, and the transfer of a ledger as a sequence of chunks.
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -59,6 +60,10 @@ impl Connection {
     /// A revocation must also end the connections that are open.
     pub fn is_revoked(&self, credentials: &Credentials) -> bool {
         self.peer_identity.as_ref().is_none_or(|identity| credentials.is_revoked(identity))
+    }
+
+    pub fn clone_socket(&self) -> io::Result<OwnedFd> {
+        self.frames.get_ref().get_ref().0.as_fd().try_clone_to_owned()
     }
 
     pub async fn send_encoded(&mut self, message: Vec<u8>) -> io::Result<()> {

@@ -3,6 +3,7 @@
 mod connection;
 mod message;
 mod raft_client;
+mod send_progress;
 mod service;
 mod transport;
 

@@ -24,7 +24,7 @@ use crate::{Error, Peer};
 const RAFT_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a call with entries, which also waits for the follower's fsync.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
-/// The rate at which the size of its entries lengthens that timeout. Otherwise a large entry never passes a slow link.
+/// The rate at which the size of its entries lengthens that timeout. A proxy hides the progress of their transfer.
 const MIN_APPEND_BYTES_PER_SECOND: usize = 125_000;
 
 type CallResult<T> = Result<T, RPCError<TypeConfig>>;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use openraft::raft::SnapshotResponse;
@@ -12,11 +12,12 @@ use pessimist_protocol::pki::{Credentials, NODE_SERVER_NAME};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, encode_message};
 use super::message::{Call, Envelope, NodeReport, Request};
+use super::send_progress::{MIN_WATCHED_BYTES, count_queued_bytes, wait_for_stall};
 use crate::storage::{LedgerView, RuntimeRecord, StagedLedger};
 use crate::types::{Identity, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Peer};
@@ -108,17 +109,29 @@ impl Transport {
         request: &Request,
         duration: Duration,
     ) -> io::Result<(Connection, Result<T, Error>)> {
+        let (message, deadline) = (self.encode_request(request), tokio::time::Instant::now() + duration);
+        let watched_socket = OnceLock::new();
+        let is_large = message.len() >= MIN_WATCHED_BYTES;
         let exchange = async {
             #[cfg(test)]
             self.faults.wait_until_request_passes(address).await;
             let mut connection = self.get_connection(address).await?;
-            connection.send_encoded(self.encode_request(request)).await?;
+            if is_large {
+                watched_socket.set(connection.clone_socket()?).ok();
+            }
+            connection.send_encoded(message).await?;
             let reply = connection.receive_message().await?;
             #[cfg(test)]
             self.faults.wait_until_reply_passes(address).await;
             Ok((connection, reply))
         };
-        timeout(duration, exchange).await?.inspect_err(|_| {
+        let result = tokio::select! {
+            biased;
+            result = exchange => Some(result),
+            () = sleep_until(deadline), if !is_large => None,
+            () = wait_for_stall(deadline, || watched_socket.get().map_or(0, count_queued_bytes)), if is_large => None,
+        };
+        result.ok_or(io::ErrorKind::TimedOut)?.inspect_err(|_| {
             // After a restart of the peer, the other connections to it are broken too.
             self.idle_connections.lock().expect("no holder panics").remove(address);
         })

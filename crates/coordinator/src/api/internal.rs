@@ -152,5 +152,6 @@ async fn run_health_check(
     _: NodeCaller,
     Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
-    coordinator.select_task(request.task).run_health_check(request).await.map(Json)
+    let result = coordinator.select_task(request.task).run_health_check(request).await;
+    result.map(Json).map_err(|error| coordinator.attribute_to_full_disk(error))
 }

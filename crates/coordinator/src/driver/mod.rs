@@ -25,7 +25,7 @@ use tracing::{Instrument, Span};
 
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
-use crate::ledger_reader::wait_for_change;
+use crate::ledger_reader::{TaskLedger, wait_for_change};
 use crate::peers::HealthCheckRequest;
 use crate::scoring::ScoreCollector;
 use crate::state::Coordinator;
@@ -112,7 +112,7 @@ impl Driver {
         }
         let active_run = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_run;
         let result = self.plan_and_execute(planner, active_run).await;
-        match (result, active_run) {
+        match (result.map_err(|error| self.coordinator.attribute_to_full_disk(error)), active_run) {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
                 if error.get_code() == ErrorCode::InvalidRequest {
@@ -128,7 +128,7 @@ impl Driver {
     async fn plan_and_execute(&self, planner: &mut Planner, active_run: Option<u64>) -> Result<()> {
         let coordinator = &self.coordinator;
         let run = coordinator.read_ledger(|ledger| active_run.map_or(Ok(None), |run| ledger.get_run(run)))?;
-        let finish_by_ms = run.and_then(|run| planner.find_finish_time(&run));
+        let start_ms = get_now_ms();
         let mut status = coordinator.consensus.watch_status();
         status.mark_unchanged();
         let (state, action) = coordinator.heartbeats.read_activity(|activity| {
@@ -138,6 +138,10 @@ impl Driver {
         if state.active_run != active_run {
             return Ok(());
         }
+        let find_deadline = |ledger: &TaskLedger| {
+            run.as_ref().map_or(Ok(None), |run| planner.find_interruption_time(ledger, run, start_ms))
+        };
+        let deadline_ms = coordinator.read_ledger(find_deadline)?;
         let prepare_command = async {
             match action {
                 Action::Wait { until_ms } => {
@@ -164,11 +168,13 @@ impl Driver {
             }
         };
         // A merge or a reference check can take minutes. It is abandoned when its run is cancelled or overdue.
-        let run_ended = coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.active_run != active_run));
+        let run_ended = coordinator.wait_for_ledger(|ledger| {
+            Ok(ledger.get_state()?.active_run != active_run || find_deadline(ledger)? != deadline_ms)
+        });
         let command = tokio::select! {
             biased;
             command = prepare_command => command,
-            _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(finish_by_ms))) => Ok(None),
+            _ = futures::future::select(Box::pin(run_ended), Box::pin(wait_for_deadline(deadline_ms))) => Ok(None),
         };
         match command? {
             Some(command) => self.commit_command(command).await,

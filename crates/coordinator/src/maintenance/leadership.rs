@@ -106,10 +106,13 @@ impl Coordinator {
             return Some(format!("it reaches only {} other replicas on their API ports", peers.len()));
         }
         // Heartbeats use the leader's own connections, whereas each read and proposal needs one from the follower.
+        let unreachable_names = self.consensus.get_contact().unreachable_names;
+        peers.retain(|peer| !unreachable_names.contains(&peer.name));
         peers.retain(|peer| {
             peer.last_ping.lock().as_ref().is_none_or(|ping| !ping.unreachable_names.contains(&self.config.name))
         });
-        (!is_majority(peers.len(), voters)).then(|| format!("only {} other replicas can connect to it", peers.len()))
+        (!is_majority(peers.len(), voters))
+            .then(|| format!("only {} other replicas have both links to it in both directions", peers.len()))
     }
 
     /// Returns the other voters that answer on their Raft ports and report no impairment, the best first.

@@ -56,7 +56,7 @@ impl BlobCopy {
 
 impl Peer {
     pub async fn send_ping(&self, timeout: Duration) -> Result<PingReply> {
-        self.fetch_json(self.build_request(Method::GET, "ping", timeout)).await
+        self.fetch_json(self.ping_http.get(self.format_url("ping")).timeout(timeout)).await
     }
 
     pub async fn fetch_heartbeats(&self, cursor: HeartbeatCursor) -> Result<HeartbeatPage> {
@@ -175,7 +175,11 @@ impl Peer {
     }
 
     fn build_untimed_request(&self, method: Method, route: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{}/v1/internal/{route}", self.address))
+        self.http.request(method, self.format_url(route))
+    }
+
+    fn format_url(&self, route: &str) -> String {
+        format!("https://{}/v1/internal/{route}", self.address)
     }
 
     async fn run_until_idle<T>(&self, progress: &Progress, transfer: impl Future<Output = Result<T>>) -> Result<T> {

@@ -125,7 +125,7 @@ impl Peers {
         credentials: &Credentials,
         configured_nodes: &[NodeConfig],
     ) -> reqwest::Result<()> {
-        let pool = PeerPool::from_builder(create_clock_client_builder(credentials))?;
+        let pool = PeerPool::from_builder(|| create_clock_client_builder(credentials))?;
         let replicas: Vec<_> = match self.consensus.read_stored_membership() {
             Some((members, _)) => {
                 list_distinct_voters(members).iter().map(|voter| pool.get_member_peer(voter)).collect()

@@ -53,9 +53,11 @@ pub struct Peers {
     pub refusal_signal: Notify,
 }
 
-/// One `Peer` for each node that was ever addressed. They share one HTTP client.
+/// One `Peer` for each node that was ever addressed. They share the HTTP clients.
 pub struct PeerPool {
     http: reqwest::Client,
+    /// No transfer takes its connections, so a ping needs one round trip and not three.
+    ping_http: reqwest::Client,
     /// Keyed by (name, address). Both stay when a node rejoins under a new ID.
     peers: Mutex<HashMap<(String, String), Arc<Peer>>>,
 }
@@ -64,6 +66,7 @@ pub struct Peer {
     pub name: String,
     address: String,
     http: reqwest::Client,
+    ping_http: reqwest::Client,
     pub health: Arc<Health>,
     pub last_ping: Mutex<Option<AnsweredPing>>,
     /// Limits the score requests that this node, as the leader, has open at the peer.
@@ -143,17 +146,19 @@ impl Deref for Peers {
 
 impl PeerPool {
     pub fn new(credentials: &Credentials) -> reqwest::Result<Self> {
-        Self::from_builder(create_http_client_builder(credentials))
+        Self::from_builder(|| create_http_client_builder(credentials))
     }
 
-    fn from_builder(builder: reqwest::ClientBuilder) -> reqwest::Result<Self> {
-        let http = builder
-            .connect_timeout(CONNECTION_TIMEOUT)
-            .tcp_user_timeout(CONNECTION_TIMEOUT)
-            .tcp_keepalive(KEEPALIVE_INTERVAL)
-            .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
-            .build()?;
-        Ok(Self { http, peers: Mutex::default() })
+    fn from_builder(create_builder: impl Fn() -> reqwest::ClientBuilder) -> reqwest::Result<Self> {
+        let create_client = || {
+            create_builder()
+                .connect_timeout(CONNECTION_TIMEOUT)
+                .tcp_user_timeout(CONNECTION_TIMEOUT)
+                .tcp_keepalive(KEEPALIVE_INTERVAL)
+                .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
+                .build()
+        };
+        Ok(Self { http: create_client()?, ping_http: create_client()?, peers: Mutex::default() })
     }
 
     pub fn get_peer(&self, name: &str, address: &str) -> Arc<Peer> {
@@ -161,6 +166,7 @@ impl PeerPool {
             name: name.to_owned(),
             address: address.to_owned(),
             http: self.http.clone(),
+            ping_http: self.ping_http.clone(),
             health: Arc::default(),
             last_ping: Mutex::default(),
             scoring_slots: Mutex::default(),

@@ -9,7 +9,7 @@ use pessimist_consensus::Status;
 use pessimist_protocol::wire::{ErrorCode, NodeHealth, NodeReport};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{AnsweredPing, Peer, Peers};
+use super::{AnsweredPing, CONNECTION_TIMEOUT, Peer, Peers};
 use crate::heartbeats::{HeartbeatCursor, Heartbeats};
 use crate::ledger_reader::wait_for_change;
 
@@ -88,8 +88,13 @@ async fn ping_peer(peers: Arc<Peers>, peer: Arc<Peer>) {
     loop {
         let start = Instant::now();
         let timeout = peers.consensus.scale_timeout(PING_TIMEOUT);
+        // A late ping continues, so that the next one finds a connection although a handshake exceeds `timeout`.
+        let (target, request_timeout) = (peer.clone(), peers.consensus.scale_timeout(CONNECTION_TIMEOUT));
+        let request = tokio::spawn(async move { target.send_ping(request_timeout).await });
         let result = tokio::select! {
-            result = peer.send_ping(timeout) => result,
+            biased;
+            result = request => result.unwrap_or_else(|error| Err(error.into())),
+            () = tokio::time::sleep(timeout) => Err(peer.create_error(ErrorCode::Unavailable, "the ping timed out")),
             () = wait_for_replacement(&peers, &peer) => {
                 Err(peer.create_error(ErrorCode::Unavailable, "it fell silent as the leader"))
             }

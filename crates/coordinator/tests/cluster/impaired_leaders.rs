@@ -1,7 +1,9 @@
-//! Leaders whose Raft heartbeats continue although they cannot drive rounds.
+//! Nodes whose links or disks are impaired while Raft's heartbeats continue.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use pessimist_ledger::RunStatus;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
@@ -9,8 +11,9 @@ use crate::harness::{Cluster, wait_until};
 
 const LISTEN_PORT_OFFSET: u16 = 300;
 
-/// Listens on `address`, and moves it. While `blocked_name` is `name`, the proxy closes all its connections.
-fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Receiver<String>) {
+/// Listens on `address`, and moves it. While `blocked_name` is `name`, the proxy closes all its connections. It holds each new
+/// connection for `setup_delay`.
+fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Receiver<String>, setup_delay: Duration) {
     let listener = std::net::TcpListener::bind(*address).unwrap();
     listener.set_nonblocking(true).unwrap();
     address.set_port(address.port() + LISTEN_PORT_OFFSET);
@@ -20,6 +23,7 @@ fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Rec
             let (mut client, name, mut blocked_name) =
                 (listener.accept().await.unwrap().0, name.clone(), blocked_name.clone());
             let forward_bytes = async move {
+                tokio::time::sleep(setup_delay).await;
                 tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(address).await?).await
             };
             tokio::spawn(async move {
@@ -37,7 +41,7 @@ fn insert_proxy(address: &mut SocketAddr, name: String, blocked_name: watch::Rec
 async fn leader_that_accepts_no_raft_connection_is_replaced() {
     let blocked_name = watch::Sender::new(String::new());
     let cluster = Cluster::start_with(3, 0, 3, |config| {
-        insert_proxy(&mut config.raft_listen_address, config.name.clone(), blocked_name.subscribe());
+        insert_proxy(&mut config.raft_listen_address, config.name.clone(), blocked_name.subscribe(), Duration::ZERO);
     })
     .await;
     blocked_name.send_replace(cluster.configs[cluster.find_leader().await].name.clone());
@@ -59,4 +63,49 @@ async fn leader_with_a_full_disk_is_replaced() {
     cluster.wait_until_ready(1).await;
     cluster.start_node(2);
     wait_until("another node leads", async || (cluster.find_leader().await != 0).then_some(())).await;
+}
+
+#[tokio::test]
+async fn replicas_answer_pings_although_a_handshake_exceeds_their_timeout() {
+    let blocked_name = watch::Sender::new(String::new());
+    let cluster = Cluster::start_with(3, 0, 1, |config| {
+        let (name, setup_delay) = (config.name.clone(), Duration::from_millis(1100));
+        insert_proxy(&mut config.api_listen_address, name, blocked_name.subscribe(), setup_delay);
+    })
+    .await;
+    let are_all_reachable = async || {
+        let reports = cluster.administrator.get_status().await.ok()?.node_reports;
+        reports.iter().all(|report| report.is_reachable).then_some(())
+    };
+    wait_until("every replica is reachable", are_all_reachable).await;
+}
+
+#[tokio::test]
+async fn check_that_fails_on_full_disks_delays_the_run() {
+    let mut cluster = Cluster::start_with_sites(3).await;
+    cluster.administrator.list_tasks().await.unwrap();
+    let restart_nodes = |cluster: &mut Cluster, reserved_bytes| {
+        (0..3).for_each(|index| cluster.stop_node(index));
+        cluster.configs.iter_mut().for_each(|config| config.storage.reserved_bytes = reserved_bytes);
+        (0..3).for_each(|index| cluster.start_node(index));
+    };
+    restart_nodes(&mut cluster, 1 << 60);
+    for index in 0..3 {
+        let is_full = async || {
+            let health = cluster.administrator.get_node_health(cluster.get_address(index)).await.ok()?;
+            health.has_problem(pessimist_protocol::wire::NodeProblemKind::DiskFull).then_some(())
+        };
+        wait_until("the disk is full", is_full).await;
+    }
+    cluster.set_check_behavior("echo >> state/attempts; exit 1");
+    let run = cluster.start_run(1).await;
+    // The leader makes three attempts, and each follower one, before a run fails.
+    let is_decided = async || {
+        assert_eq!(cluster.administrator.get_run(run.run).await.unwrap().status, RunStatus::Running);
+        std::fs::read(cluster.directory.path().join("state/attempts")).ok().filter(|attempts| attempts.len() > 6)
+    };
+    wait_until("the leader repeats the check", is_decided).await;
+    cluster.set_check_behavior("echo 100");
+    restart_nodes(&mut cluster, 0);
+    cluster.wait_until_opened(1).await;
 }

@@ -64,6 +64,8 @@ pub struct PlannerInput<'a> {
 #[derive(Debug, Clone, Copy, Default)]
 struct RoundClock {
     round: u64,
+    /// When this driver first saw a round of the run with its quorum.
+    first_quorum_at_ms: Option<u64>,
     opened_at_ms: u64,
     quorum_at_ms: Option<u64>,
     sealed_at_ms: Option<u64>,
@@ -80,6 +82,8 @@ pub struct Planner {
     /// When this driver saw that over half of the sites had reported to a recovery.
     majority_at_ms: Option<u64>,
     next_assessment_ms: u64,
+    /// The last (run, round) after which this driver found no active site, and since when.
+    without_sites_since: ((u64, u64), u64),
     /// How far `now_ms` may be ahead of the true time. A scheduled start and a finish-by time apply that much later.
     pub max_clock_lead_ms: u64,
 }
@@ -88,6 +92,21 @@ impl Planner {
     /// Returns the `now_ms` at which the finish-by time of `run` has certainly passed.
     pub fn find_finish_time(&self, run: &Run) -> Option<u64> {
         run.finish_by_ms?.checked_add(self.max_clock_lead_ms)
+    }
+
+    /// Returns when the driver abandons a step of `run` that begins at `now_ms`: at its finish-by time, and for an
+    /// experiment at the next scheduled start.
+    pub fn find_interruption_time(
+        &self,
+        store: &(impl ReadStore + ?Sized),
+        run: &Run,
+        now_ms: u64,
+    ) -> StoreResult<Option<u64>> {
+        let schedule = if run.get_experiment().is_some() { store.get_schedule()? } else { None };
+        let start =
+            schedule.and_then(|schedule| schedule.find_next_start(now_ms.checked_sub(self.max_clock_lead_ms)?).ok());
+        let start_at_ms = start.map(|start| start.start_at_ms.saturating_add(self.max_clock_lead_ms));
+        Ok(start_at_ms.into_iter().chain(self.find_finish_time(run)).min())
     }
 
     fn plan_recovery(
@@ -168,7 +187,7 @@ impl Planner {
         let now_ms = input.now_ms;
         let Some(round) = state.active_round else {
             if state.active_site_count == 0 {
-                return Ok(Action::Wait { until_ms: None });
+                return Ok(self.plan_run_without_sites(state, run, now_ms));
             }
             return Ok(Action::Propose(Command::OpenRound { run: run.run, round: state.last_round + 1, now_ms }));
         };
@@ -202,15 +221,37 @@ impl Planner {
         })
     }
 
+    /// No round can open, but the quorum's timeout still applies.
+    fn plan_run_without_sites(&mut self, state: &LedgerState, run: &Run, now_ms: u64) -> Action {
+        if self.without_sites_since.0 != (run.run, state.last_round) {
+            self.without_sites_since = ((run.run, state.last_round), now_ms);
+        }
+        let timeout_at_ms = self.without_sites_since.1.saturating_add(run.timing.quorum_timeout_ms);
+        if now_ms < timeout_at_ms {
+            return Action::Wait { until_ms: Some(timeout_at_ms) };
+        }
+        let detail = Some("the task had no active site within the quorum timeout; enrol or resume one".into());
+        Action::Propose(Command::FinishRun { run: run.run, status: RunStatus::Failed, detail, now_ms })
+    }
+
     fn observe_round(&mut self, round: &Round, now_ms: u64) {
         let clock = &mut self.clock;
         let has_stepped_back = now_ms < clock.quorum_at_ms.unwrap_or(clock.opened_at_ms);
         if clock.round != round.round || has_stepped_back {
             let sealed_at_ms = clock.sealed_at_ms.filter(|_| round.index_in_run > 0);
             let merge_ms = sealed_at_ms.map_or(0, |sealed_at_ms| now_ms.saturating_sub(sealed_at_ms));
-            *clock = RoundClock { round: round.round, opened_at_ms: now_ms, merge_ms, ..RoundClock::default() };
+            let is_same_run = round.index_in_run > 0 && clock.round + 1 == round.round;
+            let first_quorum_at_ms = clock.first_quorum_at_ms.filter(|_| is_same_run);
+            *clock = RoundClock {
+                round: round.round,
+                first_quorum_at_ms,
+                opened_at_ms: now_ms,
+                merge_ms,
+                ..RoundClock::default()
+            };
         }
         clock.quorum_at_ms = round.has_quorum().then(|| clock.quorum_at_ms.unwrap_or(now_ms));
+        clock.first_quorum_at_ms = clock.first_quorum_at_ms.or(clock.quorum_at_ms);
         if round.status == RoundStatus::Sealed {
             clock.sealed_at_ms.get_or_insert(now_ms);
         }

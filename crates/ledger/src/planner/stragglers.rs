@@ -132,7 +132,10 @@ pub(super) fn compute_seal_time(
             continue; // Its upload was rejected, and it cannot send another.
         }
         let activity = input.activity.get(&site.id);
-        let seen_at_ms = activity.map_or(input.now_ms, |activity| activity.seen_at_ms.min(input.now_ms));
+        // A site without a heartbeat has one liveness timeout to send it, unless its uploads show that it is live.
+        let has_recent_upload = site.statistics.last_upload_round.is_some_and(|last| last + 1 >= round.round);
+        let assumed_ms = clock.first_quorum_at_ms.filter(|_| !has_recent_upload).unwrap_or(input.now_ms);
+        let seen_at_ms = activity.map_or(assumed_ms, |activity| activity.seen_at_ms).min(input.now_ms);
         let heartbeat_age_ms = input.now_ms - seen_at_ms;
         if heartbeat_age_ms >= timing.liveness_timeout_ms {
             continue;
@@ -164,8 +167,13 @@ pub(super) fn compute_seal_time(
         if is_stale(progress.base_version, round.base_version) {
             continue;
         }
+        let arrival_ms = to_round_time(seen_at_ms.saturating_add(remaining_ms));
+        // The minimum grace applies to an outlier too.
+        if arrival_ms <= min_grace_end_ms {
+            seal_ms = seal_ms.max(min_grace_end_ms.min(expiry_ms));
+        }
         stragglers.push(Straggler {
-            arrival_ms: to_round_time(seen_at_ms.saturating_add(remaining_ms)),
+            arrival_ms,
             expiry_ms,
             has_uploaded,
             is_merge_due,

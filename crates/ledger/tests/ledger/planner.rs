@@ -161,3 +161,57 @@ fn late_site_skips_the_round_that_merges_its_upload() {
     ledger.complete_round(0..3, 100.0);
     assert!(should_train(&ledger.get_last_round(), Some(&late)));
 }
+
+#[test]
+fn minimum_grace_waits_for_an_outlier_but_not_for_a_site_that_never_sends_a_heartbeat() {
+    for (has_heartbeat, expected_ms) in [(true, [60_000, 60_000]), (false, [TIMING.liveness_timeout_ms, 0])] {
+        let (mut ledger, mut planner) = (Harness::with_sites(200), Planner::default());
+        let spec = RunSpec { timing: RoundTiming { min_grace_ms: 60_000, ..TIMING }, ..create_spec("task", 30) };
+        ledger.apply_valid(ledger.create_start(spec));
+        ledger.prepare_run();
+        let mut opened_at_ms = ledger.now_ms;
+        for expected_ms in expected_ms {
+            ledger.open_round();
+            ledger.record_uploads(1..200);
+            let round = ledger.get_last_round().round;
+            let is_sealed = |&time_ms: &u64| {
+                let progress = describe_work(round, 0, 8000)(time_ms.min(8000)).map(|(_, progress)| progress);
+                let now_ms = opened_at_ms + time_ms;
+                let activity = has_heartbeat.then_some((get_site_id(0), SiteActivity { seen_at_ms: now_ms, progress }));
+                let input = PlannerInput { now_ms, activity: &BTreeMap::from_iter(activity) };
+                matches!(planner.plan_next_action(&ledger.store, &input).unwrap(), Action::Propose(_))
+            };
+            assert_eq!((0..).step_by(1000).find(is_sealed), Some(expected_ms), "{has_heartbeat} in round {round}");
+            opened_at_ms += expected_ms;
+            ledger.seal_round();
+            ledger.publish_version(100.0);
+        }
+    }
+}
+
+#[test]
+fn run_without_an_active_site_fails_at_the_quorum_timeout() {
+    let (mut ledger, mut planner) = (Harness::with_sites(0), Planner::default());
+    ledger.start_run("task", 1);
+    let mut plan_action =
+        |now_ms| planner.plan_next_action(&ledger.store, &PlannerInput { now_ms, activity: &BTreeMap::new() });
+    let timeout_at_ms = ledger.now_ms + TIMING.quorum_timeout_ms;
+    assert_eq!(plan_action(ledger.now_ms), Ok(Action::Wait { until_ms: Some(timeout_at_ms) }));
+    assert!(matches!(
+        plan_action(timeout_at_ms),
+        Ok(Action::Propose(Command::FinishRun { status: RunStatus::Failed, .. }))
+    ));
+}
+
+#[test]
+fn scheduled_start_interrupts_a_step_of_an_experiment_only() {
+    let mut ledger = Harness::with_open_round(1);
+    let (start_time, time_zone, spec) = ("09:00".into(), "UTC".into(), create_spec("task", 1));
+    let schedule = Schedule { start_time, finish_by_time: None, time_zone, effective_from_ms: ledger.now_ms, spec };
+    let start_at_ms = schedule.find_next_start(ledger.now_ms).unwrap().start_at_ms;
+    ledger.apply_valid(Command::SetSchedule { schedule: Some(schedule) });
+    let trigger = RunTrigger::Experiment { request_id: "request".into(), name: "wide".into() };
+    let runs = [ledger.get_last_run(), Run { trigger, ..ledger.get_last_run() }];
+    let find_time = |run| Planner::default().find_interruption_time(&ledger.store, &run, ledger.now_ms).unwrap();
+    assert_eq!(runs.map(find_time), [None, Some(start_at_ms)]);
+}

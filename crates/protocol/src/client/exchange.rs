@@ -84,6 +84,7 @@ impl Client {
             let mut response = request.send().await?;
             activity.record_progress(Duration::ZERO);
             self.reset_login_backoff();
+            self.find_shared_link(address).inspect(|link| link.record_reply(address));
             if !response.status().is_success() {
                 return Ok(Err(read_error(response).await));
             }
@@ -166,6 +167,8 @@ impl Client {
                 && tokio::select! {
                     biased;
                     () = sleep_until(self.get_idle_deadline(activity)) => true,
+                    // Each ping needs a handshake, and those of many sites would saturate their common link.
+                    () = std::future::ready(()), if self.has_replied_to_host(address, ping_delay) => continue,
                     true = self.send_ping(address) => continue,
                     () = self.wait_for_other_node(address, ping_delay / 2) => false,
                 };
@@ -184,6 +187,10 @@ impl Client {
             }
             return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
         }
+    }
+
+    fn has_replied_to_host(&self, address: &str, duration: Duration) -> bool {
+        self.find_shared_link(address).is_some_and(|link| link.has_replied_within(address, duration))
     }
 
     /// When more than a minority has stalled lately, the cause is more likely overload, which a failover would add to.

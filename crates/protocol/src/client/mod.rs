@@ -4,6 +4,7 @@ mod calls;
 mod diagnosis;
 mod exchange;
 mod proxy;
+mod shared_link;
 mod staging;
 mod tasks;
 mod transfer;
@@ -112,6 +113,7 @@ pub struct Client {
     active_site_count: Arc<AtomicU32>,
     shard_addresses: Arc<Mutex<Vec<String>>>,
     patch_bases: Arc<Mutex<transfer::PatchBases>>,
+    shared_link: Option<Arc<shared_link::SharedLink>>,
     pinned_address: Option<String>,
     /// See `begin_change`.
     revision: Option<String>,
@@ -137,6 +139,7 @@ impl Client {
             active_site_count: Arc::default(),
             shard_addresses: Arc::default(),
             patch_bases: Arc::default(),
+            shared_link: None,
             pinned_address: None,
             revision: None,
             task: TaskQuery::default(),

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use pessimist_ledger::Manifest;
 use pessimist_types::{Hash, SiteId, Upload};
 use reqwest::header::CONTENT_LENGTH;
@@ -13,6 +14,7 @@ use reqwest::{Body, Method, RequestBuilder};
 use tokio::time::Instant;
 
 use super::exchange::Activity;
+use super::shared_link::{SharedLink, UploadPermit};
 use super::{Client, ClientError, Failure};
 use crate::patch::{self, apply_patch, create_patch};
 use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
@@ -100,7 +102,9 @@ impl Client {
                 }
             };
             async move {
+                let permit = OptionFuture::from(self.find_shared_link(&address).map(SharedLink::admit_upload)).await;
                 let upload: Upload = transfer(&address).await?;
+                permit.into_iter().for_each(UploadPermit::record_acknowledgement);
                 let is_base = upload.receipt.hash == hash && contents.len() <= patch::MAX_FILE_BYTES;
                 self.lock_patch_bases().upload = is_base.then(|| (round, address, contents.clone()));
                 Ok(upload)
