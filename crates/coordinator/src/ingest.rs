@@ -9,7 +9,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{
-    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RunStatus, UploadHeader,
+    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, UploadHeader,
 };
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
@@ -94,9 +94,7 @@ impl Coordinator {
             task_hash: context.spec.task_hash,
         };
         let bytes = loaded.bytes.clone();
-        let run = self.read_ledger(|ledger| ledger.get_run(round_record.run))?;
-        let is_cancelled = run.is_some_and(|run| run.status == RunStatus::Cancelled);
-        let inspect_bytes = move || inspect_upload(&bytes, expected_header, &context, is_cancelled);
+        let inspect_bytes = move || inspect_upload(&bytes, expected_header, &context);
         // A small upload takes less time than the switch to a blocking thread.
         let (header, defect) = if staged.is_in_memory() { inspect_bytes() } else { run_blocking(inspect_bytes).await }?;
         let start = self.metrics.record_upload_stage("validate", start);
@@ -149,7 +147,6 @@ fn inspect_upload(
     bytes: &[u8],
     expected: UploadHeader,
     context: &Arc<RunContext>,
-    is_run_cancelled: bool,
 ) -> Result<(UploadHeader, Option<Rejection>)> {
     let file = UploadFile::from_bytes(bytes).map_err(|error| error.to_string());
     let (header, file) = match file.and_then(|file| Ok((file.decode_header()?, file))) {
@@ -173,10 +170,7 @@ fn inspect_upload(
         );
         Some(Rejection { reason: RejectionReason::WrongLearnerVersion, detail: Some(detail) })
     } else if header.task_hash == expected.task_hash {
-        // An upgrade cancels the run, whose sites may have been given another layout than this build's.
-        let is_layout_known = learner_version.is_some() || !is_run_cancelled;
-        let defect = file.validate_tensors(&context.layout).err().map(|error| create_rejection(&error));
-        defect.filter(|defect| is_layout_known || defect.reason != RejectionReason::Malformed)
+        file.validate_tensors(&context.layout).err().map(|error| create_rejection(&error))
     } else {
         let detail = format!("the upload has task hash {}, but its round has {}", header.task_hash, expected.task_hash);
         Some(Rejection { reason: RejectionReason::WrongTask, detail: Some(detail) })

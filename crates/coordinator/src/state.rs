@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_consensus::Consensus;
-use pessimist_ledger::{Command, NodeId, Queries, Response, StoreResult, TaskId, Version};
+use pessimist_ledger::{Command, FORMAT_VERSION, NodeId, Queries, Response, StoreResult, TaskId, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_types::Hash;
@@ -194,6 +194,12 @@ impl Coordinator {
 
     /// Commits `command`. A command that the ledger refuses becomes an error.
     pub async fn propose_command(&self, command: Command) -> Result<Response> {
+        // Any other command would cancel the synchronization that precedes an upgrade.
+        if !matches!(command, Command::Synchronize { .. } | Command::Upgrade { .. })
+            && self.read_ledger(|ledger| ledger.get_state())?.version.ledger < FORMAT_VERSION
+        {
+            self.require_own_version()?;
+        }
         let command = command.with_task(self.task);
         let read_refusal = || self.consensus.read_ledger(|ledger| find_refusal(ledger, &command));
         if read_refusal()?.is_some() {

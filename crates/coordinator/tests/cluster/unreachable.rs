@@ -172,3 +172,24 @@ async fn round_merges_every_upload_after_a_worker_and_a_replica_have_stopped() {
         assert_eq!(get_status(&cluster, &upload).await, UploadStatus::Merged);
     }
 }
+
+/// See `journal/bugs/open/bug-upload-on-unreachable-replica-is-lost.md`.
+#[tokio::test]
+#[should_panic(expected = "replica 1 has an intact copy")]
+async fn upload_with_an_intact_copy_on_a_stopped_replica_is_not_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = format!("file://{}", directory.path().display()).parse().ok();
+    let mut cluster =
+        Cluster::start_with(REPLICA_COUNT, 0, 3, |config| config.initial_archive.clone_from(&archive)).await;
+    let address = cluster.get_address(0).to_owned();
+    wait_until("it is attached", async || cluster.administrator.get_node_health(&address).await.ok()?.archive).await;
+    cluster.start_run(1).await;
+    let round = cluster.wait_until_opened(1).await;
+    cluster.stop_node(2);
+    let upload = send_upload_to(&cluster, 0, 0, &round).await;
+    [0, 1].into_iter().for_each(|index| cluster.stop_node(index));
+    fs::remove_file(cluster.get_upload_path(0, &upload)).unwrap();
+    [0, 2].into_iter().for_each(|index| cluster.start_node(index));
+    cluster.send_upload(1, &round).await;
+    assert_ne!(cluster.wait_until_rejected(0, 1).await, RejectionReason::BytesLost, "replica 1 has an intact copy");
+}

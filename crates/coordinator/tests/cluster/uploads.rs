@@ -128,6 +128,19 @@ async fn malformed_upload_keeps_its_reason_after_the_run_ends() {
 }
 
 #[tokio::test]
+async fn upload_with_a_wrong_layout_is_malformed_after_a_cancellation() {
+    let cluster = Cluster::start_with_sites(1).await;
+    let run = cluster.start_run(1).await;
+    let mut tensors = cluster.create_tensors(0, &cluster.wait_until_opened(1).await).await;
+    tensors.insert_vector("rows", vec![1.0]);
+    tensors.metadata.remove("learner_version");
+    cluster.administrator.cancel_run(run.run).await.unwrap();
+    let bytes = tensors.to_bytes();
+    let upload = put_upload(&cluster, 0, 0, &format_upload_path(0, 1, &bytes), &bytes).await.unwrap();
+    assert_eq!(upload.reason, Some(RejectionReason::Malformed));
+}
+
+#[tokio::test]
 async fn upload_that_overflows_in_scoring_is_rejected_and_does_not_count_toward_the_seal() {
     let cluster = Cluster::start_with_sites(3).await;
     cluster.start_run(1).await;

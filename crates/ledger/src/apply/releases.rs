@@ -60,6 +60,13 @@ impl Ledger<'_> {
             return Ok(ReleaseOutcome::NotBetter);
         } else if let Some(scored) = run.released_baseline.filter(|scored| scored.version == release.version) {
             scored.score
+        } else if self.has_version_6_rules()
+            && !is_fleet_check(&baselines.check_id)
+            && released.check_id == baselines.check_id
+            && release.version >= self.state.first_policy_version
+        {
+            // The release has changed since the last merge. A change of the scores would have begun a new policy.
+            released.score
         } else if !is_same_task && is_fleet_check(&baselines.check_id) {
             // The old policy cannot run on the new columns, but the logs show how the plants operate today.
             FLEET_BASELINE_SCORE

@@ -86,3 +86,20 @@ fn node_that_rejoins_may_still_hold_its_blobs_until_it_is_removed() {
         assert_eq!(Vec::from_iter(holders.iter().map(|node| node.id)), expected);
     }
 }
+
+#[test]
+fn run_compares_its_best_version_with_a_release_that_followed_its_last_merge() {
+    for (score, expected) in [(102.0, ReleaseOutcome::Staged), (100.5, ReleaseOutcome::NotBetter)] {
+        let mut ledger = Harness::with_sites(1);
+        stage_releases(&mut ledger);
+        ledger.complete_run(&[101.0]);
+        ledger.start_run("task", 1);
+        ledger.open_round();
+        ledger.record_uploads([0]);
+        ledger.seal_round();
+        ledger.publish_version(score);
+        ledger.apply_valid(Command::Staging(StagingCommand::Promote { release: 2, now_ms: 0 }));
+        ledger.finish_run(RunStatus::Completed);
+        assert_eq!(ledger.get_last_run().release_outcome, Some(expected));
+    }
+}

@@ -8,6 +8,6 @@ Case: `upgrade-forks-decision-chain`. **Found by** a tester of the operator's to
 
 **Fix.** A value now has one encoding, and an upgrade first gives every replica the leader's rows, which also repairs an existing fork. `audit` compares all rows. See [ledger version 6](../../../decisions/cluster/ledger-version-6.md).
 
-**Test.** `tests/operations/test_upgrade_replicas.py`, on directories that 0.4.0 wrote, and `crates/ledger/tests/ledger/synchronization.rs`.
+**Test.** `tests/operations/test_upgrade_replicas.py`, on directories that 0.4.0 wrote, `tests/operations/test_ledger_audit.py` and `crates/ledger/tests/ledger/synchronization.rs`.
 
 **Cost.** An upgrade sends the whole ledger through the log once, and each audit reads it on every replica.
