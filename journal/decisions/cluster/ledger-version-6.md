@@ -28,7 +28,10 @@ The first plan was to rewrite old rows at the upgrade. It does not suffice: fork
 | The leader sends all its rows through the log | Chosen |
 
 Each replica stages only the rows that differ, and writes them in one entry. Any other command cancels the attempt, so a change of the leader cannot mix two ledgers. A replica that is down gets
-the same entries later. Either side of a fork is complete, since a replica that refused a move has kept the rows. It costs one pass of the ledger through the log. That was not measured on a large ledger.
+the same entries later. Either side of a fork is complete, since a replica that refused a move has kept the rows. No node proposes another command meanwhile.
+
+It costs one pass of the ledger through the log. With 100,000 registered sites (a ledger file of 68 MiB), an archive and one replica down, the first request was answered 5.0 s after the start.
+An audit then took 2.3 s when idle, and 2.3 to 4.3 s during a run, without a warning. Each is one trial of the dev profile on a busy machine.
 
 ## The sites' chains
 

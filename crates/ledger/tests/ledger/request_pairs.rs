@@ -193,6 +193,7 @@ fn request_to_a_removed_task_does_not_reach_its_successor() {
     }
     let expected = read_values(&ledger);
     for entry in entries.into_iter().filter(|entry| matches!(entry, Command::ForTask { .. })) {
+        let mut ledger = ledger.clone();
         ledger.apply_command(entry.clone()).ok();
         assert_eq!(read_values(&ledger), expected, "{entry:?}");
     }
