@@ -177,6 +177,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
+- [upload-on-unreachable-replica-is-lost](bugs/open/bug-upload-on-unreachable-replica-is-lost.md): An upload is rejected as lost although an unreachable replica has it (open)
 - [weakened-tests](bugs/open/bug-weakened-tests.md): Tests that were weakened after a failure (partly open)
 - [year-saving-below-release-0-3-0](bugs/open/bug-year-saving-below-release-0-3-0.md): Plants may save less over a year than with release 0.3.0 (open)
 
@@ -197,6 +198,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-replaces-task-with-outdated-copy](bugs/fixed/cluster/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one
 - [backup-test-captures-sites](bugs/fixed/cluster/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites)
 - [backup-test-stops-cluster-after-move](bugs/fixed/cluster/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move)
+- [better-version-not-compared](bugs/fixed/cluster/bug-better-version-not-compared.md): A run released nothing if the release had changed after its last merge
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
@@ -272,6 +274,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-task-files-are-not-reported](bugs/fixed/cluster/bug-lost-task-files-are-not-reported.md): Nothing reported the task files that a recovery lost
 - [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
 - [majority-waits-after-reboot](bugs/fixed/cluster/bug-majority-waits-after-reboot.md): A running majority waited after a reboot beside a silent replica
+- [malformed-upload-of-cancelled-run](bugs/fixed/cluster/bug-malformed-upload-of-cancelled-run.md): A malformed upload for a cancelled run was rejected as `run_finished`
 - [manifest-gains-members](bugs/fixed/cluster/bug-manifest-gains-members.md): A manifest gained a member with each rotation of the signing key
 - [memory-snapshot](bugs/fixed/cluster/bug-memory-snapshot.md): A replica resumed from a memory snapshot forgot acknowledgements
 - [min-grace-skips-last-site](bugs/fixed/cluster/bug-min-grace-skips-last-site.md): From 200 sites on, the minimum grace did not wait for every live site

@@ -1,6 +1,6 @@
 # An upload is rejected as lost although an unreachable replica has it (open)
 
-**Known issue (lost data).** With an archive, a pending upload is rejected as `bytes_lost` if one holder's disk has lost it and the other is a replica that has been unreachable for 15 s.
+**Known issue (lost or forked data).** With an archive, a pending upload is rejected as `bytes_lost` if one holder's disk has lost it and the other is a replica that has been unreachable for 15 s.
 
 **Found by** the developers, and shown on real processes by a tester of the clients' histories.
 

@@ -43,4 +43,4 @@ The cost: such a cluster can no longer detect one history. In it, a majority ret
 ## The audit
 
 Each replica hashes each table of one snapshot, and a difference at the same log index is a violation. A command that makes all replicas hash at one index was rejected, since it would block the log for a whole scan, and a viewer
-cannot propose it. Under load, the audit asks up to 20 times, and names the tables that were never equal in a warning.
+cannot propose it. Under load, the audit asks again for up to 20 s, and names the tables that were never equal in a warning.

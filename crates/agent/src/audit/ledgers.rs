@@ -1,6 +1,7 @@
 //! Compares every row of the replicas' ledgers.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use pessimist_ledger::NodeRole;
@@ -9,8 +10,8 @@ use pessimist_protocol::wire::LedgerDigest;
 
 use super::AuditReport;
 
-/// How often the replicas are asked while entries are committed between their answers.
-const MAX_ATTEMPT_COUNT: usize = 20;
+/// For how long two replicas are asked again while entries are committed between their answers.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn list_different_tables(left: &LedgerDigest, right: &LedgerDigest) -> BTreeSet<u8> {
     let tables = left.tables.keys().chain(right.tables.keys());
@@ -26,7 +27,8 @@ pub async fn compare_ledgers(client: &Client, report: &mut AuditReport) -> anyho
         let clients = [first, other].map(|node| client.pin_address_with_retries(&node.address));
         // The tables that have differed in every attempt.
         let mut tables = BTreeSet::from_iter(0..=u8::MAX);
-        for attempt in 1..=MAX_ATTEMPT_COUNT {
+        let start = Instant::now();
+        loop {
             let replies = join_all(clients.iter().map(Client::get_ledger_digest)).await;
             let [Ok(left), Ok(right)] = &replies[..] else {
                 for (node, reply) in [first, other].into_iter().zip(replies) {
@@ -49,11 +51,12 @@ pub async fn compare_ledgers(client: &Client, report: &mut AuditReport) -> anyho
             tables = &tables & &different_tables;
             if tables.is_empty() {
                 break;
-            } else if attempt == MAX_ATTEMPT_COUNT {
+            } else if start.elapsed() > COMPARISON_TIMEOUT {
                 report.warnings.push(format!(
                     "the tables {tables:?} of replicas {names} kept changing, and were not compared; repeat the audit \
                      between runs"
                 ));
+                break;
             }
         }
     }
