@@ -71,6 +71,8 @@ def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decis
         assert fleet.enrol_site(name).returncode == 0
     fleet.run_command("sites", "revoke", "centre")
     fleet.run_command("releases", "withdraw")
+    # During a run, the silent site east could have seen a version that the archive lacks.
+    fleet.run_command("runs", "cancel")
     versions, receipts = list_version_hashes(fleet), list_receipts(fleet)
     releases, sites = fleet.run_command("releases", "list"), {"east": "active", "centre": "revoked"}
     assert "working" in get_error(fleet, "recover", url)

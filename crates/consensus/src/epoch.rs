@@ -48,31 +48,35 @@ pub async fn download_ledger(config: &Config, path: &Path) -> Result<(), Error> 
     Err(last_error)
 }
 
-/// Writes the first Raft state of `epoch` into the data directory of each replica: `ledger`, after `command`.
+/// Writes the first Raft state of `epoch` into the data directory of each replica: `ledger`, after `commands`.
 ///
-/// It replaces nothing. A node takes that state when it starts with an authority of `epoch`.
+/// It replaces nothing. A node takes that state when it starts with an authority of `epoch`. `is_latest_attachment`
+/// tells that no attachment of an archive has followed that of `ledger`.
 pub fn create_epoch(
     ledger: &LedgerView,
     epoch: u64,
-    command: &Command,
+    commands: &[Command],
+    is_latest_attachment: bool,
     replicas: &[(Peer, PathBuf)],
 ) -> Result<(), Error> {
     let cluster = Cluster { id: generate_id(), epoch };
     let node_ids: Vec<_> = replicas.iter().map(|_| generate_id()).collect();
     let peers = BTreeMap::from_iter(node_ids.iter().copied().zip(replicas.iter().map(|(peer, _)| peer.clone())));
     let origin_index = ledger.get_applied_state()?.last_log_id.next_index();
-    let mut payloads = Vec::from_iter(ledger.get_archive_state()?.as_ref().map(create_recovery_payload));
-    payloads.extend([
-        EntryPayload::Membership(create_membership(peers)),
-        EntryPayload::Normal(Proposal { origin_index, nonce: 0, command: encode_value(command).into() }),
-    ]);
+    let archive_state = ledger.get_archive_state()?;
+    let mut payloads = Vec::from_iter(archive_state.map(|state| create_recovery_payload(&state, is_latest_attachment)));
+    payloads.push(EntryPayload::Membership(create_membership(peers)));
+    let first_command_index = payloads.len();
+    payloads.extend((0..).zip(commands).map(|(nonce, command)| {
+        EntryPayload::Normal(Proposal { origin_index, nonce, command: encode_value(command).into() })
+    }));
     for (node_id, (_, data_directory)) in node_ids.into_iter().zip(replicas) {
         write_recovered_state(data_directory, Identity { cluster, node_id }, ledger, |state_machine| {
-            let response = apply_initial_entries(state_machine, payloads.clone())?.pop().flatten().unwrap_or_default();
-            decode_value::<Response>(&response)?
-                .into_result()
-                .map(drop)
-                .map_err(|error| Fault::Other(error.to_string()))
+            for response in apply_initial_entries(state_machine, payloads.clone())?.split_off(first_command_index) {
+                let response: Response = decode_value(&response.unwrap_or_default())?;
+                response.into_result().map_err(|error| Fault::Other(error.to_string()))?;
+            }
+            Ok(())
         })?;
     }
     Ok(())

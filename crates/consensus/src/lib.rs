@@ -41,7 +41,7 @@ mod storage;
 mod tests;
 mod types;
 
-pub use archive::{ArchiveError, ArchiveSource, ArchiveStatus, BlobSource};
+pub use archive::{ArchiveError, ArchiveSource, ArchiveStatus, BlobSource, read_attached_blob};
 pub use config::{BlobHook, Config, Peer, Role};
 pub use contact::Contact;
 pub use epoch::{create_epoch, download_ledger, open_ledger_file};

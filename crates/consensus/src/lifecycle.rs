@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use openraft::SnapshotPolicy;
+use pessimist_ledger::Queries;
 use pessimist_protocol::runtime::run_blocking;
 use tokio::time::sleep;
 
@@ -116,6 +117,10 @@ async fn run_node(consensus: &Consensus, is_rebuild: bool) -> Result<Infallible,
         tracing::warn!(epoch, "the node's authority is from a recovery, which has replaced its Raft state");
         return Err(Restart::Leave);
     }
+    if startup::is_recovery_abandoned(node, &storage)? && is_recovery_unfinished(&storage)? {
+        tracing::warn!(epoch, "the node's authority is from before the unfinished recovery that wrote its Raft state");
+        return Err(Restart::Leave);
+    }
     if let Some(owner) = storage.find_owner_name()?.filter(|owner| *owner != node.config.node.name) {
         tracing::warn!(owner, "the data directory holds the Raft state of another node");
         return Err(Restart::Leave);
@@ -130,6 +135,10 @@ async fn run_node(consensus: &Consensus, is_rebuild: bool) -> Result<Infallible,
         result = run_session(consensus, &storage) => result,
         restart = archive::watch_history(node, &storage) => Err(restart),
     }
+}
+
+fn is_recovery_unfinished(storage: &Storage) -> StorageResult<bool> {
+    Ok(storage.state_machine.create_view()?.get_state()?.restore.is_some())
 }
 
 async fn run_session(consensus: &Consensus, storage: &Storage) -> Result<Infallible, Restart> {

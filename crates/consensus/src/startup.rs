@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::{EntryPayload, LogIdOptionExt};
-use pessimist_ledger::NodeId;
+use pessimist_ledger::{NodeId, RecoveryQueries};
 use pessimist_protocol::runtime::run_blocking;
 use serde_bytes::ByteBuf;
 use tokio::time::sleep;
@@ -138,9 +138,20 @@ impl Poll {
     }
 }
 
+/// Tells whether `storage` is from a recovery, and the node has got back an authority of an earlier epoch.
+pub fn is_recovery_abandoned(node: &Node, storage: &Storage) -> StorageResult<bool> {
+    Ok(storage.identity.cluster.epoch > node.config.credentials.get_generation().epoch
+        && storage.state_machine.create_view()?.has_recovered_epoch()?)
+}
+
 /// Returns an error if this node must leave its history for a working one that it prefers.
 pub fn check_epoch(node: &Node, poll: &Poll, storage: &Storage) -> Result<(), Restart> {
     let (cluster, is_empty) = (storage.identity.cluster, storage.get_log_position()?.0.is_none());
+    // The state of a finished recovery can have decisions, so outdated credentials alone do not make a node leave it.
+    let is_working = |other: Cluster| other != cluster && poll.has_leader(other, None) && poll.admits_node(other, node);
+    if is_recovery_abandoned(node, storage)? && poll.list_clusters().any(is_working) {
+        return Err(Restart::Leave);
+    }
     let is_successor = |other: Cluster| {
         other != cluster
             && poll.has_leader(other, None)

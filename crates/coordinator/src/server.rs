@@ -70,6 +70,7 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::assign_standbys(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::maintain_archive(coordinator.clone()));
+    tasks.spawn(crate::backup::offer_replaced_states_once(coordinator.clone()));
     tasks.spawn(maintenance::scrub_periodically(coordinator.clone()));
     tasks.spawn(maintenance::maintain_history_copies(coordinator.clone()));
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));

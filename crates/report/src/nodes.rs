@@ -118,7 +118,8 @@ pub async fn inspect_nodes(client: &Client, status: Option<&ClusterStatus>) -> R
     let mut addresses = client.get_credentials().get_replica_addresses();
     // A node that has not joined may belong to another cluster, and must not receive the administrator's commands.
     add_addresses(&mut addresses, members.iter().filter(|node| node.role != NodeRole::Learner));
-    client.get_credentials().set_replica_addresses(&addresses)?;
+    // The stored addresses are only a cache, and the credentials may be read-only.
+    client.get_credentials().set_replica_addresses(&addresses).ok();
     let requests = members.iter().map(async |node| NodeReport {
         member: Some(node.clone()),
         is_membership_confirmed: true,

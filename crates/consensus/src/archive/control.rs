@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
-use pessimist_archive::{Key, Location, Store};
-use pessimist_protocol::runtime::get_system_time_ms;
+use pessimist_archive::{Location, Store};
 use pessimist_types::Hash;
 use tokio::time::{sleep, timeout};
 
@@ -19,7 +18,7 @@ use super::state::{ArchiveCommand, ArchiveState, Attachment, Mode};
 use super::{ArchiveError, ArchiveResult};
 use crate::node::Node;
 use crate::session::Session;
-use crate::types::{TypeConfig, generate_id};
+use crate::types::TypeConfig;
 use crate::{Consensus, Error};
 
 /// How often the leader checks whether the archive's mode must change.
@@ -139,12 +138,24 @@ impl Leadership<'_> {
             }
             let is_repeated = self.record_failure(error.clone());
             if error == ArchiveError::Sealed {
-                return std::future::pending().await;
+                self.wait_until_unsealed().await;
             }
             // The previous leader's last segment can arrive late, which needs no delay.
             if is_repeated {
                 sleep(RETRY_DELAY).await;
             }
+        }
+    }
+
+    /// `pessimist recover --abandon` removes a seal. It records no failure, which would suspend the sealed archive.
+    async fn wait_until_unsealed(&self) {
+        let state = self.session.storage.get_gate().get_applied().expect("an archive is attached");
+        let read_head = async || {
+            let history = History::open_epoch(&state.attachment, self.session.storage.identity.cluster.epoch).await?;
+            ArchiveResult::Ok(history.list_segments().await?.head)
+        };
+        while !read_head().await.is_ok_and(|head| head.is_some_and(|head| !head.is_sealed)) {
+            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -326,7 +337,7 @@ impl Consensus {
         if !self.get_status().is_leader() {
             return Err(Error::from_unavailable("the leader attaches the archive"));
         }
-        let attachment = create_attachment(location.clone());
+        let attachment = Attachment::generate_for_location(location.clone());
         // The writer repeats this, and reports a failure.
         prepare_attachment(&attachment, &self.node.config.credentials).await.ok();
         self.propose_attachment(0, attachment).await
@@ -337,7 +348,7 @@ impl Consensus {
         self.wait_for_read_barrier().await?;
         let state = self.find_archive_state();
         if state.as_ref().is_none_or(|state| state.mode == Mode::Detached) {
-            let attachment = create_attachment(location.clone());
+            let attachment = Attachment::generate_for_location(location.clone());
             let result = prepare_attachment(&attachment, &self.node.config.credentials).await;
             let name = &self.node.config.node.name;
             result.map_err(|error| Error::InvalidRequest(format!("{name} cannot use the archive: {error}")))?;
@@ -381,8 +392,4 @@ impl Consensus {
         self.run_in_session(|node, session| async move { session.commit_proposal(&node, proposal).await.map(drop) })
             .await
     }
-}
-
-fn create_attachment(location: Location) -> Attachment {
-    Attachment { location, name: format!("{}-{:x}", get_system_time_ms(), generate_id()), key: Key(rand::random()) }
 }

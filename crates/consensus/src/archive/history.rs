@@ -196,6 +196,10 @@ impl History {
         created.and(previous).and(snapshot)
     }
 
+    pub async fn delete_segment(&self, number: u64) -> ArchiveResult<()> {
+        Ok(self.segments.delete_objects(vec![get_segment_name(number)]).await?)
+    }
+
     /// Succeeds if no segment follows `head`.
     pub async fn confirm_head(&self, head: &Head) -> ArchiveResult<()> {
         let name = get_segment_name(head.number + 1);

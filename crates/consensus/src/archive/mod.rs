@@ -23,7 +23,7 @@ mod writer;
 pub use control::{ArchiveStatus, BlobSource};
 pub use gate::Gate;
 pub use rebuild::{ArchiveReport, NO_NODE, is_established, rebuild_storage, watch_history};
-pub use source::ArchiveSource;
+pub use source::{ArchiveSource, read_attached_blob};
 pub use state::{ArchiveCommand, ArchiveState, Position, advance_state, create_recovery_payload, is_archive_command};
 
 use crate::storage::Fault;

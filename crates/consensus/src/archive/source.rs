@@ -5,7 +5,6 @@ use std::path::Path;
 
 use bytes::Bytes;
 use pessimist_archive::{Error as StoreError, Key, Location, Store};
-use pessimist_ledger::BlobKind;
 use pessimist_protocol::pki::BackupKey;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_types::Hash;
@@ -13,30 +12,39 @@ use pessimist_types::Hash;
 use super::history::{CLUSTER_ID_OBJECT, EPOCH_PREFIX, Head, History, KEY_OBJECT, Segment};
 use super::state::{Attachment, Mode};
 use super::{ArchiveError, ArchiveResult};
+use crate::LedgerView;
 
-/// The most recent history at a location.
+/// One history at a location.
 pub struct ArchiveSource {
     pub cluster_id: String,
+    /// The highest epoch that has written to the location.
+    pub last_epoch: u64,
     location: Location,
     history: History,
     head: Head,
+    /// One history of each other attachment. It can have models that this one omits.
+    other_histories: Vec<History>,
 }
 
 impl ArchiveSource {
-    pub async fn open_location(location: &Location, backup_key: &BackupKey) -> ArchiveResult<Self> {
+    /// Opens the most recent history among the epochs for which `is_eligible` holds, if there is one.
+    pub async fn open_location(
+        location: &Location,
+        backup_key: &BackupKey,
+        is_eligible: impl Fn(u64) -> bool,
+    ) -> ArchiveResult<Option<Self>> {
         let store = Store::open_location(location).await?;
         let cluster_id = match store.read_object(CLUSTER_ID_OBJECT).await {
             Err(StoreError::NotFound(_)) => return Err(ArchiveError::Other("no cluster has written to it".into())),
             result => String::from_utf8_lossy(&result?).into_owned(),
         };
-        let mut sources = Vec::new();
+        let (mut histories, mut last_epoch) = (Vec::new(), 0);
         for name in store.list_directories().await? {
             let directory = store.open_directory(&name);
             let parse_epoch = |name: &String| name.strip_prefix(EPOCH_PREFIX)?.parse::<u64>().ok();
             let epochs: BTreeSet<_> = directory.list_directories().await?.iter().filter_map(parse_epoch).collect();
-            if epochs.is_empty() {
-                continue;
-            }
+            let Some(&epoch) = epochs.last() else { continue };
+            last_epoch = last_epoch.max(epoch);
             let mut key = Key([0; 32]);
             backup_key.decrypt_stream(&directory.read_object(KEY_OBJECT).await?[..], &mut key.0[..]).map_err(
                 |error| {
@@ -44,25 +52,21 @@ impl ArchiveSource {
                 },
             )?;
             let attachment = Attachment { location: location.clone(), name, key };
-            for epoch in epochs.into_iter().rev() {
+            for epoch in epochs.into_iter().rev().filter(|&epoch| is_eligible(epoch)) {
                 let history = History::open_epoch(&attachment, epoch).await?;
                 let listing = history.list_segments().await?;
                 if listing.next_number > 0 {
                     let damage =
                         StoreError::Damaged(format!("of segment {} in {}", listing.next_number - 1, attachment.name));
-                    sources.push(Self {
-                        cluster_id: cluster_id.clone(),
-                        location: location.clone(),
-                        history,
-                        head: listing.head.ok_or(damage)?,
-                    });
+                    histories.push((history, listing.head.ok_or(damage)?));
                     break;
                 }
             }
         }
-        let latest =
-            sources.into_iter().max_by_key(|source| (source.head.cluster.epoch, source.head.state.get_index()));
-        latest.ok_or_else(|| ArchiveError::Other("the cluster has not completed its first copy".into()))
+        histories.sort_by_key(|(_, head)| (head.cluster.epoch, head.state.get_index()));
+        let Some((history, head)) = histories.pop() else { return Ok(None) };
+        let other_histories = histories.into_iter().rev().map(|(history, _)| history).collect();
+        Ok(Some(Self { cluster_id, last_epoch, location: location.clone(), history, head, other_histories }))
     }
 
     /// Whether the cluster's nodes use the URL at which this was opened.
@@ -80,14 +84,19 @@ impl ArchiveSource {
         Ok(run_blocking(move || ledger.persist_database(&path).map(drop)).await?)
     }
 
-    /// Returns the sorted hashes.
-    pub async fn list_models(&self) -> ArchiveResult<Vec<Hash>> {
-        self.history.list_blobs(BlobKind::Model).await
-    }
-
     /// Returns `None` if there is no valid copy.
     pub async fn read_blob(&self, hash: Hash) -> ArchiveResult<Option<Bytes>> {
-        self.history.read_blob(hash).await
+        for history in [&self.history].into_iter().chain(&self.other_histories) {
+            if let Some(bytes) = history.read_blob(hash).await? {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lets the cluster that wrote this history continue it. A seal has no entries.
+    pub async fn remove_seal(&self) -> ArchiveResult<()> {
+        if self.head.is_sealed { self.history.delete_segment(self.head.number).await } else { Ok(()) }
     }
 
     /// Takes the next segment, so that replicas which still run can apply nothing more.
@@ -103,4 +112,10 @@ impl ArchiveSource {
             result => result,
         }
     }
+}
+
+/// Reads a blob from the last archive that was attached to `ledger`, which is of `epoch`.
+pub async fn read_attached_blob(ledger: &LedgerView, epoch: u64, hash: Hash) -> ArchiveResult<Option<Bytes>> {
+    let Some(state) = ledger.get_archive_state()? else { return Ok(None) };
+    History::open_epoch(&state.attachment, epoch).await?.read_blob(hash).await
 }

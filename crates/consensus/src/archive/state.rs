@@ -3,9 +3,10 @@
 use openraft::EntryPayload;
 use openraft::alias::EntryPayloadOf;
 use pessimist_archive::{Key, Location};
+use pessimist_protocol::runtime::get_system_time_ms;
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Entry, LogId, Proposal, TypeConfig};
+use crate::types::{Entry, LogId, Proposal, TypeConfig, generate_id};
 
 /// The first byte of an `ArchiveCommand`. That of a ledger command is its format version, which is never 0.
 const COMMAND_TAG: u8 = 0;
@@ -141,8 +142,24 @@ pub fn advance_state(state: &mut Option<ArchiveState>, entry: &Entry) {
     }
 }
 
+impl Attachment {
+    pub fn generate_for_location(location: Location) -> Self {
+        Self { location, name: format!("{}-{:x}", get_system_time_ms(), generate_id()), key: Key(rand::random()) }
+    }
+}
+
 /// Returns the entry with which a new epoch stops relying on the archive, until it has written a snapshot of its own.
-pub fn create_recovery_payload(state: &ArchiveState) -> EntryPayloadOf<TypeConfig> {
-    let mode = if matches!(state.mode, Mode::Detaching | Mode::Detached) { Mode::Detached } else { Mode::Suspended };
-    EntryPayload::Normal(ArchiveCommand::SetMode { changed_index: state.changed_index, mode }.to_proposal())
+///
+/// Unless `is_latest_attachment`, a later attachment may have replaced a stolen key, so the epoch gets a new one.
+pub fn create_recovery_payload(state: &ArchiveState, is_latest_attachment: bool) -> EntryPayloadOf<TypeConfig> {
+    let ArchiveState { changed_index, lineage, .. } = *state;
+    let command = match state.mode {
+        Mode::Detaching | Mode::Detached => ArchiveCommand::SetMode { changed_index, mode: Mode::Detached },
+        _ if is_latest_attachment => ArchiveCommand::SetMode { changed_index, mode: Mode::Suspended },
+        _ => {
+            let attachment = Attachment::generate_for_location(state.attachment.location.clone());
+            ArchiveCommand::Attach { changed_index, lineage, attachment }
+        }
+    };
+    EntryPayload::Normal(command.to_proposal())
 }

@@ -66,7 +66,7 @@ impl TestCluster {
         let root_directory = self.directory.path().join("root");
         self.root.save_files(&root_directory).unwrap();
         let key = BackupKey::load_directory(&root_directory).unwrap();
-        ArchiveSource::open_location(&self.get_archive_location(), &key).await.unwrap()
+        ArchiveSource::open_location(&self.get_archive_location(), &key, |_| true).await.unwrap().unwrap()
     }
 
     pub async fn read_archived_sites(&self) -> Vec<String> {

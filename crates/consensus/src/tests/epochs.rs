@@ -39,7 +39,7 @@ fn recover_nodes(cluster: &mut TestCluster, indexes: &[usize], path: &Path, epoc
         source: pessimist_ledger::SourceKind::Backup,
         now_ms: 0,
     });
-    create_epoch(&open_ledger_file(path).unwrap(), epoch, &command, &replicas).unwrap();
+    create_epoch(&open_ledger_file(path).unwrap(), epoch, &[command], true, &replicas).unwrap();
 }
 
 fn recover_cluster(cluster: &mut TestCluster, path: &Path, epoch: u64) {

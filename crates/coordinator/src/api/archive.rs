@@ -4,13 +4,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use pessimist_archive::Location;
-use pessimist_ledger::NodeRequest;
+use pessimist_ledger::{NodeRequest, Queries};
 use pessimist_protocol::wire::ErrorCode;
 use utoipa_axum::routes;
 
 use super::access::AdministratorCaller;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
+use crate::maintenance::synchronize_all_files;
 
 pub fn create_routes() -> Routes {
     Routes::new().routes(routes!(attach_archive, detach_archive))
@@ -42,8 +43,14 @@ async fn detach_archive(
     State(coordinator): CoordinatorState,
     administrator: AdministratorCaller,
 ) -> Result<StatusCode> {
-    coordinator
-        .change_membership(&administrator, NodeRequest::DetachArchive, "", coordinator.consensus.detach_archive())
-        .await?;
+    let detach = async {
+        // The archive can have the last copy of a file, and no node reads it afterwards.
+        let fetch_files = async {
+            synchronize_all_files(&coordinator, &coordinator.read_ledger(|ledger| ledger.list_nodes())?).await
+        };
+        fetch_files.await.map_err(|error| pessimist_consensus::Error::Unavailable(error.to_string()))?;
+        coordinator.consensus.detach_archive().await
+    };
+    coordinator.change_membership(&administrator, NodeRequest::DetachArchive, "", Box::pin(detach)).await?;
     Ok(StatusCode::NO_CONTENT)
 }

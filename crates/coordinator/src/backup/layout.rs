@@ -2,7 +2,7 @@
 //!
 //! | Encrypted | Without a root, and before ledger version 5 | Contents |
 //! |---|---|---|
-//! | `backup.json` | `backup.json`, since version 5 | The cluster's ID and the head of its chain |
+//! | `backup.json` | `backup.json`, since version 5 | The cluster's ID, the head of its chain and its log position |
 //! | `ledger.encrypted` | `ledger.redb` | The ledger |
 //! | `blobs/encrypted/HASH-CHECKSUM` | `blobs/versions/HASH` | A blob. The checksum lets a replica verify what it cannot read |
 //! | | `authority/`, and before version 5 `task/` | What recreates the nodes' directories |
@@ -18,7 +18,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_consensus::apply_stored_log;
 use pessimist_files::{PRIVATE_MODE, copy_atomically, read_versioned, write_atomically, write_versioned};
-use pessimist_ledger::ChainHead;
+use pessimist_ledger::{ChainHead, LogPosition};
 use pessimist_protocol::pki::{BackupKey, BackupRecipient};
 use pessimist_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ const FORMAT_VERSION: u32 = 1;
 pub struct BackupHeader {
     pub cluster_id: String,
     pub chain: ChainHead,
+    /// Absent in a backup of release 0.4.0.
+    #[serde(default)]
+    pub position: Option<LogPosition>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_history_files: Vec<Hash>,
 }

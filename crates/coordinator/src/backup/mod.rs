@@ -15,7 +15,10 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use pessimist_consensus::{download_ledger, open_ledger_file};
 use pessimist_files::FileLock;
-use pessimist_ledger::{BlobKind, DecisionQueries, Node, Queries, ReadStore, StoreResult, TaskQueries, Version};
+use pessimist_ledger::{
+    BlobKind, DecisionQueries, LedgerState, Node, Queries, ReadStore, RecoveryQueries, StoreResult, TaskQueries,
+    Version,
+};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::Hash;
@@ -23,6 +26,7 @@ use pessimist_types::field_format::is_omitted;
 use serde::Serialize;
 
 use self::layout::{AUTHORITY_DIRECTORY, BackupDirectory, BackupHeader, LEDGER_FILE};
+pub use self::replaced::offer_replaced_states_once;
 pub use self::source::{RecoverySource, record_cluster_id};
 use crate::peers::PeerPool;
 use crate::server::create_consensus_config;
@@ -48,7 +52,7 @@ pub struct BackupSummary {
 
 /// Copies the state of the running cluster into `path`, which is new or holds an earlier backup.
 pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::Result<BackupSummary> {
-    let credentials = Credentials::load_directory(&config.credentials_directory)?;
+    let credentials = Credentials::load_with_overlay(&config.credentials_directory, &config.data_directory)?;
     let is_empty = !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
     ensure!(
         is_empty || path.join("blobs").is_dir() && !path.join("consensus").exists(),
@@ -64,8 +68,9 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
     download_ledger(&create_consensus_config(config, &credentials, false)?, &ledger_path).await?;
 
     let ledger = open_ledger_file(&ledger_path)?;
-    let (cluster_id, chain) = (credentials.compute_cluster_id(), ledger.get_state()?.chain);
-    let mut header = BackupHeader { cluster_id, chain, missing_history_files: Vec::new() };
+    let LedgerState { chain, epoch, .. } = ledger.get_state()?;
+    let (cluster_id, position) = (credentials.compute_cluster_id(), Some(ledger.get_log_position(epoch)?));
+    let mut header = BackupHeader { cluster_id, chain, position, missing_history_files: Vec::new() };
     let (directory, recipient) = (BackupDirectory::open_path(path)?, credentials.find_backup_recipient());
     check_successor(&ledger, &header, &directory).with_context(|| {
         format!("the cluster does not continue {}; recover from it, or back up to another directory", path.display())
@@ -173,13 +178,21 @@ fn require_no_lost_records(header: &BackupHeader, directory: &BackupDirectory) -
 ///
 /// A cluster that has recovered the backup's decisions from its sites still lacks that backup's uploads and models.
 fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &BackupDirectory) -> anyhow::Result<()> {
-    if let Some(BackupHeader { cluster_id, chain, .. }) = directory.read_header()? {
+    if let Some(BackupHeader { cluster_id, chain, position, .. }) = directory.read_header()? {
         ensure!(cluster_id == header.cluster_id, "it is a backup of cluster {cluster_id}");
         ensure!(
             ledger.has_decision(chain.index, chain.hash)?,
             "it has a decision {} that the cluster lacks",
             chain.index
         );
+        // Receipts, tags and other records are no decisions, and a replica cannot read the encrypted ledger.
+        if let Some(position) = position {
+            let shared_position = ledger.find_origin_after(position.epoch)?.or(header.position);
+            ensure!(
+                shared_position >= Some(position),
+                "it is more recent than the state from which the cluster continues"
+            );
+        }
         return Ok(());
     }
     if !directory.path.join(LEDGER_FILE).try_exists()? {

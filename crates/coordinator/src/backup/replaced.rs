@@ -5,8 +5,11 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use pessimist_consensus::{LedgerView, list_replaced_states, open_ledger_file};
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
     ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState, LogPosition, Queries, ReadStore,
     RecoveryCommand, RecoveryQueries, RegistryEntry, Restrictions, Statement, StoreResult, decode_value,
@@ -21,6 +24,9 @@ use crate::state::Coordinator;
 
 /// The most registry entries in one `OfferRegistry` log entry.
 const REGISTRY_PAGE_SIZE: usize = 1_000;
+/// In the data directory. It holds the last epoch to which the node has offered its replaced states.
+const OFFERED_EPOCH_FILE: &str = "offered-epoch.txt";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What a site could have kept of a replaced state, with the entries of all sites.
 struct ReplacedChain {
@@ -57,11 +63,11 @@ impl ReplacedChain {
         })
     }
 
-    /// Tells whether this chain shares a record of the latest generation of `ledger`.
+    /// Tells whether this chain shares a record of the latest generation that `ledger` has recovered.
     ///
     /// Otherwise a rotation or a recovery has superseded it, whichever generation its own records claim.
     fn is_current(&self, ledger: &impl ReadStore) -> StoreResult<bool> {
-        let generation = ledger.get_state()?.chain.generation;
+        let generation = ledger.get_recovered_generation()?;
         for bytes in self.records.iter().rev() {
             let record: DecisionRecord = decode_value(bytes)?;
             if ledger.has_records(record.compute_mark(bytes))? {
@@ -70,6 +76,31 @@ impl ReplacedChain {
         }
         Ok(generation == Generation::default())
     }
+}
+
+/// Returns this node's decisions to a recovery that has ended without it, as a late site does.
+pub async fn offer_replaced_states_once(coordinator: Arc<Coordinator>) {
+    let path = coordinator.config.data_directory.join(OFFERED_EPOCH_FILE);
+    let offer_states = async || {
+        coordinator.wait_for_read_barrier().await?;
+        let epoch = coordinator.read_ledger(|ledger| ledger.get_state())?.epoch;
+        // A recovery of release 0.4.0 has no origin, and ended before this node's upgrade.
+        let has_origin = epoch > 0 && coordinator.read_ledger(|ledger| ledger.find_origin_after(epoch - 1))?.is_some();
+        if !has_origin || coordinator.is_worker() {
+            return Ok(());
+        }
+        coordinator.wait_for_ledger(|ledger| Ok(ledger.get_state()?.restore.is_none())).await;
+        if !std::fs::read_to_string(&path).is_ok_and(|text| text == epoch.to_string()) {
+            coordinator.offer_replaced_chains().await?;
+            coordinator.offer_replaced_models().await?;
+        }
+        Result::<_>::Ok(())
+    };
+    while let Err(error) = offer_states().await {
+        tracing::debug!(%error, "cannot offer the replaced states");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    std::future::pending().await
 }
 
 impl Coordinator {
@@ -129,12 +160,16 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Supplies each model that the ledger lacks and a replaced state has.
+    /// Supplies each model that the ledger lacks and a replaced state has. It follows `offer_replaced_chains`.
     pub async fn offer_replaced_models(&self) -> Result<()> {
         self.wait_for_read_barrier().await?;
         for task in self.list_tasks()? {
             task.offer_task_models().await?;
         }
+        // Without the file, the next start repeats the offer.
+        let epoch = self.read_ledger(|ledger| ledger.get_state())?.epoch.to_string();
+        let path = self.config.data_directory.join(OFFERED_EPOCH_FILE);
+        run_blocking(move || anyhow::Ok(write_atomically(&path, epoch.as_bytes(), PRIVATE_MODE)?)).await.ok();
         Ok(())
     }
 

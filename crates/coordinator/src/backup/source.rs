@@ -1,6 +1,6 @@
 //! What a recovery starts from. Only an archive needs a socket, and only its seal changes the source.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -8,15 +8,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use pessimist_archive::Location;
 use pessimist_consensus::{
     ArchiveError, ArchiveSource, LedgerView, Peer, create_epoch, list_replaced_states, open_ledger_file,
+    read_attached_blob,
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
-    Command, HistoryQueries, NodeRole, Queries, RecoveryCommand, SourceKind, TaskQueries, list_ledger_violations,
+    BlobKind, Command, DecisionQueries, HistoryQueries, LogPosition, NodeRole, Queries, RecoveryCommand,
+    RecoveryQueries, Restrictions, SourceKind, TaskQueries, list_ledger_violations,
 };
-use pessimist_protocol::pki::{Authority, BackupKey};
+use pessimist_protocol::pki::{Authority, BackupKey, Root};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_types::Hash;
 use tempfile::{NamedTempFile, TempDir};
@@ -26,6 +29,8 @@ use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
 pub(super) const CLUSTER_ID_FILE: &str = "cluster-id.txt";
+/// The number of blobs that are read from an archive at a time.
+const BLOB_CONCURRENCY: usize = 16;
 
 /// Lets a recovery refuse another cluster's data directory. A full disk must not keep the node from starting.
 pub fn record_cluster_id(data_directory: &Path, cluster_id: &str) {
@@ -63,6 +68,8 @@ pub struct RecoverySource {
     archive: Option<(ArchiveSource, TempDir)>,
     /// The sources with older ledgers. A replica that has just joined lacks history files that they have.
     pub older_sources: Vec<RecoverySource>,
+    /// One item for each later epoch of the archive whose recovery began with an older state, and never ended.
+    unfinished_recoveries: Vec<Option<Restrictions>>,
 }
 
 impl RecoverySource {
@@ -84,25 +91,92 @@ impl RecoverySource {
             _lock: lock,
             archive: None,
             older_sources: Vec::new(),
+            unfinished_recoveries: Vec::new(),
         })
     }
 
+    /// Opens the latest epoch that was not abandoned, unless its unfinished recovery lacks the end of an earlier one.
     pub async fn open_archive(location: &Location, root_directory: &Path) -> anyhow::Result<Self> {
-        let key = BackupKey::load_directory(root_directory)
-            .context("the archive is encrypted; set --directory to a cluster directory with its `root`")?;
-        let directory = tempfile::tempdir()?;
-        let download_ledger = async {
-            let archive = ArchiveSource::open_location(location, &key).await?;
-            archive.download_ledger(&directory.path().join(LEDGER_FILE)).await.map(|()| archive)
+        let abandoned_epochs = Root::read_abandoned_epochs(root_directory)?;
+        let open_epoch_before = async |end| {
+            let is_eligible = |epoch| epoch < end && !abandoned_epochs.contains(&epoch);
+            let source = Self::open_archived_epoch(location, root_directory, is_eligible).await;
+            source.with_context(|| format!("cannot read the archive {location}"))
         };
-        let archive = download_ledger.await.with_context(|| format!("cannot read the archive {location}"))?;
-        record_cluster_id(directory.path(), &archive.cluster_id);
-        let source = Self::open_path(directory.path(), root_directory)?;
-        Ok(Self { key: Some(key), archive: Some((archive, directory)), ..source })
+        let mut source = open_epoch_before(u64::MAX).await?.with_context(|| {
+            format!("cannot read the archive {location}: the cluster has not completed its first copy")
+        })?;
+        while source.ledger.get_state()?.restore.is_some() {
+            let epoch = source.get_position()?.epoch;
+            // An administrator may have deleted some objects of an earlier epoch.
+            let earlier =
+                open_epoch_before(epoch).await.inspect_err(|error| tracing::warn!("before epoch {epoch}: {error:#}"));
+            let Ok(Some(mut earlier)) = earlier else { break };
+            let (position, chain) = (earlier.get_position()?, earlier.ledger.get_state()?.chain);
+            if match source.ledger.find_origin_after(position.epoch)? {
+                Some(origin) => origin >= position,
+                None => source.ledger.has_decision(chain.index, chain.hash)?,
+            } {
+                break;
+            }
+            tracing::warn!(
+                "using epoch {}, which has changes that the unfinished recovery to epoch {epoch} lacks",
+                position.epoch
+            );
+            earlier.unfinished_recoveries = std::mem::take(&mut source.unfinished_recoveries);
+            earlier
+                .unfinished_recoveries
+                .push(source.ledger.select_restrictions(source.ledger.list_registry_entries()?)?);
+            source = earlier;
+        }
+        Ok(source)
     }
 
-    /// Keeps replicas that still run from extending an archive. Returns whether it then has every confirmed change.
-    pub async fn seal_archive(&self) -> anyhow::Result<bool> {
+    async fn open_archived_epoch(
+        location: &Location,
+        root_directory: &Path,
+        is_eligible: impl Fn(u64) -> bool,
+    ) -> anyhow::Result<Option<Self>> {
+        let key = BackupKey::load_directory(root_directory)
+            .context("the archive is encrypted; set --directory to a cluster directory with its `root`")?;
+        let Some(archive) = ArchiveSource::open_location(location, &key, is_eligible).await? else { return Ok(None) };
+        let directory = tempfile::tempdir()?;
+        archive.download_ledger(&directory.path().join(LEDGER_FILE)).await?;
+        record_cluster_id(directory.path(), &archive.cluster_id);
+        let source = Self::open_path(directory.path(), root_directory)?;
+        Ok(Some(Self { key: Some(key), archive: Some((archive, directory)), ..source }))
+    }
+
+    /// Removes the seal that the recovery to `epoch` has put on the archive at `location`, unless that has ended.
+    pub async fn unseal_archive(location: &Location, root_directory: &Path, epoch: u64) -> anyhow::Result<()> {
+        let state = Self::open_archive(location, root_directory).await?.ledger.get_state()?;
+        ensure!(state.epoch < epoch || state.restore.is_some(), "epoch {} has continued its history", state.epoch);
+        let (key, abandoned_epochs) =
+            (BackupKey::load_directory(root_directory)?, Root::read_abandoned_epochs(root_directory)?);
+        let is_eligible = |earlier| earlier < epoch && !abandoned_epochs.contains(&earlier);
+        if let Some(archive) = ArchiveSource::open_location(location, &key, is_eligible).await? {
+            archive.remove_seal().await?;
+        }
+        Ok(())
+    }
+
+    pub fn get_position(&self) -> anyhow::Result<LogPosition> {
+        Ok(self.ledger.get_log_position(self.ledger.get_state()?.epoch)?)
+    }
+
+    /// Returns the highest epoch that any of the sources knows of.
+    pub fn get_last_epoch(&self) -> anyhow::Result<u64> {
+        let archives = self.list_sources().filter_map(|source| source.archive.as_ref());
+        Ok(archives.map(|(archive, _)| archive.last_epoch).fold(self.ledger.get_state()?.epoch, u64::max))
+    }
+
+    fn list_sources(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.older_sources)
+    }
+
+    /// Keeps replicas that still run from extending an archive. Returns whether the version numbers can continue
+    /// without the reports of all sites.
+    async fn seal_archive(&self) -> anyhow::Result<bool> {
         let Some((archive, _)) = &self.archive else { return Ok(false) };
         match archive.seal_history().await {
             Err(ArchiveError::Store(error)) => {
@@ -111,13 +185,27 @@ impl RecoverySource {
             Ok(()) if !archive.is_active() => {
                 tracing::warn!("the archive was behind or detached, so it counts as a backup")
             }
+            Ok(()) if !self.unfinished_recoveries.is_empty() => {}
+            // An unreachable archive cannot record that it is behind. The sites that report reveal a later run, but
+            // not the next version of an active one, which a single site may have seen.
+            Ok(()) if self.has_active_run()? => {
+                tracing::warn!("a run was active, so the version numbers continue only if all sites report")
+            }
             result => return result.map(|()| true).context("cannot seal the archive"),
         }
         Ok(false)
     }
 
+    fn has_active_run(&self) -> anyhow::Result<bool> {
+        let mut has_active_run = false;
+        for task in self.ledger.list_task_ids()? {
+            has_active_run |= self.ledger.select_task(task).get_state()?.active_run.is_some();
+        }
+        Ok(has_active_run)
+    }
+
     async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {
-        for source in [self].into_iter().chain(&self.older_sources) {
+        for source in self.list_sources() {
             let bytes = match &source.archive {
                 Some((archive, _)) => archive.read_blob(hash).await.context("cannot read the archive")?,
                 None => source.directory.read_blob(hash, source.key.as_ref()),
@@ -135,11 +223,16 @@ impl RecoverySource {
         Ok(path.exists().then(|| Authority::load_directory(&path)).transpose()?)
     }
 
-    /// Fails if the source names another cluster.
+    /// Fails if any of the sources names another cluster.
     pub fn check_cluster_id(&self, expected: &str) -> anyhow::Result<()> {
+        self.older_sources.iter().try_for_each(|source| source.check_cluster_id(expected))?;
         let header_id = self.directory.read_header()?.map(|header| header.cluster_id);
         let authority_id = self.find_authority()?.map(|authority| authority.compute_cluster_id());
-        let data_id = std::fs::read_to_string(self.directory.path.join(CLUSTER_ID_FILE)).ok();
+        // A replaced state has the file only if its data directory has changed the cluster since.
+        let parent = self.directory.has_log().then(|| self.directory.path.join(".."));
+        let parent = parent.filter(|_| self.directory.path.join(LEDGER_FILE).is_file());
+        let mut paths = [self.directory.path.clone()].into_iter().chain(parent);
+        let data_id = paths.find_map(|path| std::fs::read_to_string(path.join(CLUSTER_ID_FILE)).ok());
         if let Some(actual) = header_id.or(authority_id).or(data_id) {
             let path = self.directory.path.display();
             ensure!(actual == expected, "{path} is of cluster {actual}, but --directory is of cluster {expected}");
@@ -170,7 +263,13 @@ impl RecoverySource {
     pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
-        create_epoch(&self.ledger, epoch + 1, &self.create_start(epoch + 1, 0, false)?, &replicas)?;
+        create_epoch(
+            &self.ledger,
+            epoch + 1,
+            &self.list_first_commands(epoch + 1, 0, false, String::new())?,
+            true,
+            &replicas,
+        )?;
         let (mut violations, mut history_files) = (list_ledger_violations(&self.ledger)?, HashMap::new());
         for task in self.ledger.list_task_ids()? {
             let files = self.ledger.select_task(task).list_history_files()?;
@@ -189,56 +288,81 @@ impl RecoverySource {
 
     /// Writes the ledger and the blobs for `epoch` into the data directory of each replica.
     ///
-    /// The caller makes the blobs durable. `is_complete` is the result of `seal_archive`.
+    /// The caller makes the blobs durable. An archive is sealed only after all of it has been read.
     pub async fn write_data_directories(
         &self,
         replicas: &[(NodeConfig, PathBuf)],
         epoch: u64,
         wait_ms: u64,
-        is_complete: bool,
         administrator: String,
     ) -> anyhow::Result<BackupSummary> {
-        let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
-        create_epoch(
-            &self.ledger,
-            epoch,
-            &self.create_start(epoch, wait_ms, is_complete)?.with_administrator(administrator, get_now_ms()),
-            &peers,
-        )?;
         let directories: Vec<_> = replicas.iter().map(|(_, path)| path.join(BLOB_DIRECTORY)).collect();
-        directories.iter().try_for_each(std::fs::create_dir_all)?;
-        // The replicas fetch these themselves, the needed ones first, so a long history does not delay the recovery.
-        let archived_models = match &self.archive {
-            Some((archive, _)) if archive.is_at_attached_location() => archive.list_models().await?,
-            _ => Vec::new(),
-        };
-        let copy_blob = async |hash| {
-            if archived_models.binary_search(&hash).is_ok() {
-                return Ok(true);
-            }
-            let Some(bytes) = self.read_blob(hash).await? else { return Ok(false) };
-            for path in directories.iter().map(|directory| directory.join(hash.to_string())) {
-                File::options()
-                    .write(true)
-                    .create(true)
-                    .truncate(true)
-                    .mode(PRIVATE_MODE)
-                    .open(path)?
-                    .write_all(&bytes)?;
-            }
-            Ok(true)
-        };
-        Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..copy_blobs(&self.ledger, copy_blob).await? })
+        let missing_hashes = self.write_blobs(&directories).await?;
+        let commands = self.list_first_commands(epoch, wait_ms, self.seal_archive().await?, administrator)?;
+        let peers: Vec<_> = replicas.iter().map(|(node, path)| (node.to_peer(), path.clone())).collect();
+        let is_latest_attachment = self.archive.as_ref().is_some_and(|(archive, _)| archive.is_at_attached_location());
+        create_epoch(&self.ledger, epoch, &commands, is_latest_attachment, &peers)?;
+        let summary = copy_blobs(&self.ledger, async |hash| Ok(!missing_hashes.contains(&hash))).await?;
+        Ok(BackupSummary { epoch, is_encrypted: self.key.is_some(), ..summary })
     }
 
-    fn create_start(&self, epoch: u64, wait_ms: u64, is_complete: bool) -> anyhow::Result<Command> {
+    /// Writes every version blob into each of `directories`, and returns those that have no valid copy.
+    async fn write_blobs(&self, directories: &[PathBuf]) -> anyhow::Result<BTreeSet<Hash>> {
+        directories.iter().try_for_each(std::fs::create_dir_all)?;
+        let write_blob = |hash: Hash, bytes: &[u8]| {
+            let mut options = File::options();
+            options.write(true).create(true).truncate(true).mode(PRIVATE_MODE);
+            directories
+                .iter()
+                .try_for_each(|directory| options.open(directory.join(hash.to_string()))?.write_all(bytes))
+        };
+        let mut hashes = BTreeSet::from_iter(self.ledger.list_merge_states()?);
+        for kind in [BlobKind::Model, BlobKind::History] {
+            hashes.extend(self.ledger.list_blobs(kind, None, usize::MAX)?.into_iter().map(|blob| blob.hash));
+        }
+        let read_blob = async |hash| self.read_blob(hash).await.map(|bytes| (hash, bytes));
+        let (mut blobs, mut missing_hashes) =
+            (stream::iter(hashes).map(read_blob).buffer_unordered(BLOB_CONCURRENCY), BTreeSet::new());
+        while let Some((hash, bytes)) = blobs.try_next().await? {
+            match bytes {
+                Some(bytes) => write_blob(hash, &bytes)?,
+                None => _ = missing_hashes.insert(hash),
+            }
+        }
+        // The recovered cluster gets a new attachment, and so never reads the one that a backup or a disk names.
+        let epoch = self.ledger.get_state()?.epoch;
+        for hash in missing_hashes.clone() {
+            match read_attached_blob(&self.ledger, epoch, hash).await {
+                Ok(Some(bytes)) => write_blob(hash, &bytes).map(|()| _ = missing_hashes.remove(&hash))?,
+                Ok(None) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot search the cluster's archive for the files that SOURCE lacks");
+                    break;
+                }
+            }
+        }
+        Ok(missing_hashes)
+    }
+
+    fn list_first_commands(
+        &self,
+        epoch: u64,
+        wait_ms: u64,
+        is_complete: bool,
+        administrator: String,
+    ) -> anyhow::Result<Vec<Command>> {
+        let (position, now_ms) = (self.get_position()?, get_now_ms());
         let source = if is_complete {
             SourceKind::SealedArchive
         } else if self.directory.has_log() {
-            SourceKind::Disk(self.ledger.get_log_position(self.ledger.get_state()?.epoch)?)
+            SourceKind::Disk(position)
         } else {
             SourceKind::Backup
         };
-        Ok(Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, source, now_ms: get_now_ms() }))
+        let start = Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, source, now_ms });
+        let restrictions = self.list_sources().flat_map(|source| &source.unfinished_recoveries).flatten().cloned();
+        let offers = restrictions.map(|restrictions| RecoveryCommand::OfferRestrictions { restrictions, now_ms });
+        let records = [RecoveryCommand::RecordOrigin(position)].into_iter().chain(offers).map(Command::Recovery);
+        Ok([start.with_administrator(administrator, now_ms)].into_iter().chain(records).collect())
     }
 }

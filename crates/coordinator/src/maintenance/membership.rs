@@ -102,9 +102,14 @@ async fn synchronize_replica(coordinator: &Arc<Coordinator>, peer: &Peer, files:
     }
 }
 
-async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
+/// Waits until a majority of the voters among `nodes` has every model, task and history file that still exists.
+pub async fn synchronize_all_files(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
     synchronize_voters(coordinator, nodes, FileSet::Versions).await?;
-    synchronize_voters(coordinator, nodes, FileSet::History).await?;
+    synchronize_voters(coordinator, nodes, FileSet::History).await.map(drop)
+}
+
+async fn prepare_membership(coordinator: &Arc<Coordinator>, nodes: &[Node]) -> Result<()> {
+    synchronize_all_files(coordinator, nodes).await?;
     coordinator.wait_for_read_barrier().await?;
     for task in coordinator.list_tasks()? {
         task.repair_uploads(task.read_ledger(|ledger| ledger.list_pending_uploads())?, nodes).await?;

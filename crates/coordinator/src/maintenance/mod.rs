@@ -18,7 +18,7 @@ pub use archive::maintain_archive;
 pub use credentials::{get_joined_marker_path, maintain_credentials, write_joined_marker};
 pub use history::{maintain_history_copies, move_old_rounds};
 pub use leadership::step_down_while_impaired;
-pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requests};
+pub use membership::{MembershipHook, require_no_last_copy, serve_membership_requests, synchronize_all_files};
 pub use renewal::renew_own_certificate;
 pub use repair::{maintain_own_copies, maintain_upload_copies, scrub_periodically};
 pub use retention::{sweep_uploads, sweep_version_blobs};

@@ -1,5 +1,8 @@
 //! Ends a recovery in a state from which a run can start.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use pessimist_ledger::{Command, Node, NodeRole, Queries, RecoveryCommand, RecoveryQueries};
 use pessimist_protocol::pki::{Identity, Role};
 use pessimist_protocol::runtime::get_now_ms;
@@ -7,6 +10,10 @@ use pessimist_protocol::wire::ErrorCode;
 
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
+
+/// How long a recovery from a complete source waits for a replica. A later one offers its replaced states by itself.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Coordinator {
     /// Returns the command that ends the recovery.
@@ -48,34 +55,51 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Makes every replica offer its replaced states. An unreachable one is an error, since only it may have a
-    /// decision.
+    /// Makes every replica offer its replaced states, since even an archive cannot record that it was behind.
+    ///
+    /// Unless the source still appears complete, an unreachable replica is an error, since only it may have a decision.
     async fn collect_replaced_states(&self, force: bool) -> Result<()> {
-        let progress = self.read_ledger(|ledger| ledger.assess_recovery())?;
-        let Some(progress) = progress.filter(|progress| !progress.is_source_complete) else { return Ok(()) };
+        let Some(progress) = self.read_ledger(|ledger| ledger.assess_recovery())? else { return Ok(()) };
         let mut nodes = self.read_ledger(|ledger| ledger.list_nodes())?;
-        nodes.retain(|node| node.role == NodeRole::Voter);
-        let is_trusted = |node: &&Node| !self.credentials.is_revoked(&Identity::new(Role::Node, &node.name));
-        let describe_error = |error: Error| {
-            let message =
-                format!("the recovery needs every replica's earlier state; start or remove the silent one: {error}");
-            Error::new(ErrorCode::Unavailable, message)
+        nodes.retain(|node| {
+            node.role == NodeRole::Voter && !self.credentials.is_revoked(&Identity::new(Role::Node, &node.name))
+        });
+        let may_omit_replica = progress.is_source_complete;
+        let request_chains = async |node: &Node| {
+            let (peer, start) = (self.peers.get_node_peer(node), tokio::time::Instant::now());
+            loop {
+                match peer.request_replaced_chains().await {
+                    Err(_) if may_omit_replica && !force && start.elapsed() < REPLICA_TIMEOUT => {
+                        tokio::time::sleep(RETRY_DELAY).await
+                    }
+                    result => return result,
+                }
+            }
         };
-        for node in nodes.iter().filter(is_trusted) {
-            self.peers.get_node_peer(node).request_replaced_chains().await.map_err(describe_error)?;
-        }
-        // One replica can have the model of a version that only another has recorded.
-        for node in nodes.iter().filter(is_trusted) {
-            self.peers.get_node_peer(node).request_replaced_models().await.map_err(describe_error)?;
+        let mut errors = Vec::new();
+        for (node, result) in nodes.iter().zip(join_all(nodes.iter().map(request_chains)).await).collect::<Vec<_>>() {
+            // One replica can have the model of a version that only another has recorded.
+            errors.extend(match result {
+                Ok(()) => self.peers.get_node_peer(node).request_replaced_models().await.err(),
+                Err(error) => Some(error),
+            });
         }
         self.wait_for_read_barrier().await?;
-        let is_new = |site| !progress.awaited_sites.contains(site);
-        match self.read_ledger(|ledger| ledger.assess_recovery())? {
-            Some(updated) if !force && updated.awaited_sites.iter().any(is_new) => {
-                Err(Error::new(ErrorCode::Unavailable, "a replica has returned a site that has not reported yet"))
+        let Some(updated) = self.read_ledger(|ledger| ledger.assess_recovery())? else { return Ok(()) };
+        let message = match errors.first().filter(|_| !updated.is_source_complete) {
+            Some(error) => {
+                format!("the recovery needs every replica's earlier state; start or remove the silent one: {error}")
             }
-            _ => Ok(()),
-        }
+            None if force => return Ok(()),
+            None if updated.awaited_sites.iter().any(|site| !progress.awaited_sites.contains(site)) => {
+                "a replica has returned a site that has not reported yet".into()
+            }
+            None if progress.has_all_sites() && !updated.has_all_sites() => {
+                "a replica has returned decisions that the source lacks, so further sites may have more".into()
+            }
+            None => return Ok(()),
+        };
+        Err(Error::new(ErrorCode::Unavailable, message))
     }
 
     /// Returns false if the ledger lacks the model, which it forgets if every node answers that it has no copy.

@@ -30,7 +30,7 @@ const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(15);
 const REPAIR_CONCURRENCY: usize = 4;
 
 impl Coordinator {
-    pub(super) fn is_worker(&self) -> bool {
+    pub(crate) fn is_worker(&self) -> bool {
         self.config.get_own_node().is_ok_and(|node| node.worker)
     }
 

@@ -12,12 +12,12 @@
 
 use std::collections::BTreeMap;
 
-use pessimist_types::{Hash, Judgement, Release};
+use pessimist_types::{Hash, Judgement, Release, SiteId};
 
 use super::sites::create_site;
-use super::{Ledger, Outcome, require};
+use super::{Failure, Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::records::{SITE_HOLDS, compute_progress};
+use crate::records::{ORIGINS, SITE_CHANGES, SITE_HOLDS, SiteChange, TASK_NAME, compute_progress};
 use crate::tables::{
     ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, REGISTRY,
     RELEASES, REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_REGISTRY, REVOKED_IDENTITIES, ROUNDS, RUNS,
@@ -83,6 +83,9 @@ impl Ledger<'_> {
                 true => self.update_recovery(|recovery| recovery.committed_count = mark.count),
                 false => Ok(()),
             },
+            RecoveryCommand::RecordOrigin(position) => {
+                Ok(ORIGINS.put_record(self.store, &self.state.epoch, &position)?)
+            }
         }
     }
 
@@ -104,9 +107,7 @@ impl Ledger<'_> {
             disk_position,
             ..Recovery::default()
         });
-        // A sealed archive is complete only for the directly following epoch: another epoch may have continued from it.
-        let is_complete =
-            source == SourceKind::SealedArchive && epoch == self.state.epoch + 1 && self.state.restore.is_none();
+        let is_complete = source == SourceKind::SealedArchive && self.state.restore.is_none();
         RECOVERY.put_record(self.store, &(), &Recovery { wait_ms, is_complete, ..recovery })?;
         (self.state.epoch, self.state.lost_decision) = (epoch, None);
         self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
@@ -146,6 +147,25 @@ impl Ledger<'_> {
         (self.state.chain.generation, self.state.chain.records) = chain;
         self.state.restore = Some(Restore { started_at_ms: now_ms, ..Restore::default() });
         self.update_recovery(|recovery| (recovery.best_head, recovery.is_complete) = (head, false))
+    }
+
+    /// Precedes each change of the status or the key of `site`, so that a recovery applies it on top of what returns.
+    pub(super) fn record_site_change(&mut self, site: &SiteId, update: impl FnOnce(&mut SiteChange)) -> Outcome<()> {
+        if self.state.restore.is_none() || !self.has_version_6_rules() {
+            return Ok(());
+        }
+        let key = RegistryEntry::compute_key(site);
+        let entry = REGISTRY.get_record(self.store, &key)?;
+        let first_change = SiteChange { restored: entry.clone(), has_status: false, has_key: false };
+        let mut change = SITE_CHANGES.get_record(self.store, site)?.unwrap_or(first_change);
+        update(&mut change);
+        SITE_CHANGES.put_record(self.store, site, &change)?;
+        // A change to the restored status writes no entry, but it too follows every entry that can return.
+        if let Some(entry) = entry {
+            let position = (Generation { epoch: self.state.epoch, rotation: 0 }, 0);
+            REGISTRY.put_record(self.store, &key, &RegistryEntry { position, ..entry })?;
+        }
+        Ok(())
     }
 
     fn cancel_last_run(&mut self, now_ms: u64) -> Outcome<()> {
@@ -492,9 +512,11 @@ impl Ledger<'_> {
             };
             self.run_in_task(task, |ledger| ledger.recover_site(entry))?;
         }
+        SITE_CHANGES.take_all(self.store)?;
         for (generation, entry) in RETURNED_REGISTRY.take_all(self.store)? {
             self.repeat_revocation(generation, &entry)?;
         }
+        self.remove_nameless_tasks()?;
         self.run_in_each_task(|ledger| ledger.continue_versions(now_ms))?;
         self.apply_abandoned_rows(now_ms)?;
         self.record_generation(Generation { epoch: self.state.epoch, rotation: 0 })?;
@@ -503,6 +525,20 @@ impl Ledger<'_> {
             ledger
                 .hold_recovered_release(progress.tasks.get(&ledger.store.task).map_or(0, |task| task.reported_release))
         })
+    }
+
+    /// The record of a task's removal deletes only its decision rows, which include its name.
+    fn remove_nameless_tasks(&mut self) -> Outcome<()> {
+        for task in self.store.list_task_ids()?.into_iter().skip(1) {
+            let view = self.store.select_task(task);
+            if self.has_version_6_rules() && TASK_NAME.get_record(&view, &())?.is_none() {
+                // A task whose name is merely lost has runs or enrolled sites, and its removal is refused.
+                if let Err(Failure::Store(error)) = self.remove_task(&view.get_task_name()?) {
+                    return Err(error.into());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// If two histories have enrolled the name under different tasks, it stays in this ledger's task, and is revoked.

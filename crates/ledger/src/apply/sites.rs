@@ -92,6 +92,7 @@ impl Ledger<'_> {
                     self.state.revocation_count += 1;
                 }
                 self.outdate_requests(&Subject::Site(id.clone()))?;
+                self.record_site_change(id, |change| change.has_key = true)?;
                 site.certificate = Some(certificate);
                 site.previous_key_hash = None;
                 let status = if self.has_suspension(&site)? { SiteStatus::Suspended } else { SiteStatus::Active };
@@ -141,6 +142,7 @@ impl Ledger<'_> {
             (SiteStatus::Revoked, _) => return Err(CommandError::SiteRevoked(site.id).into()),
             _ => {}
         }
+        self.record_site_change(id, |change| change.has_status = true)?;
         self.save_site(site, status)
     }
 

@@ -7,10 +7,12 @@ use pessimist_types::{Hash, Judgement, SiteId, Upload};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::tables::{RECOVERY, REGISTRY, REPORTS, RETURNED_REGISTRY, RUNS, UNRECORDED_ROWS, is_restriction_key};
+use crate::tables::{
+    GENERATIONS, RECOVERY, REGISTRY, REPORTS, RETURNED_REGISTRY, RUNS, Table, UNRECORDED_ROWS, is_restriction_key,
+};
 use crate::{
     Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
-    RegistryEntry, Row, RunStatus, StoreResult, TaskId, TaskQueries,
+    RegistryEntry, Row, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at `epoch * EPOCH_STRIDE`. At
@@ -19,6 +21,11 @@ pub const EPOCH_STRIDE: u64 = 1_000_000;
 /// The highest epoch, which keeps `epoch * EPOCH_STRIDE` below `Manifest::MAX_NUMBER`. Earlier releases used the Unix
 /// time as the epoch.
 pub const MAX_EPOCH: u64 = 1 << 32;
+
+/// The position of the source from which each epoch was recovered. Release 0.4.0 recorded none.
+pub(crate) const ORIGINS: Table<u64, LogPosition> = Table::new(100);
+/// The sites whose status or key has changed during the recovery in progress.
+pub(crate) const SITE_CHANGES: Table<SiteId, SiteChange> = Table::new(101);
 
 /// The end of a replica's log. A log with a later position has every committed entry of one with an earlier position.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +41,8 @@ pub struct LogPosition {
 pub enum SourceKind {
     /// A backup, which has only committed entries.
     Backup,
-    /// An archive that no replica can extend any more, and that has every commit of its epoch.
+    /// An archive that no replica can extend any more, and whose end no version and no later epoch can have followed
+    /// unknown to over half of the sites.
     SealedArchive,
     /// A replica's disk, whose log can end with entries that were never committed.
     Disk(LogPosition),
@@ -78,6 +86,40 @@ pub enum RecoveryCommand {
     Finish { force: bool, now_ms: u64 },
     /// Records that a node has signed the chain up to `mark`. Does nothing if the ledger lacks those records.
     ConfirmRecords { mark: RecordMark },
+    /// Follows `Start`, and records the position of its source.
+    RecordOrigin(LogPosition),
+}
+
+/// What a recovery needs in order to apply a change of a site on top of an entry that returns later.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteChange {
+    /// The site's entry in the restored state.
+    pub restored: Option<RegistryEntry>,
+    /// An administrator has set the status.
+    pub has_status: bool,
+    /// The site has enrolled.
+    pub has_key: bool,
+}
+
+impl SiteChange {
+    /// Returns the entry that results if the change, which has produced `own`, follows `returned`.
+    fn apply_to_entry(&self, own: &RegistryEntry, returned: &RegistryEntry) -> RegistryEntry {
+        let mut entry = own.clone();
+        if self.restored.as_ref().is_some_and(|restored| restored.get_rank() >= returned.get_rank()) {
+            return entry;
+        }
+        if !self.has_key {
+            entry.certificate = returned.certificate;
+        }
+        match returned.status {
+            // Only an enrolment ends a revocation, and only an administrator ends a suspension.
+            SiteStatus::Revoked if !self.has_key => entry.status = returned.status,
+            SiteStatus::Suspended if !self.has_status => entry.status = returned.status,
+            _ if !self.has_status => entry.status = SiteStatus::Active,
+            _ => {}
+        }
+        entry
+    }
 }
 
 /// The withdrawals and revocations of a recovery in progress. They enter the chain only at its end, so until then the
@@ -205,6 +247,21 @@ pub trait RecoveryQueries: ReadStore {
         Ok(has_recovery && REPORTS.get_record(self, &(key_hash, site.clone()))?.is_none())
     }
 
+    /// Tells whether a recovery has begun this ledger's epoch. A restore of release 0.3.0 or earlier issued no authority.
+    fn has_recovered_epoch(&self) -> StoreResult<bool> {
+        Ok(RECOVERY.get_record(self, &())?.is_some())
+    }
+
+    /// Returns the position of the source from which the first epoch after `epoch` was recovered, if it is recorded.
+    fn find_origin_after(&self, epoch: u64) -> StoreResult<Option<LogPosition>> {
+        Ok(ORIGINS.list_after(self, Some(&epoch), 1)?.pop())
+    }
+
+    /// Returns the latest generation from before the last recovery.
+    fn get_recovered_generation(&self) -> StoreResult<Generation> {
+        Ok(GENERATIONS.list_before(self, Some(&self.get_state()?.epoch), 1)?.pop().unwrap_or_default())
+    }
+
     /// Tells whether the recovery in progress has the records up to `mark`, but only from a disk.
     fn has_unconfirmed_records(&self, mark: RecordMark) -> StoreResult<bool> {
         let committed_count = RECOVERY.get_record(self, &())?.unwrap_or_default().committed_count;
@@ -271,7 +328,9 @@ fn merge_registry(store: &(impl ReadStore + ?Sized), generation: Generation) -> 
     let mut registry =
         BTreeMap::from_iter(REGISTRY.list_all(store)?.into_iter().map(|entry| (entry.site.clone(), entry)));
     for (_, entry) in RETURNED_REGISTRY.list_all(store)?.into_iter().filter(|(signed, _)| *signed == generation) {
-        if registry.get(&entry.site).is_none_or(|known| known.get_rank() < entry.get_rank()) {
+        if let Some((change, own)) = SITE_CHANGES.get_record(store, &entry.site)?.zip(registry.get_mut(&entry.site)) {
+            *own = change.apply_to_entry(own, &entry);
+        } else if registry.get(&entry.site).is_none_or(|known| known.get_rank() < entry.get_rank()) {
             registry.insert(entry.site.clone(), entry);
         }
     }

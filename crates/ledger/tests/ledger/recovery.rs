@@ -4,6 +4,7 @@ mod disks;
 mod earlier_releases;
 mod further_tasks;
 mod scenarios;
+mod site_changes;
 
 use pessimist_ledger::*;
 use pessimist_types::{Hash, RejectionReason, Release, SiteId};

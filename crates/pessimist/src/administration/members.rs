@@ -7,7 +7,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig};
 use pessimist_ledger::{LedgerState, Node, NodeRole};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, PrecedingDecision, Role};
@@ -19,6 +21,8 @@ use super::{RETRY_TIMEOUT, run_to_completion};
 
 /// The lifetime of the temporary certificate for a query. A node whose clock is ahead by less than this accepts it.
 const QUERY_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(24);
+/// How long the running nodes get to return the state.
+const STATE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Members {
     /// Sorted by name.
@@ -29,14 +33,14 @@ pub struct Members {
 
 /// Returns the most recent membership that any node reports, which needs no quorum. If none answers, returns the nodes
 /// of the cluster directory `path` that are in the operator's address list.
-pub fn find_members(path: &Path, authority: &Authority) -> anyhow::Result<Members> {
+pub fn find_members(path: &Path, authority: &Authority, proxy: Option<&str>) -> anyhow::Result<Members> {
     let addresses = Credentials::read_replica_addresses(&path.join("operator"))?;
     let mut created_nodes = list_created_nodes(path)?;
-    let mut members = fetch_members(authority, &addresses)?;
+    let mut members = fetch_members(authority, &addresses, proxy)?;
     let mut other_addresses = list_api_addresses(&created_nodes);
     other_addresses.retain(|address| !addresses.contains(address));
     if members.is_empty() {
-        members = fetch_members(authority, &other_addresses)?;
+        members = fetch_members(authority, &other_addresses, proxy)?;
     }
     let mut nodes = Vec::<NodeConfig>::new();
     for member in members {
@@ -58,24 +62,50 @@ pub fn find_members(path: &Path, authority: &Authority) -> anyhow::Result<Member
     Ok(Members { addresses: list_api_addresses(&nodes), nodes })
 }
 
+pub fn create_client_options(proxy: Option<&str>) -> ClientOptions {
+    ClientOptions { proxy: proxy.map(Into::into), retry_timeout: RETRY_TIMEOUT }
+}
+
 /// Returns the state of the cluster at `addresses`, if it has a quorum and accepts the certificates of `authority`.
-pub async fn fetch_state(authority: &Authority, addresses: &[String]) -> anyhow::Result<Option<LedgerState>> {
+///
+/// It fails if a node is ready and yet none returns the state, since that does not show a stopped cluster.
+pub async fn fetch_state(
+    authority: &Authority,
+    addresses: &[String],
+    proxy: Option<&str>,
+) -> anyhow::Result<Option<LedgerState>> {
     let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
     let credentials =
         authority.issue_credentials(directory.path(), &identity, addresses, QUERY_CERTIFICATE_LIFETIME)?;
-    let client = Client::new(credentials, ClientOptions { retry_timeout: RETRY_TIMEOUT, ..ClientOptions::default() })?;
+    let client = Client::new(credentials, create_client_options(proxy))?;
     // Only a running node is worth the retries, since it may be electing a leader. A proxy accepts connections without one.
-    if inspect_nodes(&client, None).await?.iter().all(|node| node.health.is_none()) {
+    let reports = inspect_nodes(&client, None).await?;
+    let fetch_status = async |address| client.pin_address_with_retries(address).get_status().await.ok();
+    let running_nodes = reports.iter().filter(|node| node.health.is_some());
+    let requests: FuturesUnordered<_> = running_nodes.map(|node| fetch_status(&node.address)).collect();
+    if requests.is_empty() {
         return Ok(None);
     }
-    // `retry_timeout` does not end an attempt, and each hung address takes the client's whole connect timeout.
-    let status = tokio::time::timeout(Duration::from_secs(15), client.get_status()).await;
-    Ok(status.ok().and_then(Result::ok).map(|status| status.state))
+    // `retry_timeout` does not end an attempt.
+    let reply = tokio::time::timeout(STATE_TIMEOUT, requests.filter_map(std::future::ready).next()).await;
+    if let Ok(Some(status)) = reply {
+        return Ok(Some(status.state));
+    }
+    match inspect_nodes(&client, None).await?.into_iter().flat_map(|node| node.health).find(|health| health.is_ready) {
+        Some(health) => {
+            bail!("node {} has a quorum, but returns no status; repeat the command, or stop all replicas", health.name)
+        }
+        None => Ok(None),
+    }
 }
 
 /// Returns what the successor of `authority` names. A recovery in progress can still replace its last decision.
-pub fn fetch_last_decision(authority: &Authority, addresses: &[String]) -> anyhow::Result<Option<PrecedingDecision>> {
-    let state = run_to_completion(fetch_state(authority, addresses))?.filter(|state| state.restore.is_none());
+pub fn fetch_last_decision(
+    authority: &Authority,
+    addresses: &[String],
+    proxy: Option<&str>,
+) -> anyhow::Result<Option<PrecedingDecision>> {
+    let state = run_to_completion(fetch_state(authority, addresses, proxy))?.filter(|state| state.restore.is_none());
     Ok(state.map(|LedgerState { chain, .. }| PrecedingDecision { index: chain.index, hash: chain.hash }))
 }
 
@@ -85,6 +115,9 @@ pub fn list_api_addresses(nodes: &[NodeConfig]) -> Vec<String> {
 
 fn list_created_nodes(path: &Path) -> anyhow::Result<Vec<NodeConfig>> {
     let mut nodes = Vec::new();
+    if !path.join("nodes").try_exists()? {
+        return Ok(nodes);
+    }
     for entry in fs::read_dir(path.join("nodes"))? {
         let config_path = entry?.path().join("coordinator.toml");
         if config_path.exists() {
@@ -96,7 +129,7 @@ fn list_created_nodes(path: &Path) -> anyhow::Result<Vec<NodeConfig>> {
 }
 
 /// Returns the members by name. The operator's own certificate may have expired, so this issues another.
-fn fetch_members(authority: &Authority, addresses: &[String]) -> anyhow::Result<Vec<Node>> {
+fn fetch_members(authority: &Authority, addresses: &[String], proxy: Option<&str>) -> anyhow::Result<Vec<Node>> {
     if addresses.is_empty() {
         return Ok(Vec::new());
     }
@@ -109,7 +142,7 @@ fn fetch_members(authority: &Authority, addresses: &[String]) -> anyhow::Result<
         QUERY_CERTIFICATE_LIFETIME,
     )?;
     let reports = run_to_completion(async {
-        inspect_nodes(&Client::new(credentials.clone(), ClientOptions::default())?, None).await
+        inspect_nodes(&Client::new(credentials.clone(), create_client_options(proxy))?, None).await
     })?;
     // The nodes would refuse this authority's certificates, and the sites would refuse its successor.
     ensure!(

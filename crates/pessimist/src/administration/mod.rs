@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use pessimist_ledger::add_task_to_hints;
+use pessimist_protocol::Client;
 use pessimist_protocol::pki::Credentials;
-use pessimist_protocol::{Client, ClientOptions};
 
 use crate::output::Output;
 
@@ -101,9 +101,21 @@ pub struct Connection {
         default_value = "cluster/operator"
     )]
     credentials: PathBuf,
+    #[command(flatten)]
+    proxy: ProxyOption,
+}
+
+#[derive(clap::Args)]
+struct ProxyOption {
     /// A proxy that supports CONNECT, as http://[user:password@]host:port
     #[arg(long, global = true, value_name = "URL", env = "PESSIMIST_PROXY", hide_env_values = true)]
     proxy: Option<String>,
+}
+
+impl ProxyOption {
+    fn get_url(&self) -> Option<&str> {
+        self.proxy.as_deref()
+    }
 }
 
 impl Connection {
@@ -111,8 +123,7 @@ impl Connection {
     pub async fn create_client(&self) -> anyhow::Result<Client> {
         let credentials = Credentials::load_directory(&self.select_credentials().await)
             .context("no operator credentials; set --credentials or PESSIMIST_CREDENTIALS")?;
-        let client =
-            Client::new(credentials, ClientOptions { proxy: self.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?;
+        let client = Client::new(credentials, members::create_client_options(self.proxy.get_url()))?;
         renew_certificate(&client).await;
         let renewing_client = client.clone();
         tokio::spawn(async move {
@@ -127,7 +138,7 @@ impl Connection {
     async fn select_credentials(&self) -> PathBuf {
         let absolute = std::path::absolute(&self.credentials).unwrap_or_default();
         if let Some(path) = absolute.parent().filter(|_| absolute.ends_with("operator"))
-            && let Some(kept_path) = pending_recovery::find_earlier_cluster(path, self.proxy.as_deref()).await
+            && let Some(kept_path) = pending_recovery::find_earlier_cluster(path, self.proxy.get_url()).await
         {
             tracing::warn!("{}", pending_recovery::describe_earlier_cluster(path));
             return kept_path.join("operator");

@@ -5,24 +5,43 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pessimist_files::copy_directory;
-use pessimist_protocol::pki::Credentials;
-use pessimist_protocol::{Client, ClientOptions};
+use pessimist_archive::Location;
+use pessimist_coordinator::RecoverySource;
+use pessimist_files::{copy_directory, sync_directory};
+use pessimist_protocol::Client;
+use pessimist_protocol::pki::{Credentials, Root};
+use pessimist_protocol::wire::NodeHealth;
 use pessimist_report::inspect_nodes;
+
+use super::members::create_client_options;
+use super::setup::lock_cluster_directory;
 
 /// The epoch of the recovery follows it.
 const DIRECTORY_PREFIX: &str = "before-epoch-";
+/// The name of the kept files from the decision to abandon the recovery until all of them are back.
+const ABANDONMENT_DIRECTORY: &str = "abandonment";
+/// Among the kept files, the URL of the archive that the recovery has sealed.
+const SEALED_ARCHIVE_FILE: &str = "sealed-archive.txt";
 /// `root` is not kept, since it serves every epoch.
 const REPLACED_DIRECTORIES: [&str; 4] = ["nodes", "monitor", "operator", "authority"];
 
-/// Copies what the recovery to `epoch` replaces in the cluster directory `path` into `staging_path`.
-pub fn keep_replaced_files(path: &Path, staging_path: &Path, epoch: u64) -> anyhow::Result<()> {
+/// Copies what the recovery to `epoch` replaces in the cluster directory `path` into `staging_path`, and
+/// records the `archive` that it seals.
+pub fn keep_replaced_files(
+    path: &Path,
+    staging_path: &Path,
+    epoch: u64,
+    archive: Option<&Location>,
+) -> anyhow::Result<()> {
     if path.join("operator").exists() {
         let kept_path = staging_path.join(format!("{DIRECTORY_PREFIX}{epoch}"));
         for name in REPLACED_DIRECTORIES.into_iter().filter(|name| path.join(name).exists()) {
             let source = path.join(name).canonicalize()?;
             let data_paths: Vec<_> = fs::read_dir(&source)?.flatten().map(|node| node.path().join("data")).collect();
             copy_directory(&source, &kept_path.join(name), &data_paths)?;
+        }
+        if let Some(location) = archive {
+            fs::write(kept_path.join(SEALED_ARCHIVE_FILE), location.to_string())?;
         }
     }
     Ok(())
@@ -38,16 +57,31 @@ fn list_entries(path: &Path, prefix: &str) -> Vec<PathBuf> {
     entries.map(|entry| entry.path()).collect()
 }
 
-async fn has_ready_node(path: &Path, proxy: Option<&str>) -> bool {
+/// Returns one item for each node: its health, if it runs and accepts the operator of the directory `path`.
+async fn fetch_healths(path: &Path, proxy: Option<&str>) -> Vec<Option<NodeHealth>> {
     let inspect_cluster = async || {
-        let options = ClientOptions { proxy: proxy.map(Into::into), ..ClientOptions::default() };
-        inspect_nodes(&Client::new(Credentials::load_directory(&path.join("operator"))?, options)?, None).await
+        let credentials = Credentials::load_directory(&path.join("operator"))?;
+        inspect_nodes(&Client::new(credentials, create_client_options(proxy))?, None).await
     };
-    inspect_cluster().await.is_ok_and(|reports| reports.iter().flat_map(|node| &node.health).any(|node| node.is_ready))
+    inspect_cluster().await.unwrap_or_default().into_iter().map(|report| report.health).collect()
+}
+
+async fn has_ready_node(path: &Path, proxy: Option<&str>) -> bool {
+    fetch_healths(path, proxy).await.iter().flatten().any(|health| health.is_ready)
+}
+
+/// A cluster that has restarted beside a sealed archive is not ready, so a running majority suffices for it.
+async fn is_earlier_cluster_running(kept_path: &Path, proxy: Option<&str>) -> bool {
+    let healths = fetch_healths(kept_path, proxy).await;
+    healths.iter().flatten().any(|health| health.is_ready)
+        || kept_path.join(SEALED_ARCHIVE_FILE).exists() && 2 * healths.iter().flatten().count() > healths.len()
 }
 
 /// Returns the kept files of a cluster that works in place of the recovered one. Deletes them once that one works.
 pub async fn find_earlier_cluster(path: &Path, proxy: Option<&str>) -> Option<PathBuf> {
+    if path.join(ABANDONMENT_DIRECTORY).exists() {
+        return Some(path.join(ABANDONMENT_DIRECTORY));
+    }
     let kept_paths = list_kept_directories(path);
     if !kept_paths.is_empty() && has_ready_node(path, proxy).await {
         // The next command repeats a deletion that fails.
@@ -55,7 +89,7 @@ pub async fn find_earlier_cluster(path: &Path, proxy: Option<&str>) -> Option<Pa
         return None;
     }
     for kept_path in kept_paths {
-        if has_ready_node(&kept_path, proxy).await {
+        if is_earlier_cluster_running(&kept_path, proxy).await {
             return Some(kept_path);
         }
     }
@@ -70,19 +104,52 @@ pub fn describe_earlier_cluster(path: &Path) -> String {
     )
 }
 
-/// Returns the cluster directory `path` to the earlier cluster. The caller holds its lock. It can be repeated.
+/// Returns the cluster directory `path` to the earlier cluster. It can be interrupted and repeated.
 pub async fn abandon_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Result<()> {
+    let is_interrupted = path.join(ABANDONMENT_DIRECTORY).exists();
+    let _lock = lock_cluster_directory(path)?;
+    if is_interrupted {
+        return Ok(());
+    }
     ensure!(!list_kept_directories(path).is_empty(), "{} has no recovery that has not started", path.display());
     let kept_path = find_earlier_cluster(path, proxy).await;
     let kept_path = kept_path.context("the recovered cluster has started, or the earlier one is not running")?;
+    let name = kept_path.file_name().unwrap_or_default().to_string_lossy();
+    let first_epoch =
+        name.trim_start_matches(DIRECTORY_PREFIX).parse().with_context(|| format!("{name} names no epoch"))?;
+    for url in list_kept_directories(path).iter().flat_map(|kept| fs::read_to_string(kept.join(SEALED_ARCHIVE_FILE))) {
+        let location = url.parse().map_err(anyhow::Error::msg)?;
+        let result = RecoverySource::unseal_archive(&location, &path.join("root"), first_epoch).await;
+        result.with_context(|| format!("cannot remove the seal of the archive {location}"))?;
+    }
+    fs::rename(kept_path, path.join(ABANDONMENT_DIRECTORY))?;
+    sync_directory(path)?;
+    complete_abandonment(path)
+}
+
+/// Puts back the files in `ABANDONMENT_DIRECTORY`, if it exists. The caller holds the lock of `path`.
+pub fn complete_abandonment(path: &Path) -> anyhow::Result<()> {
+    let kept_path = path.join(ABANDONMENT_DIRECTORY);
+    if !kept_path.try_exists()? {
+        return Ok(());
+    }
+    let mut root = Root::load_directory(&path.join("root"))?;
+    root.abandon_epochs_after(Credentials::load_directory(&kept_path.join("operator"))?.get_generation().epoch);
+    root.save_files(&path.join("root"))?;
     // A replica may run in its directory here, so its data stays.
-    let nodes = fs::read_dir(path.join("nodes"))?.flatten().map(|node| node.path());
+    let nodes = fs::read_dir(path.join("nodes")).into_iter().flatten().flatten().map(|node| node.path());
     let mut written_paths = Vec::from(["monitor", "operator", "authority"].map(|name| path.join(name)));
     for node_path in nodes {
         written_paths.push(node_path.join("credentials"));
         written_paths.extend(list_entries(&node_path.join("data"), "consensus.epoch-"));
     }
+    written_paths.extend(list_kept_directories(path));
     written_paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?;
-    copy_directory(&kept_path, path, &[])?;
-    Ok(list_kept_directories(path).iter().try_for_each(fs::remove_dir_all)?)
+    let record_path = kept_path.canonicalize()?.join(SEALED_ARCHIVE_FILE);
+    copy_directory(&kept_path, path, &[record_path])?;
+    // A partly deleted directory must never be put back. The next command deletes one with this name.
+    let obsolete_path = path.join(format!("{DIRECTORY_PREFIX}0"));
+    fs::rename(kept_path, &obsolete_path)?;
+    sync_directory(path)?;
+    Ok(fs::remove_dir_all(obsolete_path)?)
 }

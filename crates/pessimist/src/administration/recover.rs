@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pessimist_archive::Location;
-use pessimist_coordinator::{BackupSummary, NodeConfig, RecoverySource};
+use pessimist_coordinator::{BackupSummary, CoordinatorConfig, RecoverySource};
 use pessimist_ledger::{MAX_EPOCH, Queries};
 use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role, Root};
 use serde_json::json;
@@ -76,8 +76,7 @@ fn parse_source(text: &str) -> Result<Source, String> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     run_to_completion(async {
         if arguments.abandon {
-            let _lock = lock_cluster_directory(&arguments.directory)?;
-            abandon_recovery(&arguments.directory, arguments.connection.proxy.as_deref()).await?;
+            abandon_recovery(&arguments.directory, arguments.connection.proxy.get_url()).await?;
             let text = "Copy the credentials in `nodes` to each replica that has got those of the recovery.";
             return arguments.output.print_result(&json!({"is_abandoned": true}), || text.into());
         }
@@ -92,13 +91,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             Source::Archive(location) => RecoverySource::open_archive(location, &root_directory).await?,
             Source::Directory(path) => RecoverySource::open_path(path, &root_directory)?,
         };
-        let rank_source = |RecoverySource { ledger, .. }: &RecoverySource| {
-            anyhow::Ok(ledger.get_log_position(ledger.get_state()?.epoch)?)
-        };
         let mut older_sources = Vec::new();
         for path in &arguments.other_disks {
             let mut other = RecoverySource::open_path(path, &root_directory)?;
-            if rank_source(&other)? > rank_source(&source)? {
+            if other.get_position()? > source.get_position()? {
                 std::mem::swap(&mut source, &mut other);
             }
             older_sources.push(other);
@@ -141,11 +137,14 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     let previous =
         if authority_path.exists() { Some(Authority::load_directory(&authority_path)?) } else { saved_authority };
     let local_replicas = read_local_replicas(path)?;
-    let replicas = select_replicas(source, &arguments.replicas)?;
+    let replicas = select_replicas(source, &arguments.replicas, path)?;
     let nodes =
         local_replicas.clone().unwrap_or_else(|| replicas.iter().map(|replica| replica.to_config(false)).collect());
     check_distinct(&nodes)?;
-    check_no_working_cluster(previous.as_ref(), path, &nodes).await?;
+    // With replicas at new addresses, only SOURCE may name those of the earlier cluster.
+    let mut addresses = list_api_addresses(&nodes);
+    addresses.extend(source.list_replicas()?.into_iter().map(|(_, address)| address));
+    check_no_working_cluster(previous.as_ref(), path, addresses, arguments.connection.proxy.get_url()).await?;
     let is_root_new = !Root::is_in_directory(&path.join("root"));
     let (root, authority) = create_authority(source, arguments, previous.as_ref())?;
     let (epoch, wait_ms) = (authority.get_generation().epoch, arguments.wait.as_millis() as u64);
@@ -156,16 +155,18 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     let get_directory = |name: &str| if local_replicas.is_some() { name.into() } else { Path::new("nodes").join(name) };
     // `pessimist local` writes its credentials and configurations itself.
     if local_replicas.is_none() {
-        keep_replaced_files(path, staging.get_path(), epoch)?;
+        let archive = match &arguments.source {
+            Some(Source::Archive(location)) => Some(location),
+            _ => None,
+        };
+        keep_replaced_files(path, staging.get_path(), epoch, archive)?;
         stage_credentials(source, arguments, &cluster, &staging, &replicas)?;
     }
     let data_directories: Vec<_> = nodes
         .iter()
         .map(|node| (node.clone(), staging.get_path().join(get_directory(&node.name)).join("data")))
         .collect();
-    let is_complete = source.seal_archive().await?;
-    let summary =
-        source.write_data_directories(&data_directories, epoch, wait_ms, is_complete, describe_user()).await?;
+    let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
     cluster.install_staging(staging)?;
     if is_root_new {
         advise_on_root(path);
@@ -182,12 +183,17 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
     print_summary(&summary, nodes.iter().map(|node| path.join(get_directory(&node.name))).collect(), arguments.output)
 }
 
-fn select_replicas(source: &RecoverySource, listed: &[NodeAddress]) -> anyhow::Result<Vec<NodeAddress>> {
-    let replicas = match listed {
+fn select_replicas(source: &RecoverySource, listed: &[NodeAddress], path: &Path) -> anyhow::Result<Vec<NodeAddress>> {
+    let mut replicas: Vec<NodeAddress> = match listed {
         [] => source.list_replicas()?.iter().map(|(name, address)| format!("{name}={address}").parse()).collect(),
         listed => anyhow::Ok(listed.to_vec()),
     }?;
     ensure!(!replicas.is_empty(), "SOURCE has no ledger yet; use a backup, or another replica's data directory");
+    // Only a node's configuration has its zone, and the recovery replaces that file.
+    for replica in replicas.iter_mut().filter(|replica| replica.zone.is_none()) {
+        let config = CoordinatorConfig::load_file(&path.join("nodes").join(&replica.name).join("coordinator.toml"));
+        replica.zone = config.ok().and_then(|config| config.zone);
+    }
     let revoked_identities = source.ledger.list_revoked_identities()?;
     for NodeAddress { name, .. } in &replicas {
         ensure!(
@@ -202,14 +208,16 @@ fn select_replicas(source: &RecoverySource, listed: &[NodeAddress]) -> anyhow::R
 async fn check_no_working_cluster(
     previous: Option<&Authority>,
     path: &Path,
-    nodes: &[NodeConfig],
+    mut addresses: Vec<String>,
+    proxy: Option<&str>,
 ) -> anyhow::Result<()> {
-    let mut addresses = Credentials::read_replica_addresses(&path.join("operator")).unwrap_or_default();
-    addresses.extend(list_api_addresses(nodes));
+    addresses.extend(Credentials::read_replica_addresses(&path.join("operator")).unwrap_or_default());
+    addresses.sort();
+    addresses.dedup();
     // The nodes accept the root's certificate even if `previous` is missing or outdated.
     let root = Root::load_directory(&path.join("root")).ok().map(Root::into_authority);
     let Some(authority) = root.as_ref().or(previous) else { return Ok(()) };
-    let state = fetch_state(authority, &addresses).await?;
+    let state = fetch_state(authority, &addresses, proxy).await?;
     let is_working = state.is_some_and(|state| state.lost_decision.is_none() && state.restore.is_none());
     ensure!(!is_working, "the cluster is working; a replica that lost its disk rejoins when it is started");
     Ok(())
@@ -234,7 +242,7 @@ fn create_authority(
     if let Some((root, previous)) = root.as_mut().zip(previous) {
         root.record_authority(previous)?;
     }
-    let last_epoch = source.ledger.get_state()?.epoch.max(root.as_ref().map_or(0, |root| root.get_generation().epoch));
+    let last_epoch = source.get_last_epoch()?.max(root.as_ref().map_or(0, Root::get_last_epoch));
     let generation = Generation { epoch: arguments.epoch.unwrap_or(last_epoch + 1), rotation: 0 };
     ensure!(
         (last_epoch + 1..=MAX_EPOCH).contains(&generation.epoch),

@@ -16,9 +16,9 @@ use serde_json::json;
 
 use super::keys::IssuedRole;
 use super::members::{Members, fetch_last_decision, find_members, list_api_addresses};
-use super::pending_recovery::{describe_earlier_cluster, find_earlier_cluster};
-use super::run_to_completion;
+use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
+use super::{ProxyOption, run_to_completion};
 use crate::output::Output;
 
 /// The lifetime of a monitor's certificate. Prometheus cannot renew it, and it can only read metrics.
@@ -40,6 +40,8 @@ pub struct Arguments {
     /// How long each certificate is valid; holders renew it after a third of this
     #[arg(long, global = true, value_name = "DURATION", default_value = "365d", value_parser = parse_duration)]
     certificate_lifetime: Duration,
+    #[command(flatten)]
+    proxy: ProxyOption,
     #[command(flatten)]
     output: Output,
 }
@@ -114,7 +116,8 @@ impl Drop for Staging {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { command, directory: path, certificate_lifetime, output } = arguments;
+    let Arguments { command, directory: path, certificate_lifetime, proxy, output } = arguments;
+    let proxy = proxy.get_url();
     let print_directories = |directories: Vec<PathBuf>| {
         output.print_result(&json!({"directories": directories}), || {
             directories.iter().map(|directory| format!("Wrote {}\n", directory.display())).collect()
@@ -132,7 +135,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         )?);
     }
     let _lock = lock_cluster_directory(&path)?;
-    let earlier_cluster = run_to_completion(async { Ok(find_earlier_cluster(&path, None).await) })?;
+    let earlier_cluster = run_to_completion(async { Ok(find_earlier_cluster(&path, proxy).await) })?;
     ensure!(earlier_cluster.is_none(), describe_earlier_cluster(&path));
     let authority =
         Authority::load_directory(&path.join("authority")).context("no cluster directory; set --directory")?;
@@ -141,7 +144,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Create { .. } => unreachable!("it has returned above"),
         Command::CreateNode { node, task, worker, shard } => {
             let task_archive = read_task_archive(task)?;
-            let mut nodes = find_members(&cluster.path, &cluster.authority)?.nodes;
+            let mut nodes = find_members(&cluster.path, &cluster.authority, proxy)?.nodes;
             // With --bootstrap, a node that lists no other replica would create a second cluster.
             ensure!(
                 nodes.iter().any(|other| !other.worker),
@@ -158,7 +161,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             }
             vec![directory]
         }
-        Command::RotateAuthority => cluster.rotate_authority()?,
+        Command::RotateAuthority => cluster.rotate_authority(proxy)?,
         Command::Issue { name, credentials, role, node, monitor } => {
             let role = if node {
                 Role::Node
@@ -167,7 +170,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             } else {
                 role.into()
             };
-            let members = find_members(&cluster.path, &cluster.authority)?;
+            let members = find_members(&cluster.path, &cluster.authority, proxy)?;
             cluster.issue_member_credentials(&credentials, &Identity::new(role, name), &members)?;
             vec![credentials]
         }
@@ -185,7 +188,7 @@ pub(super) fn read_task_archive(path: Option<PathBuf>) -> anyhow::Result<Option<
     path.map(|path| Ok(TaskBundle::from_path(&path)?.to_archive().into())).transpose()
 }
 
-/// Waits for other `cluster` commands, and completes a rotation that was interrupted.
+/// Waits for other `cluster` commands, and completes a rotation or an abandonment that was interrupted.
 pub(super) fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
     let lock = fs::File::open(path).context("no cluster directory; set --directory")?;
     lock.lock().with_context(|| format!("cannot lock {}", path.display()))?;
@@ -193,6 +196,7 @@ pub(super) fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
         eprintln!("Completing an interrupted rotation or recovery. Copy each node's files to its machine afterwards.");
         install_rotation(path)?;
     }
+    complete_abandonment(path)?;
     Ok(lock)
 }
 
@@ -336,7 +340,7 @@ impl ClusterDirectory {
     }
 
     /// The new keys travel as files. A replica must not take them over a connection that the stolen key could make.
-    fn rotate_authority(self) -> anyhow::Result<Vec<PathBuf>> {
+    fn rotate_authority(self, proxy: Option<&str>) -> anyhow::Result<Vec<PathBuf>> {
         let mut holders = BTreeMap::new();
         for directory in list_credentials_directories(&self.path)? {
             let path = self.path.join(&directory);
@@ -344,13 +348,13 @@ impl ClusterDirectory {
                 Credentials::read_identity(&path).with_context(|| format!("cannot rotate {}", path.display()))?;
             holders.insert(directory, identity);
         }
-        let members = find_members(&self.path, &self.authority)?;
+        let members = find_members(&self.path, &self.authority, proxy)?;
         // A member's directory may have been moved to its machine, or created by another administrator.
         for node in &members.nodes {
             let directory = Path::new("nodes").join(&node.name).join("credentials");
             holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));
         }
-        let decision = fetch_last_decision(&self.authority, &members.addresses)?;
+        let decision = fetch_last_decision(&self.authority, &members.addresses, proxy)?;
         let successor = self.authority.generate_successor_after(&self.path.join("root"), decision);
         let (root, authority) = successor.context("a rotation needs the directory `root` in the cluster directory")?;
         let is_root_new = !self.authority.has_root();

@@ -12,6 +12,7 @@ use rustls::pki_types::CertificateDer;
 use time::OffsetDateTime;
 
 use super::identity::CLOCK_SKEW_ALLOWANCE;
+use super::root::ABANDONED_EPOCHS_FILE;
 use super::trust::{TrustBundle, parse_certificate};
 use super::{
     CertificateInfo, Credentials, Generation, Identity, NODE_SERVER_NAME, PkiError, PrecedingDecision, Role, Root,
@@ -84,10 +85,24 @@ impl Authority {
         }
         let mut root = Root::load_directory(root_directory)?;
         root.record_authority(self)?;
-        // The root has signed the epoch of an abandoned recovery, or was created by it.
-        if decision.is_some() && root.get_generation().epoch > self.get_generation().epoch {
+        let (epoch, root_epoch) = (self.get_generation().epoch, root.get_generation().epoch);
+        if root_epoch > epoch {
+            if decision.is_some() {
+                root.abandon_epochs_after(epoch);
+            }
+            // Replicas give up their state for an authority of a later epoch, and sites refuse one of an earlier epoch.
+            if !root.abandoned_epochs.contains(&root_epoch) {
+                let cause = format!(
+                    "it has signed epoch {root_epoch}, but `authority` is of epoch {epoch}; use the cluster directory of \
+                     that recovery or, if it was abandoned, add the line {root_epoch} to {}",
+                    root_directory.join(ABANDONED_EPOCHS_FILE).display()
+                );
+                return Err(PkiError::from_cause("root", cause));
+            }
             if !self.has_root() {
-                return generate_root();
+                let (mut new_root, authority) = generate_root()?;
+                new_root.abandoned_epochs = root.abandoned_epochs;
+                return Ok((new_root, authority));
             }
             root.trust = self.trust.clone();
         }

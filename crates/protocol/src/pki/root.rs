@@ -1,5 +1,6 @@
 //! The root, which signs each authority. Its directory also holds the key of the backups, and is on no replica.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use pessimist_files::{PRIVATE_MODE, write_atomically};
@@ -10,6 +11,8 @@ use super::trust::{DECISION_PREFIX, ROOT_UNIT, TrustBundle, format_generation};
 use super::{Authority, BackupKey, Generation, PkiError, PrecedingDecision, create_directory, generate_key, read_text};
 
 const KEY_FILE: &str = "root-key.pem";
+/// One number in each line.
+pub(super) const ABANDONED_EPOCHS_FILE: &str = "abandoned-epochs.txt";
 /// The length of the authority history from which a predecessor no longer signs a new authority. It bounds a node's
 /// handshake, which has each certificate that a predecessor has signed.
 const MAX_CROSS_SIGNED_HISTORY: usize = 32;
@@ -19,6 +22,8 @@ pub struct Root {
     pub(super) trust: TrustBundle,
     issuer: Issuer<'static, KeyPair>,
     backup_key: BackupKey,
+    /// The epochs of abandoned recoveries. No rotation continues them, and no recovery reads or reuses them.
+    pub(super) abandoned_epochs: BTreeSet<u64>,
 }
 
 impl Root {
@@ -46,12 +51,31 @@ impl Root {
         };
         let issuer = Issuer::new(parameters, key);
         let authority = sign_authority(&issuer, &history, generation, decision, None)?;
-        Ok((Self { trust: authority.trust.clone(), issuer, backup_key }, authority))
+        Ok((Self { trust: authority.trust.clone(), issuer, backup_key, abandoned_epochs: BTreeSet::new() }, authority))
     }
 
     /// Returns the generation of the last authority that this copy of the root knows of.
     pub fn get_generation(&self) -> Generation {
         self.trust.generation
+    }
+
+    /// Returns the highest epoch that this copy of the root knows to be used.
+    pub fn get_last_epoch(&self) -> u64 {
+        self.abandoned_epochs.iter().copied().fold(self.get_generation().epoch, u64::max)
+    }
+
+    /// Records that the cluster continues in `epoch`, although the root has signed later ones.
+    pub fn abandon_epochs_after(&mut self, epoch: u64) {
+        let epochs = self.trust.list_generations().map(|generation| generation.epoch);
+        self.abandoned_epochs.extend(epochs.filter(|&signed| signed > epoch));
+    }
+
+    /// Reads the abandoned epochs in `directory`, which need not have the root's key.
+    pub fn read_abandoned_epochs(directory: &Path) -> Result<BTreeSet<u64>, PkiError> {
+        let path = directory.join(ABANDONED_EPOCHS_FILE);
+        let text = if path.try_exists()? { read_text(path.clone())? } else { String::new() };
+        let epochs: Result<_, _> = text.split_whitespace().map(str::parse::<u64>).collect();
+        epochs.map_err(|error| PkiError::from_cause(path.display(), error))
     }
 
     pub fn compute_cluster_id(&self) -> String {
@@ -115,12 +139,17 @@ impl Root {
             trust.find_root().ok_or_else(|| PkiError::from_cause(directory.display(), "ca-history.pem has no root"))?;
         let issuer =
             load_issuer(certificate, &key_pem).map_err(|cause| PkiError::from_cause(key_path.display(), cause))?;
-        Ok(Self { issuer, backup_key: BackupKey::load_directory(directory)?, trust })
+        let abandoned_epochs = Self::read_abandoned_epochs(directory)?;
+        Ok(Self { issuer, backup_key: BackupKey::load_directory(directory)?, trust, abandoned_epochs })
     }
 
     pub fn save_files(&self, directory: &Path) -> Result<(), PkiError> {
         create_directory(directory)?;
         self.backup_key.save_file(directory)?;
+        if !self.abandoned_epochs.is_empty() {
+            let text: String = self.abandoned_epochs.iter().map(|epoch| format!("{epoch}\n")).collect();
+            write_atomically(&directory.join(ABANDONED_EPOCHS_FILE), text.as_bytes(), PRIVATE_MODE)?;
+        }
         self.trust.save_files(directory)?;
         Ok(write_atomically(&directory.join(KEY_FILE), self.issuer.key().serialize_pem().as_bytes(), PRIVATE_MODE)?)
     }

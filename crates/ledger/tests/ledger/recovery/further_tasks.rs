@@ -182,3 +182,14 @@ fn decision_records_hide_other_tasks() {
     let has_manifest = poll_ledger(&ledger, 0).records.concat().windows(manifest.len()).any(|bytes| bytes == manifest);
     assert!(!has_manifest, "a site of the first task can read the chiller's manifest");
 }
+
+#[test]
+fn task_that_was_removed_after_the_backup_stays_removed() {
+    let mut backup = create_backup();
+    backup.apply_valid(Command::Task(TaskCommand::Create { name: CHILLER.into() }));
+    let token = EnrolmentToken { hash: hash_text("token"), expires_at_ms: u64::MAX };
+    backup.select_task(CHILLER).apply_valid(Command::InviteSite { site: get_site_id(10), token });
+    let mut lost = backup.clone();
+    lost.apply_valid(Command::Task(TaskCommand::Remove { name: CHILLER.into() }));
+    assert_eq!(backup.recover_with(1, &poll_sites(&lost, 0..3)).store.list_task_ids().unwrap(), [TaskId::FIRST]);
+}

@@ -32,8 +32,9 @@ fn complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more(
     revoked.set_site_status(2, SiteStatus::Revoked);
     revoked.enrol_site(3, "key 3");
     released.release_version(1);
+    let later_epoch = backup.recover_with(1, &poll_sites(&backup, 0..3));
     for (epoch, seen, expected) in
-        [(1, &backup, true), (2, &backup, false), (1, &revoked, false), (1, &released, false)]
+        [(1, &backup, true), (2, &backup, true), (2, &later_epoch, false), (1, &revoked, false), (1, &released, false)]
     {
         let mut ledger = backup.clone();
         ledger.apply_recovery(RecoveryCommand::Start {
