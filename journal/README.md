@@ -18,6 +18,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [failed-fsync](decisions/cluster/failed-fsync.md): After a failed fsync, trust only the disk
 - [fault-test](decisions/cluster/fault-test.md): The black-box fault test
 - [fleet-check-protocol](decisions/cluster/fleet-check-protocol.md): How the fleet check reaches the ledger
+- [incomplete-sources](decisions/cluster/incomplete-sources.md): No source of a recovery is assumed to be complete
+- [irreversible-steps](decisions/cluster/irreversible-steps.md): Silence permits no step that cannot be undone
 - [leader-failover](decisions/cluster/leader-failover.md): Leader failover and overload
 - [ledger-design](decisions/cluster/ledger-design.md): The ledger's state and formats
 - [ledger-version-6](decisions/cluster/ledger-version-6.md): Ledger version 6: one encoding of each value, and equal replicas before an upgrade
@@ -164,6 +166,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
+- [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
@@ -183,11 +186,14 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: cluster
 
+- [abandon-strands-started-replica](bugs/fixed/cluster/bug-abandon-strands-started-replica.md): A replica that had begun an abandoned recovery never rejoined
+- [abandoned-epoch-shadows-archive](bugs/fixed/cluster/bug-abandoned-epoch-shadows-archive.md): An abandoned recovery hid the current archive
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
+- [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
@@ -195,9 +201,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
 - [backup-replaced-after-disk-rollback](bugs/fixed/cluster/bug-backup-replaced-after-disk-rollback.md): `backup` replaced a backup that held a withdrawal which the cluster had lost
 - [backup-replaces-fuller-backup](bugs/fixed/cluster/bug-backup-replaces-fuller-backup.md): A backup of the cluster replaced one that held more
+- [backup-replaces-later-receipts-and-tags](bugs/fixed/cluster/bug-backup-replaces-later-receipts-and-tags.md): A backup replaced one with later receipts and tags
 - [backup-replaces-task-with-outdated-copy](bugs/fixed/cluster/bug-backup-replaces-task-with-outdated-copy.md): A backup on a rebuilt replica replaced the saved task with an outdated one
 - [backup-test-captures-sites](bugs/fixed/cluster/bug-backup-test-captures-sites.md): A backup test took plants away from the cluster (backup-test-captures-sites)
 - [backup-test-stops-cluster-after-move](bugs/fixed/cluster/bug-backup-test-stops-cluster-after-move.md): A backup test on a moved replica's former machine stopped the cluster (backup-test-stops-cluster-after-move)
+- [backup-with-read-only-credentials](bugs/fixed/cluster/bug-backup-with-read-only-credentials.md): With read-only credentials, backups ended with the first certificate
 - [better-version-not-compared](bugs/fixed/cluster/bug-better-version-not-compared.md): A run released nothing if the release had changed after its last merge
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
@@ -216,6 +224,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [delayed-schedule-undoes-task-activation](bugs/fixed/cluster/bug-delayed-schedule-undoes-task-activation.md): A delayed schedule undid a later activation
 - [delayed-tag-of-another-task](bugs/fixed/cluster/bug-delayed-tag-of-another-task.md): A delayed tag could undo its removal
 - [description-reads-stall-run](bugs/fixed/cluster/bug-description-reads-stall-run.md): One site's requests for run descriptions stopped a run
+- [detach-after-recovery-loses-models](bugs/fixed/cluster/bug-detach-after-recovery-loses-models.md): A detachment discarded the only copy of most models
+- [detached-archive-loses-models](bugs/fixed/cluster/bug-detached-archive-loses-models.md): A recovery from a detached archive wrote no model
 - [documents-contradict-each-other](bugs/fixed/cluster/bug-documents-contradict-each-other.md): The documents contradicted each other and the brief
 - [driver-stack-overflow](bugs/fixed/cluster/bug-driver-stack-overflow.md): The leader aborted with a stack overflow
 - [earlier-withdrawal-described-as-current](bugs/fixed/cluster/bug-earlier-withdrawal-described-as-current.md): An earlier withdrawal was described as the current one
@@ -254,6 +264,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
 - [intact-shard-uploads-rejected-as-lost](bugs/fixed/cluster/bug-intact-shard-uploads-rejected-as-lost.md): An upload with two intact copies was rejected as lost
+- [interrupted-abandon-deletes-authority](bugs/fixed/cluster/bug-interrupted-abandon-deletes-authority.md): An interrupted `recover --abandon` deleted the cluster directory's keys
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
 - [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
@@ -271,6 +282,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
 - [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
+- [lost-model-stays-in-ledger](bugs/fixed/cluster/bug-lost-model-stays-in-ledger.md): A model that a recovery had lost blocked later operations
 - [lost-task-files-are-not-reported](bugs/fixed/cluster/bug-lost-task-files-are-not-reported.md): Nothing reported the task files that a recovery lost
 - [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
 - [majority-waits-after-reboot](bugs/fixed/cluster/bug-majority-waits-after-reboot.md): A running majority waited after a reboot beside a silent replica
@@ -310,12 +322,19 @@ One file for each design decision, measurement and bug, with the options that we
 - [raft-file-growth-panics](bugs/fixed/cluster/bug-raft-file-growth-panics.md): A Raft file that grew again after a compaction stopped its writer
 - [raft-log-exposes-archive-key](bugs/fixed/cluster/bug-raft-log-exposes-archive-key.md): A replica's Raft log gave the archive's key to every local user
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
+- [recover-accepts-cluster-with-hung-minority](bugs/fixed/cluster/bug-recover-accepts-cluster-with-hung-minority.md): `recover` accepted a working cluster with a hung minority
+- [recover-ignores-proxy-and-seals-working-archive](bugs/fixed/cluster/bug-recover-ignores-proxy-and-seals-working-archive.md): `recover` ignored the proxy, and stopped a healthy cluster
+- [recover-to-new-addresses-seals-working-archive](bugs/fixed/cluster/bug-recover-to-new-addresses-seals-working-archive.md): `recover` to new addresses stopped a working cluster
+- [recovered-cluster-depends-on-archive](bugs/fixed/cluster/bug-recovered-cluster-depends-on-archive.md): A recovered cluster depended on the archive for its files
 - [recovered-node-directory-is-old-disk](bugs/fixed/cluster/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote was later an old disk
 - [recovery-around-an-experiment](bugs/fixed/cluster/bug-recovery-around-an-experiment.md): A recovery around an experiment lost production's lineage
 - [recovery-continues-from-latest-model](bugs/fixed/cluster/bug-recovery-continues-from-latest-model.md): A recovery that loses the best model continues from the latest one
+- [recovery-drops-zones](bugs/fixed/cluster/bug-recovery-drops-zones.md): A recovery dropped the zones
 - [recovery-from-lagging-disk](bugs/fixed/cluster/bug-recovery-from-lagging-disk.md): A recovery from one disk ignored what only another had
 - [recovery-ignores-released-lists](bugs/fixed/cluster/bug-recovery-ignores-released-lists.md): A recovery ignored the signed lists of release 0.3.0
+- [recovery-returns-to-stolen-archive-key](bugs/fixed/cluster/bug-recovery-returns-to-stolen-archive-key.md): A recovery from a backup returned to a stolen archive key
 - [recovery-trusts-replaced-authority](bugs/fixed/cluster/bug-recovery-trusts-replaced-authority.md): A recovery accepted decisions that a replaced authority signed
+- [recovery-undoes-acknowledged-site-status](bugs/fixed/cluster/bug-recovery-undoes-acknowledged-site-status.md): The end of a recovery undid an acknowledged revocation or resumption
 - [recovery-with-only-the-root](bugs/fixed/cluster/bug-recovery-with-only-the-root.md): `recover` with only `root` did not refuse a working cluster
 - [reference-command-changes-key-modes](bugs/fixed/cluster/bug-reference-command-changes-key-modes.md): A reference command could make the authority's key readable
 - [reference-command-children](bugs/fixed/cluster/bug-reference-command-children.md): A reference command's children outlived the replica
@@ -326,9 +345,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
 - [released-agent-misses-second-rotation](bugs/fixed/cluster/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation
 - [removal-drops-last-model-copy](bugs/fixed/cluster/bug-removal-drops-last-model-copy.md): `nodes remove` dropped the last intact copy of a model
+- [removed-task-returns-without-name](bugs/fixed/cluster/bug-removed-task-returns-without-name.md): A removed task returned from a recovery without its name
 - [rename-beside-staged-release](bugs/fixed/cluster/bug-rename-beside-staged-release.md): The first task could be renamed while its pilots had a candidate
 - [renewal-overwrites-copied-credentials](bugs/fixed/cluster/bug-renewal-overwrites-copied-credentials.md): A renewal overwrote the credentials of a rotation
+- [repeated-recover-distrusts-current-archive](bugs/fixed/cluster/bug-repeated-recover-distrusts-current-archive.md): A repeated recovery skipped the numbers of a current archive
 - [repeated-task-removal](bugs/fixed/cluster/bug-repeated-task-removal.md): A repeated removal deleted the task that was created since
+- [replaced-state-of-other-cluster-accepted](bugs/fixed/cluster/bug-replaced-state-of-other-cluster-accepted.md): A recovery accepted another cluster's replaced state
 - [replica-addresses-override-stored](bugs/fixed/cluster/bug-replica-addresses-override-stored.md): `replica_addresses` overwrites the announced addresses
 - [replica-scores-beside-idle-worker](bugs/fixed/cluster/bug-replica-scores-beside-idle-worker.md): A replica scored uploads beside an idle worker
 - [restore-after-rotation-ignores-later-sites](bugs/fixed/cluster/bug-restore-after-rotation-ignores-later-sites.md): After a rotation, a restore did not wait for sites that enrolled after the backup
@@ -363,7 +385,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [rolled-back-candidate-acts-at-held-pilot](bugs/fixed/cluster/bug-rolled-back-candidate-acts-at-held-pilot.md): A rolled-back candidate kept acting at a held pilot
 - [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
 - [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
+- [rotation-after-abandon-discards-all-state](bugs/fixed/cluster/bug-rotation-after-abandon-discards-all-state.md): After an abandoned recovery, a rotation made every replica give up its state
 - [rotation-from-outdated-directory](bugs/fixed/cluster/bug-rotation-from-outdated-directory.md): A rotation from an outdated copy of the cluster directory locked out the sites
+- [rotation-gives-key-to-revoked-node](bugs/fixed/cluster/bug-rotation-gives-key-to-revoked-node.md): A rotation wrote the new authority's key for a revoked node
 - [rotation-hides-reverted-disks](bugs/fixed/cluster/bug-rotation-hides-reverted-disks.md): A rotation hid reverted disks
 - [rotation-omits-moved-replicas](bugs/fixed/cluster/bug-rotation-omits-moved-replicas.md): `cluster rotate-authority` omitted replicas whose directories were moved
 - [rotations-exhaust-handshake](bugs/fixed/cluster/bug-rotations-exhaust-handshake.md): No handshake succeeds after 135 rotations
@@ -394,14 +418,19 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
 - [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
 - [sole-replica-waits-for-removed-replicas](bugs/fixed/cluster/bug-sole-replica-waits-for-removed-replicas.md): The last replica waited for the removed ones
+- [stale-archive-ignores-surviving-replica](bugs/fixed/cluster/bug-stale-archive-ignores-surviving-replica.md): A recovery from a stale archive ignored a surviving replica
+- [stale-archive-reuses-version-number](bugs/fixed/cluster/bug-stale-archive-reuses-version-number.md): A recovery from a stale archive gave a version number a second hash
 - [stale-best-score-after-drift](bugs/fixed/cluster/bug-stale-best-score-after-drift.md): After a drift, a stale score let a worse version replace the release
 - [stale-replica-addresses](bugs/fixed/cluster/bug-stale-replica-addresses.md): Stored replica addresses go stale when all replicas are replaced
 - [stale-summary-after-failure](bugs/fixed/cluster/bug-stale-summary-after-failure.md): A night that failed early left the previous night's summary
 - [stalled-json-body](bugs/fixed/cluster/bug-stalled-json-body.md): A JSON body that stalled got a final error
 - [stalled-poll-backdates-meter](bugs/fixed/cluster/bug-stalled-poll-backdates-meter.md): A poll that stalled after it had read the clock was recorded as its step's start (stalled-poll-backdates-meter)
 - [status-during-restore](bugs/fixed/cluster/bug-status-during-restore.md): During a restore, `status` and the dashboard misreported the release and the wait
+- [status-fails-with-read-only-credentials](bugs/fixed/cluster/bug-status-fails-with-read-only-credentials.md): With read-only credentials, `status` failed once a node was added
 - [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
 - [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
+- [suspended-archive-permits-stale-reads](bugs/fixed/cluster/bug-suspended-archive-permits-stale-reads.md): Disks from a suspension of the archive answered stale reads
+- [suspension-during-recovery-revives-old-key](bugs/fixed/cluster/bug-suspension-during-recovery-revives-old-key.md): A suspension during a recovery made a revoked key valid again
 - [task-bundle-includes-logs-and-tokens](bugs/fixed/cluster/bug-task-bundle-includes-logs-and-tokens.md): A task's bundle held raw logs and enrolment tokens
 - [task-comparison-omits-live-replica](bugs/fixed/cluster/bug-task-comparison-omits-live-replica.md): One missed ping left a replica out of the comparison of tasks
 - [task-file-replaces-task-silently](bugs/fixed/cluster/bug-task-file-replaces-task-silently.md): `--task FILE` replaced the active task without a record
@@ -425,6 +454,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list
 - [upgrade-reverts-narrowed-action-limit](bugs/fixed/cluster/bug-upgrade-reverts-narrowed-action-limit.md): The upgrade reverted a narrowed action limit
 - [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
+- [verify-accepts-damaged-backup-header](bugs/fixed/cluster/bug-verify-accepts-damaged-backup-header.md): `--verify` passed for a backup that `recover` refused
 - [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round
 - [withdrawal-ignored-during-restore](bugs/fixed/cluster/bug-withdrawal-ignored-during-restore.md): A connected site ignored a withdrawal while a restore waited

@@ -33,7 +33,17 @@ def test_backup_succeeds_without_a_model_only_if_a_restore_lost_it(cluster):
     result = run_backup()
     assert result.returncode == 0 and lost_hash in result.stderr
 
+    # The ledger has recorded that loss, but a silent replica may have any other model.
     cluster.stop_process("c")
+    assert run_backup().returncode == 0
+    other_hash = cluster.run_command("versions", "list")[-1]["manifest"]["model_hash"]
+    find_backup_blob(cluster.root / "backup", other_hash).unlink()
+    for name in "ab":
+        cluster.stop_process(name)
+        (cluster.root / name / "data/blobs/versions" / other_hash).unlink()
+    for name in "ab":
+        cluster.start_node(name)
+    cluster.wait_for_nodes(2)
     assert "repeat the backup when all run" in run_backup().stderr
 
 

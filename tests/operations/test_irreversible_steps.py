@@ -9,7 +9,7 @@ from test_archive import create_directory_url, get_error, wait_for_archive
 from test_epochs import stop_replicas
 from test_recovery import REPLICAS, create_backup
 
-from tools.harness.cluster import wait_until
+from tools.harness.cluster import find_free_address, wait_until
 from tools.harness.proxy import SiteProxy
 
 KEY_PATHS = ["authority/ca-key.pem", "operator/key.pem", "monitor/key.pem", "nodes/a/credentials/key.pem"]
@@ -117,3 +117,21 @@ def test_interrupted_abandonment_can_be_repeated(cluster):
         (path / "abandonment" / directory / "loop").unlink()
         cluster.run_command("recover", "--abandon")
         assert {name: (path / name).read_bytes() for name in KEY_PATHS} == expected
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_rotation_gives_a_revoked_node_no_key(cluster, is_running):
+    path = cluster.root / "cluster/nodes/c/credentials/ca-key.pem"
+    earlier_key = path.read_text()
+    cluster.run_command("keys", "revoke", "node", "c")
+    if not is_running:
+        stop_replicas(cluster)
+    assert "cluster/nodes/c/credentials" not in cluster.run_command("cluster", "rotate-authority")["directories"]
+    assert path.read_text() == earlier_key
+
+
+def test_recovery_to_new_addresses_refuses_the_working_replicas_of_its_source(cluster):
+    create_backup(cluster)
+    shutil.copytree(cluster.root / "cluster/root", cluster.root / "spare/root")
+    arguments = ("recover", "backup", f"x={find_free_address()}", "--directory", "spare")
+    assert "the cluster is working" in get_error(cluster, *arguments)

@@ -173,3 +173,25 @@ def test_recovery_keeps_the_zones(cluster):
     path.write_text(f'zone = "east"\n{path.read_text()}')
     cluster.run_command("recover", "backup")
     assert 'zone = "east"' in path.read_text()
+
+
+def test_only_the_models_that_a_recovery_lost_are_excused(fleet):
+    fleet.complete_run()
+    models = [version["manifest"]["model_hash"] for version in fleet.run_command("versions", "list")]
+    create_backup(fleet)
+    destroy_replicas(fleet, REPLICAS)
+    next((fleet.root / "backup/blobs/encrypted").glob(f"{models[1]}-*")).unlink()
+    (fleet.root / "backup/backup.json").write_text("")
+    restore_cluster(fleet)
+    wait_for_recovery_end(fleet)
+    assert len(fleet.run_command("audit")["warnings"]) == 1
+    fleet.run_command("backup", fleet.root / "second", *CONFIG, machine="a")
+    fleet.run_command("recover", "second", "--verify")
+
+    stop_replicas(fleet)
+    for name in REPLICAS:
+        (fleet.root / name / "data/blobs/versions" / models[2]).unlink()
+        fleet.start_node(name)
+    fleet.wait_for_nodes(3)
+    assert len(json.loads(fleet.run_process("audit", "--json").stdout)["violations"]) == 1
+    assert "no replica supplied 1" in fleet.run_process("backup", fleet.root / "third", *CONFIG, machine="a").stderr

@@ -284,16 +284,16 @@ impl<'a> Audit<'a> {
         let client = self.client;
         let manifests: Vec<_> =
             self.versions.range(first_version..).map(|(_, version)| version.manifest.clone()).collect();
-        let requests = stream::iter(manifests).map(|manifest| async move {
-            (manifest.version, manifest.epoch, client.download_model(&manifest).await.err())
-        });
+        let requests = stream::iter(manifests)
+            .map(|manifest| async move { (manifest.version, client.download_model(&manifest).await.err()) });
+        let lost_versions = client.list_lost_versions().await?;
         let mut replies = requests.buffered(CONCURRENT_REQUEST_COUNT);
-        while let Some((version, version_epoch, error)) = replies.next().await {
+        while let Some((version, error)) = replies.next().await {
             match error {
                 None => {}
                 Some(error) if error.is_download_outage() => return Err(error),
                 Some(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    self.record_loss(version_epoch < self.epoch, format!("the model of version {version}"));
+                    self.record_loss(lost_versions.contains(&version), format!("the model of version {version}"));
                 }
                 Some(error) => self.report.violations.push(format!("the model of version {version}: {error}")),
             }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use pessimist_archive::{Location, Store};
+use pessimist_protocol::runtime::get_system_time_ms;
 use pessimist_types::Hash;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long commits wait for a failing archive before the leader suspends it.
 const SUSPENSION_DELAY: Duration = Duration::from_secs(5);
+/// How long the first reads of a leader wait for a suspended archive.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 /// The duration above which a request to the archive counts as slow. A round makes over ten requests in a row.
 pub const SLOW_REQUEST: Duration = Duration::from_secs(1);
 /// The number of recent slow requests at which the archive counts as failing.
@@ -80,6 +83,15 @@ impl Leadership<'_> {
     pub fn compute_committed_state(&self, applied: ArchiveState) -> ArchiveState {
         let entries = self.session.storage.log.list_entries(applied.get_index() + 1..=self.get_committed_index());
         applied.with_entries(&entries)
+    }
+
+    /// Whether the archive has entries that the committed log after `applied` lacks.
+    pub fn is_contradicted_by(&self, Head { state: archived, .. }: &Head, applied: ArchiveState) -> bool {
+        let (committed, log_id) = (self.compute_committed_state(applied), archived.position.log_id);
+        let entries = self.session.storage.log.list_entries(log_id.index..=log_id.index);
+        log_id.index > committed.get_index()
+            || archived.changed_index > committed.changed_index
+            || entries.iter().any(|entry| entry.log_id != log_id)
     }
 
     pub fn record_attempt(&self) {
@@ -147,21 +159,41 @@ impl Leadership<'_> {
         }
     }
 
+    fn get_applied_state(&self) -> ArchiveState {
+        self.session.storage.get_gate().get_applied().expect("an archive is attached")
+    }
+
+    /// Returns `None` if the archive has no head, or cannot be read.
+    async fn read_head(&self) -> Option<Head> {
+        let epoch = self.session.storage.identity.cluster.epoch;
+        History::open_epoch(&self.get_applied_state().attachment, epoch).await.ok()?.list_segments().await.ok()?.head
+    }
+
     /// `pessimist recover --abandon` removes a seal. It records no failure, which would suspend the sealed archive.
     async fn wait_until_unsealed(&self) {
-        let state = self.session.storage.get_gate().get_applied().expect("an archive is attached");
-        let read_head = async || {
-            let history = History::open_epoch(&state.attachment, self.session.storage.identity.cluster.epoch).await?;
-            ArchiveResult::Ok(history.list_segments().await?.head)
-        };
-        while !read_head().await.is_ok_and(|head| head.is_some_and(|head| !head.is_sealed)) {
+        while self.read_head().await.is_none_or(|head| head.is_sealed) {
             sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Old disks or memory can be from a suspension that has ended since, and must then answer no read.
+    async fn compare_periodically(&self) -> Infallible {
+        loop {
+            let started_at_ms = get_system_time_ms();
+            let head = match self.compute_committed_state(self.get_applied_state()).mode {
+                Mode::Suspended => timeout(COMPARISON_TIMEOUT, self.read_head()).await.ok().flatten(),
+                _ => None,
+            };
+            if head.is_none_or(|head| !self.is_contradicted_by(&head, self.get_applied_state())) {
+                self.session.storage.get_gate().record_comparison(started_at_ms);
+            }
+            sleep(2 * RETRY_DELAY).await;
         }
     }
 
     async fn control_mode(&self) -> Infallible {
         loop {
-            let applied = self.session.storage.get_gate().get_applied().expect("an archive is attached");
+            let applied = self.get_applied_state();
             let committed = self.compute_committed_state(applied.clone());
             if !committed.mode.is_gated() {
                 self.release_state(&committed);
@@ -273,7 +305,14 @@ async fn serve_session(node: &Node, session: &Session, blob_source: &dyn BlobSou
         let leadership = Leadership { node, session, blob_source, progress: Mutex::default() };
         let run_tasks = async {
             match &attachment {
-                Some(_) if vote.is_some() => tokio::join!(leadership.repeat_writer(), leadership.control_mode()).0,
+                Some(_) if vote.is_some() => {
+                    tokio::join!(
+                        leadership.repeat_writer(),
+                        leadership.control_mode(),
+                        leadership.compare_periodically()
+                    )
+                    .0
+                }
                 Some(attachment) => check_access(node, session, attachment).await,
                 None => std::future::pending().await,
             }

@@ -1,10 +1,14 @@
 //! Holds committed entries back from the ledger until they are archived, or the archive is suspended.
 
+use pessimist_protocol::runtime::get_system_time_ms;
 use tokio::sync::watch;
 
-use super::state::{ArchiveState, Position, advance_state};
+use super::state::{ArchiveState, Mode, Position, advance_state};
 use crate::storage::{Fault, LogStore, StorageResult};
 use crate::types::Entry;
+
+/// How long a comparison with a suspended archive permits reads.
+const COMPARISON_LIFETIME_MS: u64 = 8_000;
 
 #[derive(Default)]
 struct GateState {
@@ -16,11 +20,19 @@ struct GateState {
     /// Counts the reads that have asked whether the archive has a later segment, and those that got the answer.
     requested_read_count: u64,
     confirmed_read_count: u64,
+    /// The start of the last comparison in which the archive did not contradict this leader. Unlike a monotonic clock,
+    /// the system time also advances while the machine is stopped.
+    compared_at_ms: u64,
 }
 
 impl GateState {
     fn is_gated(&self) -> bool {
         self.applied.as_ref().is_some_and(|applied| applied.mode.is_gated())
+    }
+
+    fn is_comparison_due(&self) -> bool {
+        self.applied.as_ref().is_some_and(|applied| applied.mode == Mode::Suspended)
+            && self.compared_at_ms.abs_diff(get_system_time_ms()) > COMPARISON_LIFETIME_MS
     }
 }
 
@@ -106,6 +118,8 @@ impl Gate {
     }
 
     /// On the leader, returns when no other cluster had written to the archive at the time of the call.
+    ///
+    /// A suspended archive is only compared periodically, since it may not answer.
     pub async fn confirm_read(&self) {
         let mut read_number = 0;
         self.state.send_if_modified(|state| {
@@ -113,7 +127,12 @@ impl Gate {
             read_number = state.requested_read_count;
             state.is_gated()
         });
-        self.wait_for_state(|state| !state.is_gated() || state.confirmed_read_count >= read_number).await
+        self.wait_for_state(|state| !state.is_gated() || state.confirmed_read_count >= read_number).await;
+        self.wait_for_state(|state| !state.is_comparison_due()).await
+    }
+
+    pub fn record_comparison(&self, started_at_ms: u64) {
+        self.state.send_modify(|state| state.compared_at_ms = started_at_ms);
     }
 
     pub async fn wait_for_read(&self) {

@@ -148,15 +148,8 @@ impl Leadership<'_> {
         view: LedgerView,
         state: ArchiveState,
     ) -> ArchiveResult<Head> {
-        if let Some(Head { state: archived, .. }) = &listing.head {
-            let (committed, log_id) = (self.compute_committed_state(state.clone()), archived.position.log_id);
-            let entries = self.session.storage.log.list_entries(log_id.index..=log_id.index);
-            if log_id.index > committed.get_index()
-                || archived.changed_index > committed.changed_index
-                || entries.iter().any(|entry| entry.log_id != log_id)
-            {
-                return Err(self.confirm_divergence().await);
-            }
+        if listing.head.as_ref().is_some_and(|head| self.is_contradicted_by(head, state.clone())) {
+            return Err(self.confirm_divergence().await);
         }
         prepare_attachment(&state.attachment, &self.node.config.credentials).await?;
         let (number, membership) = (listing.next_number, view.get_applied_state()?.last_membership);

@@ -364,6 +364,29 @@ async fn emptied_or_outdated_archive_is_written_again() {
 }
 
 #[tokio::test]
+async fn disks_from_a_suspension_answer_no_stale_read() {
+    let mut cluster = TestCluster::start_with_archive(3).await;
+    cluster.set_archive_reachable(false);
+    cluster.wait_for_archive(false).await;
+    cluster.keeps_runtime_records = true;
+    let mut records = Vec::new();
+    for index in 0..3 {
+        records.push(cluster.take_memory_snapshot(index).await);
+    }
+    cluster.set_archive_reachable(true);
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_for_archive(true).await;
+    cluster.commit_site(0, "north").await;
+    for index in 0..3 {
+        cluster.stop_node(index).await;
+    }
+    (0..3).for_each(|index| cluster.resume_memory_snapshot(index, &records[index]));
+    for sites in futures::future::join_all((0..3).map(|index| cluster.read_sites(index))).await {
+        assert_eq!(Vec::from_iter(sites), ["north"]);
+    }
+}
+
+#[tokio::test]
 async fn sealed_cluster_confirms_nothing() {
     let cluster = TestCluster::start_with_archive(3).await;
     cluster.commit_site(0, "before").await;

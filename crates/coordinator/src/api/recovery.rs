@@ -9,7 +9,7 @@ use pessimist_ledger::{
     RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, Statement, StoreResult, TaskQueries,
     decode_value,
 };
-use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{
     DecisionCursor, DecisionUpdate, ErrorCode, FinishRestoreRequest, OpaqueBytes, RecoveryInvitation, RecoveryReport,
     ReturnedDecisions, SignedRecords, SignedStatement, StatementBody,
@@ -38,6 +38,7 @@ pub fn create_routes() -> Routes {
         .routes(routes!(return_model))
         .routes(routes!(report_site))
         .routes(routes!(finish_recovery))
+        .routes(routes!(list_lost_versions))
 }
 
 /// Tells whether a decision of `generation` should be in the ledger, and is not.
@@ -275,6 +276,17 @@ async fn report_site(
         coordinator.propose_command(Command::Recovery(command)).await?;
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the versions whose models a recovery has lost
+///
+/// After a recovery of release 0.4.0 or earlier, it lists every earlier version.
+#[utoipa::path(
+    get, path = "/v1/recovery/lost-versions", tag = "operator",
+    responses((status = OK, description = "The version numbers", body = Vec<u64>)),
+)]
+async fn list_lost_versions(State(coordinator): CoordinatorState, _: AdministratorCaller) -> Result<Json<Vec<u64>>> {
+    Ok(Json(run_blocking(move || coordinator.read_ledger(|ledger| ledger.list_lost_versions())).await?))
 }
 
 /// End a recovery without waiting

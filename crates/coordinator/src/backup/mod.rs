@@ -17,7 +17,6 @@ use pessimist_consensus::{download_ledger, open_ledger_file};
 use pessimist_files::FileLock;
 use pessimist_ledger::{
     BlobKind, DecisionQueries, LedgerState, Node, Queries, ReadStore, RecoveryQueries, StoreResult, TaskQueries,
-    Version,
 };
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::ErrorCode;
@@ -84,8 +83,9 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
         let bytes = match download_blob(&peers, &mut nodes, BlobKey::for_version(hash)).await {
             Download::Valid(bytes) => Some(bytes),
             failure => {
-                absent_hashes.extend(matches!(failure, Download::Absent).then_some(hash));
-                directory.read_blob(hash, None)
+                let bytes = directory.read_blob(hash, None);
+                absent_hashes.extend((bytes.is_none() && matches!(failure, Download::Absent)).then_some(hash));
+                bytes
             }
         };
         bytes.map_or(Ok(false), |bytes| directory.write_blob(hash, &bytes, recipient).map(|()| true))
@@ -93,7 +93,9 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
     let mut summary = copy_blobs(&ledger, copy_blob).await?;
     header.missing_history_files.clone_from(&summary.missing_history_files);
     require_no_lost_records(&header, &directory)?;
-    summary.lost_models = list_lost_models(&ledger, &summary.missing_models, absent_hashes)?;
+    summary.lost_models = list_lost_models(&ledger, &absent_hashes)?;
+    let all_missing_models = summary.missing_models.iter().chain(&summary.lost_models).copied();
+    summary.missing_models = Vec::from_iter(BTreeSet::from_iter(all_missing_models));
     summary.is_encrypted = recipient.is_some();
     if recipient.is_none() {
         // Without a root, only this key can sign the next authority.
@@ -139,25 +141,23 @@ async fn copy_blobs(
     Ok(summary)
 }
 
-/// Returns the `missing_models` that are absent on every node and predate a finished recovery. `audit` accepts those too.
-fn list_lost_models(
-    ledger: &impl ReadStore,
-    missing_models: &[Hash],
-    mut absent_hashes: BTreeSet<Hash>,
-) -> StoreResult<Vec<Hash>> {
-    let state = ledger.get_state()?;
+/// Returns the models that a finished recovery has lost, as `audit` does. No node has any of `absent_hashes`.
+fn list_lost_models(ledger: &impl ReadStore, absent_hashes: &BTreeSet<Hash>) -> StoreResult<Vec<Hash>> {
+    let mut hashes = BTreeSet::new();
     // During a recovery, a site may still supply a model.
-    if missing_models.is_empty() || state.restore.is_some() || state.epoch == 0 {
+    if ledger.get_state()?.restore.is_some() {
         return Ok(Vec::new());
     }
     for task in ledger.list_task_ids()? {
-        for Version { manifest, .. } in ledger.select_task(task).list_versions(0, usize::MAX)? {
-            if manifest.epoch == state.epoch {
-                absent_hashes.remove(&manifest.model_hash);
+        let view = ledger.select_task(task);
+        for version in view.list_lost_versions()? {
+            let Some(hash) = view.get_version(version)?.map(|version| version.manifest.model_hash) else { continue };
+            if absent_hashes.contains(&hash) || ledger.get_blob(hash)?.is_none() {
+                hashes.insert(hash);
             }
         }
     }
-    Ok(missing_models.iter().copied().filter(|hash| absent_hashes.contains(hash)).collect())
+    Ok(Vec::from_iter(hashes))
 }
 
 /// The previous backup's ledger can have the only copy of the records in a history file that the new backup lacks.

@@ -226,18 +226,24 @@ impl RecoverySource {
     /// Fails if any of the sources names another cluster.
     pub fn check_cluster_id(&self, expected: &str) -> anyhow::Result<()> {
         self.older_sources.iter().try_for_each(|source| source.check_cluster_id(expected))?;
-        let header_id = self.directory.read_header()?.map(|header| header.cluster_id);
+        if let Some(actual) = self.find_cluster_id()? {
+            let path = self.directory.path.display();
+            ensure!(actual == expected, "{path} is of cluster {actual}, but --directory is of cluster {expected}");
+        }
+        Ok(())
+    }
+
+    fn find_cluster_id(&self) -> anyhow::Result<Option<String>> {
+        // Only the cluster's own root decrypts its ledger, so a damaged header need not prevent a recovery.
+        let header = self.directory.read_header().or_else(|error| self.key.as_ref().map(|_| None).ok_or(error))?;
+        let header_id = header.map(|header| header.cluster_id);
         let authority_id = self.find_authority()?.map(|authority| authority.compute_cluster_id());
         // A replaced state has the file only if its data directory has changed the cluster since.
         let parent = self.directory.has_log().then(|| self.directory.path.join(".."));
         let parent = parent.filter(|_| self.directory.path.join(LEDGER_FILE).is_file());
         let mut paths = [self.directory.path.clone()].into_iter().chain(parent);
         let data_id = paths.find_map(|path| std::fs::read_to_string(path.join(CLUSTER_ID_FILE)).ok());
-        if let Some(actual) = header_id.or(authority_id).or(data_id) {
-            let path = self.directory.path.display();
-            ensure!(actual == expected, "{path} is of cluster {actual}, but --directory is of cluster {expected}");
-        }
-        Ok(())
+        Ok(header_id.or(authority_id).or(data_id))
     }
 
     /// Returns the task directory that a backup before ledger version 5 has saved.
@@ -261,6 +267,7 @@ impl RecoverySource {
     /// Audits the ledger, and rehearses the recovery of one replica in a temporary directory. Returns the violations
     /// too.
     pub async fn verify_contents(&self) -> anyhow::Result<(BackupSummary, Vec<String>)> {
+        self.list_sources().try_for_each(|source| source.find_cluster_id().map(drop))?;
         let (directory, epoch) = (tempfile::tempdir()?, self.ledger.get_state()?.epoch);
         let replicas = [(Peer::default(), directory.path().to_owned())];
         create_epoch(

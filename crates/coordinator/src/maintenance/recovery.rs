@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pessimist_ledger::{Command, Node, NodeRole, Queries, RecoveryCommand, RecoveryQueries};
+use pessimist_ledger::{BlobKind, Command, Node, NodeRole, Queries, RecoveryCommand, RecoveryQueries};
 use pessimist_protocol::pki::{Identity, Role};
-use pessimist_protocol::runtime::get_now_ms;
+use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::Hash;
 
+use crate::blob::BlobKey;
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
@@ -22,7 +24,29 @@ impl Coordinator {
         for task in self.list_tasks()? {
             task.confirm_needed_models().await?;
         }
+        self.forget_lost_blobs().await?;
         Ok(Command::Recovery(RecoveryCommand::Finish { force, now_ms: get_now_ms() }))
+    }
+
+    /// Makes the ledger name only models and task files that exist, so that an audit can tell a later loss.
+    async fn forget_lost_blobs(&self) -> Result<()> {
+        if self.read_ledger(|ledger| ledger.get_state())?.restore.is_none() {
+            return Ok(());
+        }
+        let (blobs, store) =
+            (self.read_ledger(|ledger| ledger.list_blobs(BlobKind::Model, None, usize::MAX))?, self.blobs.clone());
+        let list_absent_hashes = move || {
+            let hashes = blobs.into_iter().map(|blob| blob.hash);
+            Result::<_>::Ok(Vec::from_iter(hashes.filter(|&hash| !store.contains_file(BlobKey::for_version(hash)))))
+        };
+        for hash in run_blocking(list_absent_hashes).await? {
+            // No run needs these, and an unreachable node would delay each of them.
+            if let Err(error) = self.confirm_blob(hash).await {
+                tracing::warn!(%hash, %error, "cannot tell whether the recovery has lost a file");
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn confirm_needed_models(&self) -> Result<()> {
@@ -107,7 +131,10 @@ impl Coordinator {
     /// A model is on only f+1 disks at first, so a surviving disk can name one that it lacks. An unreachable node is an
     /// error, since the sweep deletes the copies of a forgotten model.
     async fn confirm_model(&self, version: u64) -> Result<bool> {
-        let hash = self.get_version(version)?.manifest.model_hash;
+        self.confirm_blob(self.get_version(version)?.manifest.model_hash).await
+    }
+
+    async fn confirm_blob(&self, hash: Hash) -> Result<bool> {
         if self.read_ledger(|ledger| ledger.get_blob(hash))?.is_none() {
             return Ok(false);
         }

@@ -12,7 +12,7 @@ use crate::tables::{
 };
 use crate::{
     Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
-    RegistryEntry, Row, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries,
+    RegistryEntry, Row, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries, Version,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at `epoch * EPOCH_STRIDE`. At
@@ -255,6 +255,20 @@ pub trait RecoveryQueries: ReadStore {
     /// Returns the position of the source from which the first epoch after `epoch` was recovered, if it is recorded.
     fn find_origin_after(&self, epoch: u64) -> StoreResult<Option<LogPosition>> {
         Ok(ORIGINS.list_after(self, Some(&epoch), 1)?.pop())
+    }
+
+    /// Lists the versions whose models a recovery has lost.
+    ///
+    /// A recovery without an origin has not forgotten all of them, so each earlier version can be among them.
+    fn list_lost_versions(&self) -> StoreResult<Vec<u64>> {
+        let (epoch, mut versions) = (self.get_state()?.epoch, Vec::new());
+        let has_origin = ORIGINS.get_record(self, &epoch)?.is_some();
+        for Version { manifest, .. } in self.list_versions(0, usize::MAX)? {
+            if manifest.epoch < epoch && !(has_origin && self.get_blob(manifest.model_hash)?.is_some()) {
+                versions.push(manifest.version);
+            }
+        }
+        Ok(versions)
     }
 
     /// Returns the latest generation from before the last recovery.

@@ -48,6 +48,8 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         }
     }
     let identities = client.list_revoked_identities().await?;
+    // A rotation of a stopped cluster reads this copy. The credentials may be read-only.
+    client.get_credentials().add_revoked_identities(identities.clone()).ok();
     output.print_result(&identities, || {
         format!("Revoked: {}.", if identities.is_empty() { "none".into() } else { identities.join(", ") })
     })

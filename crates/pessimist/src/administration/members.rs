@@ -15,6 +15,7 @@ use pessimist_ledger::{LedgerState, Node, NodeRole};
 use pessimist_protocol::pki::{Authority, Credentials, Identity, PrecedingDecision, Role};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_report::inspect_nodes;
+use tempfile::TempDir;
 
 use super::values::NodeAddress;
 use super::{RETRY_TIMEOUT, run_to_completion};
@@ -66,6 +67,30 @@ pub fn create_client_options(proxy: Option<&str>) -> ClientOptions {
     ClientOptions { proxy: proxy.map(Into::into), retry_timeout: RETRY_TIMEOUT }
 }
 
+/// Also returns the directory of the client's temporary credentials.
+fn create_query_client(
+    authority: &Authority,
+    addresses: &[String],
+    proxy: Option<&str>,
+) -> anyhow::Result<(Client, TempDir)> {
+    let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
+    let credentials =
+        authority.issue_credentials(directory.path(), &identity, addresses, QUERY_CERTIFICATE_LIFETIME)?;
+    Ok((Client::new(credentials, create_client_options(proxy))?, directory))
+}
+
+/// Lists the revoked identities of a cluster that has a quorum.
+pub fn fetch_revoked_identities(
+    authority: &Authority,
+    addresses: &[String],
+    proxy: Option<&str>,
+) -> anyhow::Result<Vec<String>> {
+    run_to_completion(async {
+        let (client, _directory) = create_query_client(authority, addresses, proxy)?;
+        Ok(client.list_revoked_identities().await?)
+    })
+}
+
 /// Returns the state of the cluster at `addresses`, if it has a quorum and accepts the certificates of `authority`.
 ///
 /// It fails if a node is ready and yet none returns the state, since that does not show a stopped cluster.
@@ -74,10 +99,7 @@ pub async fn fetch_state(
     addresses: &[String],
     proxy: Option<&str>,
 ) -> anyhow::Result<Option<LedgerState>> {
-    let (directory, identity) = (tempfile::tempdir()?, Identity::new(Role::Operator, "cluster-directory"));
-    let credentials =
-        authority.issue_credentials(directory.path(), &identity, addresses, QUERY_CERTIFICATE_LIFETIME)?;
-    let client = Client::new(credentials, create_client_options(proxy))?;
+    let (client, _directory) = create_query_client(authority, addresses, proxy)?;
     // Only a running node is worth the retries, since it may be electing a leader. A proxy accepts connections without one.
     let reports = inspect_nodes(&client, None).await?;
     let fetch_status = async |address| client.pin_address_with_retries(address).get_status().await.ok();

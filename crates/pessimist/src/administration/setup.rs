@@ -15,7 +15,7 @@ use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
 use super::keys::IssuedRole;
-use super::members::{Members, fetch_last_decision, find_members, list_api_addresses};
+use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
 use super::{ProxyOption, run_to_completion};
@@ -355,6 +355,15 @@ impl ClusterDirectory {
             holders.entry(directory).or_insert_with(|| Identity::new(Role::Node, &node.name));
         }
         let decision = fetch_last_decision(&self.authority, &members.addresses, proxy)?;
+        let revoked_identities = match decision {
+            Some(_) => BTreeSet::from_iter(fetch_revoked_identities(&self.authority, &members.addresses, proxy)?),
+            None => Credentials::load_directory(&self.path.join("operator"))
+                .map(|own| own.list_revoked_identities())
+                .unwrap_or_default(),
+        };
+        // The machine of a revoked node may be the thief's.
+        holders
+            .retain(|_, identity| identity.role != Role::Node || !revoked_identities.contains(&identity.to_string()));
         let successor = self.authority.generate_successor_after(&self.path.join("root"), decision);
         let (root, authority) = successor.context("a rotation needs the directory `root` in the cluster directory")?;
         let is_root_new = !self.authority.has_root();

@@ -64,6 +64,10 @@ impl Client {
         self.get_json("/v1/versions", &page).await
     }
 
+    pub async fn list_lost_versions(&self) -> Result<Vec<u64>> {
+        self.get_json("/v1/recovery/lost-versions", &()).await
+    }
+
     /// Returns the stored text of each manifest, oldest first.
     pub async fn list_manifests(&self, page: PageQuery) -> Result<Vec<String>> {
         Ok(self.get_json::<ManifestList>("/v1/manifests", &page).await?.manifests)

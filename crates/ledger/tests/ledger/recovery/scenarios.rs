@@ -52,6 +52,21 @@ fn complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more(
     }
 }
 
+/// See `journal/bugs/open/bug-initial-version-number-after-stale-archive.md`.
+#[test]
+#[should_panic(expected = "the number is free again")]
+fn initial_version_that_only_a_silent_site_has_seen_keeps_its_number() {
+    let mut ledger = create_backup();
+    let (mut lost, copies) = (ledger.clone(), poll_sites(&ledger, 0..2));
+    lost.start_run("other task", 1);
+    assert_eq!(lost.get_state().latest_version, Some(3));
+    let source = SourceKind::SealedArchive;
+    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
+    ledger.return_copies(&copies, true);
+    ledger.finish_recovery(false);
+    assert!(ledger.get_state().next_version > 3, "the number is free again");
+}
+
 #[test]
 fn witness_returns_a_hold_unless_the_plant_has_ended_it() {
     let backup = create_backup();
