@@ -1,10 +1,14 @@
 //! `pessimist keys`.
 
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::{Identity, Role};
 
 use super::nodes::remove_member;
 use crate::output::Output;
+
+/// In the operator's credentials directory. It has one line for each identity that `keys` has last listed.
+pub const REVOCATIONS_FILE: &str = "listed-revocations.txt";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -49,7 +53,9 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     }
     let identities = client.list_revoked_identities().await?;
     // A rotation of a stopped cluster reads this copy. The credentials may be read-only.
-    client.get_credentials().add_revoked_identities(identities.clone()).ok();
+    if let Some(directory) = client.get_credentials().get_directory().filter(|_| !identities.is_empty()) {
+        write_atomically(&directory.join(REVOCATIONS_FILE), identities.join("\n").as_bytes(), PRIVATE_MODE).ok();
+    }
     output.print_result(&identities, || {
         format!("Revoked: {}.", if identities.is_empty() { "none".into() } else { identities.join(", ") })
     })

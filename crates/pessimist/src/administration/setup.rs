@@ -14,7 +14,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
-use super::keys::IssuedRole;
+use super::keys::{IssuedRole, REVOCATIONS_FILE};
 use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
@@ -357,9 +357,10 @@ impl ClusterDirectory {
         let decision = fetch_last_decision(&self.authority, &members.addresses, proxy)?;
         let revoked_identities = match decision {
             Some(_) => BTreeSet::from_iter(fetch_revoked_identities(&self.authority, &members.addresses, proxy)?),
-            None => Credentials::load_directory(&self.path.join("operator"))
-                .map(|own| own.list_revoked_identities())
-                .unwrap_or_default(),
+            None => {
+                let text = fs::read_to_string(self.path.join("operator").join(REVOCATIONS_FILE)).unwrap_or_default();
+                text.lines().map(String::from).collect()
+            }
         };
         // The machine of a revoked node may be the thief's.
         holders
