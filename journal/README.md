@@ -470,7 +470,11 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: site
 
 - [agent-ignores-new-enrolment](bugs/fixed/site/bug-agent-ignores-new-enrolment.md): A running agent ignores a new enrolment
+- [backup-drops-fetched-rows](bugs/fixed/site/bug-backup-drops-fetched-rows.md): `backup` replaced the last copy of fetched rows
+- [backup-omits-parent-path](bugs/fixed/site/bug-backup-omits-parent-path.md): `backup` omitted a log without naming it
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
+- [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
+- [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
@@ -481,16 +485,22 @@ One file for each design decision, measurement and bug, with the options that we
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
+- [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
+- [expired-values-replace-fetched-rows](bugs/fixed/site/bug-expired-values-replace-fetched-rows.md): Empty cells replaced stored values
 - [failed-slot-write-keeps-temporary-file](bugs/fixed/site/bug-failed-slot-write-keeps-temporary-file.md): A failed download kept a full disk's last bytes
 - [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
+- [fast-clock-loses-fetched-rows](bugs/fixed/site/bug-fast-clock-loses-fetched-rows.md): One fetch with a fast clock lost the rest of the month
+- [first-fetch-ignores-wait-seconds](bugs/fixed/site/bug-first-fetch-ignores-wait-seconds.md): A run waited for a whole first fetch beside a usable log
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [full-disk-blocks-withdrawal-after-recovery](bugs/fixed/site/bug-full-disk-blocks-withdrawal-after-recovery.md): After a recovery, no withdrawal reached a site with a full disk
 - [full-disk-loses-replica-addresses](bugs/fixed/site/bug-full-disk-loses-replica-addresses.md): Addresses that arrived on a full disk were never stored
 - [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
+- [held-policy-ignores-retracted-meter-verified](bugs/fixed/site/bug-held-policy-ignores-retracted-meter-verified.md): A held policy acted after `meter_verified` was retracted
 - [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
 - [honest-plant-counts-as-opposed](bugs/fixed/site/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
+- [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
@@ -498,6 +508,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
 - [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies
 - [local-keeps-rolled-back-policy](bugs/fixed/site/bug-local-keeps-rolled-back-policy.md): `local` left a rolled-back policy in its output
+- [local-recovery-drops-new-sites](bugs/fixed/site/bug-local-recovery-drops-new-sites.md): `local` dropped new sites in the night after a recovery
+- [local-waits-for-staged-release](bugs/fixed/site/bug-local-waits-for-staged-release.md): `local` waited for sites that get no candidate
 - [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
 - [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
 - [lost-state-file-ends-hold](bugs/fixed/site/bug-lost-state-file-ends-hold.md): A lost `state.json` ended a hold
@@ -507,6 +519,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
+- [opc-ua-backfill-lost](bugs/fixed/site/bug-opc-ua-backfill-lost.md): Backfilled OPC UA values were skipped
+- [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
+- [opc-ua-unit-ignored](bugs/fixed/site/bug-opc-ua-unit-ignored.md): A node's `EngineeringUnits` were ignored
+- [opc-ua-value-without-source-time](bugs/fixed/site/bug-opc-ua-value-without-source-time.md): One value without a source timestamp stopped the fetch
 - [opposed-plant-not-listed](bugs/fixed/site/bug-opposed-plant-not-listed.md): A plant that was told to check its meters was not listed under Problems
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
 - [outdated-site-directory-runs-policy](bugs/fixed/site/bug-outdated-site-directory-runs-policy.md): A lost or restored site directory ran a withdrawn or vetoed policy
@@ -514,7 +530,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [partial-config-lifts-limits](bugs/fixed/site/bug-partial-config-lifts-limits.md): A partly written site.toml lifted the limits
 - [plant-page-denies-price](bugs/fixed/site/bug-plant-page-denies-price.md): The plant's page denied that an upload holds money
 - [policy-beside-another-record](bugs/fixed/site/bug-policy-beside-another-record.md): A kill left one release's policy beside another's record
+- [policy-derived-from-partial-fetch](bugs/fixed/site/bug-policy-derived-from-partial-fetch.md): A veto from a partial fetch replaced the adopted policy
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
+- [pooler-prepared-statement](bugs/fixed/site/bug-pooler-prepared-statement.md): Only the first fetch through PgBouncer succeeded
+- [pooler-read-only-leak](bugs/fixed/site/bug-pooler-read-only-leak.md): A fetch through PgBouncer made other clients' connections read-only
+- [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
 - [read-error-deletes-held-policy](bugs/fixed/site/bug-read-error-deletes-held-policy.md): A read error on `state.json` deleted a held policy
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
 - [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
@@ -532,10 +552,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [restart-exits-on-invalid-config](bugs/fixed/site/bug-restart-exits-on-invalid-config.md): The agent's own restart exits on a half-edited site.toml
 - [restore-deletes-held-policy](bugs/fixed/site/bug-restore-deletes-held-policy.md): `restore` deleted the held policy that it had restored
 - [restore-loses-withdrawal](bugs/fixed/site/bug-restore-loses-withdrawal.md): A restore lost a withdrawal, and a plant installed the withdrawn release
+- [restore-opens-private-logs](bugs/fixed/site/bug-restore-opens-private-logs.md): `restore` made a private log directory readable
 - [resume-after-crash-lifts-veto](bugs/fixed/site/bug-resume-after-crash-lifts-veto.md): After a crash between `released/` and `latest/`, a hold and `resume` lifted a veto
 - [resume-during-restore](bugs/fixed/site/bug-resume-during-restore.md): `releases resume` succeeded during a restore, without effect
 - [resume-replaced-by-earlier-hold](bugs/fixed/site/bug-resume-replaced-by-earlier-hold.md): `policy resume` could succeed and leave the site held
 - [resume-without-effect](bugs/fixed/site/bug-resume-without-effect.md): `policy resume` succeeded without ending the hold
+- [retention-drops-stored-rows](bugs/fixed/site/bug-retention-drops-stored-rows.md): Late rows made a fetch delete stored ones
 - [retrained-upload-removes-policy](bugs/fixed/site/bug-retrained-upload-removes-policy.md): An agent takes its own earlier upload for another agent's
 - [returned-withdrawal-waits-for-silent-site](bugs/fixed/site/bug-returned-withdrawal-waits-for-silent-site.md): A returned withdrawal reached no plant while a restore waited
 - [revoked-site-ends-every-night](bugs/fixed/site/bug-revoked-site-ends-every-night.md): A revoked site ends every night of `local`
@@ -558,6 +580,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
 - [veto-on-nearly-full-disk](bugs/fixed/site/bug-veto-on-nearly-full-disk.md): A veto did not apply on a nearly full disk
 - [veto-waits-for-derivation](bugs/fixed/site/bug-veto-waits-for-derivation.md): A veto waited for a failing download or a hung log
+- [whole-history-command-shrinks](bugs/fixed/site/bug-whole-history-command-shrinks.md): A command without placeholders replaced the history by a shorter one
 - [withdrawal-beside-root-mount-point](bugs/fixed/site/bug-withdrawal-beside-root-mount-point.md): A withdrawal beside an unmounted disk was undone by its return
 - [withdrawal-misses-dereferenced-copy](bugs/fixed/site/bug-withdrawal-misses-dereferenced-copy.md): `policy withdraw` leaves the policy in a copy of `local`'s output that followed links
 - [write-error-removes-trial-policy](bugs/fixed/site/bug-write-error-removes-trial-policy.md): A write error removes a trial's policy

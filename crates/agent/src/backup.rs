@@ -4,14 +4,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_files::{PRIVATE_MODE, copy_atomically, inherit_owner, read_if_present, remove_durably, sync_directory};
+use pessimist_import::FETCH_DIRECTORY;
 use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_store::{HISTORY_FILE, PolicyStore, STATE_FILE, SiteConfig, StateStore, TASK_FILE};
+use pessimist_source::has_lost_rows;
 use pessimist_supervisor::{SupervisorState, TrialState};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -109,7 +111,10 @@ pub fn restore_backup(config_path: &Path, directory: &Path) -> Result<BackupHead
             let name = archive.by_index(index)?.name()?.into_owned();
             let path = parse_entry_name(&name).context("an entry's name leaves the archive")?;
             match path.strip_prefix(prefix).map(|relative_path| target_directory.join(relative_path)) {
-                Ok(target) if name.ends_with('/') => fs::create_dir_all(target)?,
+                Ok(target) if name.ends_with('/') => {
+                    let mode = archive.by_index(index)?.unix_mode().map_or(0o700, |mode| mode & 0o777 | 0o700);
+                    fs::DirBuilder::new().recursive(true).mode(mode).create(target)?;
+                }
                 Ok(target) => extract_file(&mut archive, &name, &target)?,
                 Err(_) => {}
             }
@@ -153,11 +158,16 @@ fn get_base_directory(config_path: &Path) -> &Path {
     config_path.parent().expect("an absolute path of a file has a parent")
 }
 
+/// Returns `None` unless `path` is inside `directory`.
+fn find_relative_path<'a>(path: &'a Path, directory: &Path) -> Option<&'a Path> {
+    path.strip_prefix(directory)
+        .ok()
+        .filter(|path| !path.components().any(|component| component == Component::ParentDir))
+}
+
 /// Returns the name of `path` in the archive, unless it is outside the directory of `config_path`.
 fn find_file_entry(path: &Path, config_path: &Path) -> Option<PathBuf> {
-    let relative_path = path.strip_prefix(get_base_directory(config_path)).ok()?;
-    let is_inside = !relative_path.components().any(|component| component == Component::ParentDir);
-    is_inside.then(|| Path::new(FILES_ENTRY).join(relative_path))
+    Some(Path::new(FILES_ENTRY).join(find_relative_path(path, get_base_directory(config_path))?))
 }
 
 /// Returns `logs`, and the task of `control` and the strings in `[control]` and `[source]` that `is_file` accepts, such as a
@@ -172,8 +182,8 @@ fn list_named_paths(config: &SiteConfig, base_directory: &Path, is_file: impl Fn
         paths.extend(value.as_str().map(|text| base_directory.join(text)).filter(|path| is_file(path)));
     }
     paths.sort();
-    paths.dedup_by(|path, previous| path.starts_with(previous));
-    paths.retain(|path| !path.starts_with(&config.data_directory));
+    paths.dedup_by(|path, previous| find_relative_path(path, previous).is_some());
+    paths.retain(|path| find_relative_path(path, &config.data_directory).is_none());
     paths
 }
 
@@ -229,6 +239,9 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
     }
     let policy_path = config.get_policy_path();
     let (trial_path, supervisor_path) = (TrialState::get_path(&policy_path), SupervisorState::get_path(&policy_path));
+    // The source may have deleted these rows. The directory of an earlier source counts while `logs` names it.
+    let mut row_directories = config.logs.clone();
+    row_directories.extend(config.source.as_ref().map(|source| source.get_row_directory(&config.data_directory)));
     for name in &names {
         let Ok(relative_path) = name.strip_prefix(DATA_ENTRY) else { continue };
         let path = config.data_directory.join(relative_path);
@@ -240,6 +253,13 @@ fn find_loss(archive: &mut ZipArchive<File>, config: &SiteConfig, config_path: &
             let complete_length = saved.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
             if !is_continued(&path, &saved[..complete_length])? {
                 return Ok(Some(format!("rows that {} lacks", path.display())));
+            }
+        } else if relative_path.starts_with(FETCH_DIRECTORY)
+            && path.extension().is_some_and(|extension| extension == "csv")
+            && row_directories.iter().any(|directory| path.starts_with(directory))
+        {
+            if has_lost_rows(&path, &read_saved(name).unwrap_or_default())? {
+                return Ok(Some(format!("fetched rows that {} lacks", path.display())));
             }
         } else if path == trial_path || path == supervisor_path {
             let saved = read_saved(name).unwrap_or_default();
@@ -295,9 +315,10 @@ impl ArchiveWriter {
                 result => result?,
             };
             let entry_name = name.join(entry.path().strip_prefix(source)?);
-            // The import needs a directory in `logs` even if it is empty.
-            if entry.depth() == 0 && entry.file_type().is_dir() && name.starts_with(FILES_ENTRY) {
-                self.archive.add_directory_from_path(&entry_name, SimpleFileOptions::default())?;
+            // The import needs a directory in `logs` even if it is empty, and its mode may be all that protects the files.
+            if entry.file_type().is_dir() && name.starts_with(FILES_ENTRY) {
+                let options = SimpleFileOptions::default().unix_permissions(entry.metadata()?.permissions().mode());
+                self.archive.add_directory_from_path(&entry_name, options)?;
             }
             if !entry.file_type().is_file() {
                 continue;

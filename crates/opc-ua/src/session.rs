@@ -131,7 +131,7 @@ async fn list_endpoints(options: &SessionOptions) -> Result<(Client, Vec<Endpoin
         .client()
         .map_err(|causes| anyhow!(causes.join("; ")))?;
     let endpoints = (client.get_server_endpoints_from_url(options.url.as_str()).await)
-        .with_context(|| format!("cannot connect to {}", options.url))?;
+        .with_context(|| format!("cannot connect to the server of {}.url", options.table_name))?;
     Ok((client, endpoints))
 }
 

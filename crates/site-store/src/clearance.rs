@@ -85,6 +85,11 @@ impl Clearance {
         }
     }
 
+    /// For a policy that was adopted on the plant's statement alone, which the plant has retracted.
+    pub(crate) fn retract_verification(self) -> Self {
+        Self { is_judged: true, ..self }
+    }
+
     /// Applies what holds for any log. `verdict` may be from an earlier derivation.
     pub(crate) fn restrict_verdict(&self, verdict: &mut Verdict) {
         if self.is_judged && self.effect_signs.is_none() && !self.is_meter_verified {

@@ -209,7 +209,13 @@ fn parse_config(text: &str) -> anyhow::Result<SiteConfig> {
     toml::from_str(text).map_err(|mut error| {
         let line_number = text[..error.span().unwrap_or_default().start].matches('\n').count() + 1;
         error.set_input(None);
-        anyhow::anyhow!("line {line_number}: {}", error.to_string().trim_end().replace('\n', " "))
+        // The message can quote a value, which is a URL with a password if its key is in the wrong table.
+        let message = error.to_string();
+        let is_quoted_url = |index: usize, part: &str| index % 2 == 1 && part.contains("://") && part.contains('@');
+        let parts =
+            message.split('"').enumerate().map(|(index, part)| if is_quoted_url(index, part) { "***" } else { part });
+        let parts = Vec::from_iter(parts);
+        anyhow::anyhow!("line {line_number}: {}", parts.join("\"").trim_end().replace('\n', " "))
     })
 }
 

@@ -49,6 +49,12 @@ pub(crate) struct PolicyOrigin {
 }
 
 impl PolicyOrigin {
+    pub(crate) fn find_clearance(&self, state: &SiteState) -> Clearance {
+        let is_retracted = self.is_meter_verified && state.is_meter_unverified;
+        let clearance = Clearance::new(&state.judgements, self.task_hash, self.is_meter_verified && !is_retracted);
+        if is_retracted { clearance.retract_verification() } else { clearance }
+    }
+
     /// Returns `None` unless `path` is a site policy. Nothing else gives live advice.
     pub(crate) fn read_file(path: &Path) -> Option<Self> {
         let SitePolicy { metadata, verdict, .. } = SitePolicy::from_onnx(&fs::read(path).ok()?).ok()?;
@@ -91,8 +97,7 @@ fn decide_lease_problem(
         "the site's lease has expired: its agent has not reached the cluster for 72 hours"
     } else {
         let policy = policy?;
-        let verdict =
-            Clearance::new(&state.judgements, policy.task_hash, policy.is_meter_verified).find_restriction()?;
+        let verdict = policy.find_clearance(state).find_restriction()?;
         return (policy.verdict < verdict.kind).then_some(verdict.reason);
     };
     Some(problem.into())

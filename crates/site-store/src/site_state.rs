@@ -88,6 +88,9 @@ pub struct SiteState {
     /// The cluster's current release is a withdrawal.
     #[serde(default)]
     pub(crate) is_withdrawn_by_cluster: bool,
+    /// The agent's config lacks `meter_verified`, which a held policy may have been derived with.
+    #[serde(default)]
+    pub(crate) is_meter_unverified: bool,
     /// One for each task, oldest first.
     pub(crate) judgements: Vec<Judgement>,
     pub is_revoked: bool,
@@ -132,6 +135,7 @@ impl SiteState {
             permitted_versions: later.permitted_versions,
             undone_versions: later.undone_versions,
             is_withdrawn_by_cluster: later.is_withdrawn_by_cluster,
+            is_meter_unverified: later.is_meter_unverified,
             is_revoked: later.is_revoked,
             ..self
         }
@@ -287,6 +291,7 @@ impl StateStore {
             undone_versions,
             is_withdrawn_by_cluster: release.is_some_and(|release| release.is_withdrawal)
                 || is_restricting_only && known.is_withdrawn_by_cluster,
+            is_meter_unverified: !self.config.meter_verified,
             judgements,
             ..SiteState::default()
         };

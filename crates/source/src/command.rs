@@ -87,7 +87,9 @@ impl CommandSource<'_> {
         unsafe {
             command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
         }
-        let name = program.split_whitespace().next().unwrap_or_default();
+        // A mistaken `NAME=value` may hold a password.
+        let name =
+            program.split(|character: char| character.is_whitespace() || character == '=').next().unwrap_or_default();
         command
             .spawn()
             .map(ProcessGroup)
@@ -97,8 +99,11 @@ impl CommandSource<'_> {
     /// Replaces the password and each word of the arguments, any of which may be one. A script's path stays.
     fn hide_secrets(&self, text: &str) -> String {
         let arguments = self.arguments[1..].iter().filter(|text| !self.config.base_directory.join(text).is_file());
-        let words = arguments
-            .flat_map(|text| text.split(|character: char| character.is_whitespace() || ":=@&'\"".contains(character)));
+        // A secret may contain any separator, so the whole words count, and also their parts.
+        let words = arguments.flat_map(|text| {
+            let words = text.split(|character: char| character.is_whitespace() || ":=@&'\"".contains(character));
+            words.chain(text.split(|character: char| !character.is_alphanumeric()))
+        });
         let mut secrets: Vec<_> = words.filter(|word| word.len() >= MIN_SECRET_LENGTH).collect();
         secrets.extend(self.password.as_deref().filter(|password| !password.is_empty()));
         secrets.sort_by_key(|secret| std::cmp::Reverse(secret.len()));
@@ -149,5 +154,9 @@ impl Source for CommandSource<'_> {
 
     fn is_empty_response(&self, response: &LineCounter) -> bool {
         response.count_rows() == 0 || response.compute_hash() == self.empty_output.compute_hash()
+    }
+
+    fn resembles_empty_response(&self, response: &LineCounter) -> bool {
+        response.count_rows() <= self.empty_output.count_rows()
     }
 }

@@ -10,8 +10,8 @@ use jiff::Timestamp;
 use opcua::client::HistoryReadAction;
 use opcua::types::{
     AccessLevelType, AttributeId, BrowseDescription, BrowseDirection, BrowseResultMask, ByteString, DataValue,
-    DateTime, HistoryData, HistoryReadValueId, NodeClass, NodeId, ObjectId, ReadRawModifiedDetails, ReadValueId,
-    ReferenceDescription, ReferenceTypeId, StatusCode, TimestampsToReturn, Variant,
+    DateTime, EUInformation, HistoryData, HistoryReadValueId, NodeClass, NodeId, ObjectId, ReadRawModifiedDetails,
+    ReadValueId, ReferenceDescription, ReferenceTypeId, StatusCode, TimestampsToReturn, Variant,
 };
 use pessimist_opc_ua::{OpenSession, SessionOptions, TICKS_PER_SECOND};
 
@@ -43,7 +43,8 @@ pub(crate) fn create_options(
 
 pub(crate) struct OpcUaSource {
     session: OpenSession,
-    nodes: Vec<(String, NodeId)>,
+    /// Each tag with its node, and the unit that the node states or else nothing.
+    nodes: Vec<(String, NodeId, String)>,
     timeout: Duration,
 }
 
@@ -55,6 +56,24 @@ fn format_value(data: &DataValue) -> String {
         Some(Variant::String(text)) => text.as_ref().into(),
         value => value.and_then(Variant::as_f64).map_or("Bad".into(), |value| value.to_string()),
     }
+}
+
+/// Returns the symbol of the node's EngineeringUnits, or else their name. It is empty if the node has none.
+async fn read_unit(session: &OpenSession, node_id: &NodeId) -> Result<String> {
+    let children = list_children(session, node_id.clone()).await?;
+    let Some(property) = children.into_iter().find(|child| child.browse_name.name.as_ref() == "EngineeringUnits")
+    else {
+        return Ok(String::new());
+    };
+    let request = [ReadValueId::new(property.node_id.node_id, AttributeId::Value)];
+    let data = session.session.read(&request, TimestampsToReturn::Neither, 0.0).await?.pop().unwrap_or_default();
+    let unit = match data.value {
+        Some(Variant::ExtensionObject(object)) => object.into_inner_as::<EUInformation>().unwrap_or_default(),
+        Some(Variant::String(symbol)) => return Ok(symbol.as_ref().into()),
+        _ => Box::default(),
+    };
+    let names = [unit.display_name, unit.description].map(|name| name.text.as_ref().trim().to_owned());
+    Ok(names.into_iter().find(|name| !name.is_empty()).unwrap_or_default())
 }
 
 impl OpcUaSource {
@@ -69,8 +88,14 @@ impl OpcUaSource {
         let session =
             apply_timeout(config.timeout, OpenSession::open_session(&options, &points, Some(&namespaces_path)))
                 .await??;
-        let nodes = nodes.iter().map(|(tag, node)| Ok((tag.clone(), node.resolve_id(&session.namespaces)?)));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, session, timeout: config.timeout })
+        let mut resolved_nodes = Vec::new();
+        for (tag, node) in nodes {
+            let node_id = node.resolve_id(&session.namespaces)?;
+            let unit = apply_timeout(config.timeout, read_unit(&session, &node_id)).await?;
+            let unit = unit.with_context(|| format!("cannot read the unit of source.nodes.{tag}"))?;
+            resolved_nodes.push((tag.clone(), node_id, unit));
+        }
+        Ok(Self { nodes: resolved_nodes, session, timeout: config.timeout })
     }
 
     pub async fn close_session(self) {
@@ -82,6 +107,7 @@ impl OpcUaSource {
         &self,
         node_id: &NodeId,
         [start_ticks, end_ticks]: [i64; 2],
+        timestamps: TimestampsToReturn,
         continuation_point: ByteString,
         is_release: bool,
     ) -> Result<(Vec<DataValue>, ByteString)> {
@@ -93,7 +119,7 @@ impl OpcUaSource {
             return_bounds: false,
         });
         let nodes = [HistoryReadValueId { node_id: node_id.clone(), continuation_point, ..Default::default() }];
-        let response = self.session.session.history_read(action, TimestampsToReturn::Source, is_release, &nodes);
+        let response = self.session.session.history_read(action, timestamps, is_release, &nodes);
         let result = apply_timeout(self.timeout, response).await??.pop().context("the response has no result")?;
         let status = result.status_code;
         ensure!(!status.is_bad() || status == StatusCode::BadNoData, "the status is {status}");
@@ -101,59 +127,87 @@ impl OpcUaSource {
         Ok((values.unwrap_or_default(), result.continuation_point))
     }
 
-    /// Calls `handle_value` until it returns false.
+    /// A client that writes a value may leave out its source timestamp.
+    fn find_ticks(&self, data: &DataValue) -> Option<i64> {
+        // The library subtracts its estimate of the clocks' offset from a server timestamp, which differs in each fetch.
+        let offset = self.session.session.encoding_context().read().options().client_offset;
+        let timestamps = [data.source_timestamp, data.server_timestamp.map(|timestamp| timestamp + offset)];
+        timestamps.into_iter().flatten().map(|timestamp| timestamp.ticks()).find(|ticks| *ticks > 0)
+    }
+
+    /// Returns the values of `range` with their ticks, in the order of time, and whether they are all.
+    async fn read_range(&self, node_id: &NodeId, range: [i64; 2]) -> Result<(Vec<(i64, DataValue)>, bool)> {
+        let (mut values, mut point, mut timestamps) = (Vec::new(), ByteString::null(), TimestampsToReturn::Source);
+        let is_complete = loop {
+            let (page, next_point) = self.read_page(node_id, range, timestamps, point.clone(), false).await?;
+            let is_complete = next_point.is_null_or_empty() && page.len() < PAGE_SIZE;
+            // Not every server can return server timestamps, so they are requested only if needed.
+            let needs_server_time =
+                timestamps == TimestampsToReturn::Source && page.iter().any(|data| self.find_ticks(data).is_none());
+            values.extend(page);
+            if range[1] - range[0] == 1 && !is_complete && !needs_server_time {
+                let has_progress = !next_point.is_null_or_empty() && next_point != point;
+                ensure!(has_progress, "a page of {} values has only one timestamp, and no successor", values.len());
+                point = next_point;
+                continue;
+            }
+            if !next_point.is_null_or_empty() {
+                self.read_page(node_id, range, timestamps, next_point, true).await.ok();
+            }
+            if !needs_server_time {
+                break is_complete;
+            }
+            (values, point, timestamps) = (Vec::new(), ByteString::null(), TimestampsToReturn::Both);
+        };
+        let values = values.into_iter().filter_map(|data| Some((self.find_ticks(&data)?, data)));
+        let mut values = Vec::from_iter(values.filter(|(ticks, _)| (range[0]..range[1]).contains(ticks)));
+        values.sort_by_key(|(ticks, _)| *ticks);
+        Ok((values, is_complete))
+    }
+
+    /// Calls `handle_value` for each value, in the order of time.
     ///
-    /// Each page starts at the last timestamp, and skips the values that were read with it. Some servers give a full
-    /// page no continuation point, or repeat equal timestamps after one.
+    /// It narrows each request until one page holds the result. Servers return values in the order of their insertion,
+    /// give a full page no continuation point, or repeat equal timestamps after one, so a cut page is of no use.
     async fn read_history(
         &self,
         node_id: &NodeId,
         period: Period,
-        mut handle_value: impl FnMut(Timestamp, &DataValue) -> Result<bool>,
+        mut handle_value: impl FnMut(Timestamp, &DataValue) -> Result<()>,
     ) -> Result<()> {
-        let [start, end] = period.to_timestamps().map(|time| UNIX_EPOCH_TICKS + time.as_second() * TICKS_PER_SECOND);
-        let (mut page_start, mut continuation_point) = (start, ByteString::null());
-        let (mut last_ticks, mut last_count, mut skip_count) = (start, 0, 0);
-        loop {
-            let (values, next_point) =
-                self.read_page(node_id, [page_start, end], continuation_point.clone(), false).await?;
-            let mut is_done = next_point.is_null_or_empty() && values.len() < PAGE_SIZE;
-            for value in &values {
-                let ticks = value.source_timestamp.context("a value has no source timestamp")?.ticks();
-                if ticks == page_start && skip_count > 0 {
-                    skip_count -= 1;
-                } else if (page_start..end).contains(&ticks) {
-                    (last_ticks, last_count) = (ticks, if ticks == last_ticks { last_count + 1 } else { 1 });
-                    if !handle_value(Timestamp::from_nanosecond(i128::from(ticks - UNIX_EPOCH_TICKS) * 100)?, value)? {
-                        is_done = true;
-                        break;
-                    }
-                }
-            }
-            if !is_done && last_ticks == page_start {
-                let has_progress = !next_point.is_null_or_empty() && next_point != continuation_point;
-                ensure!(has_progress, "a page of {} values has only one timestamp, and no successor", values.len());
-                continuation_point = next_point;
+        let [mut start, end] = convert_to_ticks(period);
+        let (mut width, mut capacity) = (end - start, PAGE_SIZE);
+        while start < end {
+            width = width.clamp(1, end - start);
+            let (values, is_complete) = self.read_range(node_id, [start, start + width]).await?;
+            if !is_complete {
+                // The next request covers three quarters of this page, and less than this request did.
+                let ticks = values.get(3 * values.len() / 4).map_or(start + width / 2, |(ticks, _)| *ticks);
+                (width, capacity) = ((ticks - start).min(width - 1), values.len());
                 continue;
             }
-            if !next_point.is_null_or_empty() {
-                self.read_page(node_id, [page_start, end], next_point, true).await.ok();
+            for (ticks, data) in &values {
+                handle_value(Timestamp::from_nanosecond(i128::from(ticks - UNIX_EPOCH_TICKS) * 100)?, data)?;
             }
-            if is_done {
-                return Ok(());
-            }
-            (page_start, skip_count, continuation_point) = (last_ticks, last_count, ByteString::null());
+            start += width;
+            width = width.saturating_mul(if 3 * values.len() < capacity { 2 } else { 1 });
         }
+        Ok(())
     }
+}
+
+fn convert_to_ticks(period: Period) -> [i64; 2] {
+    period.to_timestamps().map(|time| UNIX_EPOCH_TICKS + time.as_second() * TICKS_PER_SECOND)
 }
 
 impl Source for OpcUaSource {
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(["timestamp", "tag", "value"])?;
-        for (tag, node_id) in &self.nodes {
+        let column_count = 3 + usize::from(self.nodes.iter().any(|(_, _, unit)| !unit.is_empty()));
+        writer.write_record(&["timestamp", "tag", "value", "unit"][..column_count])?;
+        for (tag, node_id, unit) in &self.nodes {
             let write_value = |time: Timestamp, data: &DataValue| {
-                Ok(writer.write_record([&time.to_string(), tag, &format_value(data)]).map(|()| true)?)
+                Ok(writer.write_record(&[&time.to_string(), tag, &format_value(data), unit][..column_count])?)
             };
             let result = self.read_history(node_id, period, write_value).await;
             result.with_context(|| format!("cannot read the history of source.nodes.{tag}"))?;
@@ -162,19 +216,15 @@ impl Source for OpcUaSource {
     }
 
     async fn has_rows(&mut self, period: Period) -> Result<bool> {
-        let mut has_rows = false;
-        for (tag, node_id) in &self.nodes {
-            let record_value = |_, _: &DataValue| {
-                has_rows = true;
-                Ok(false)
-            };
-            let result = self.read_history(node_id, period, record_value).await;
-            result.with_context(|| format!("cannot read the history of source.nodes.{tag}"))?;
-            if has_rows {
-                break;
+        for (tag, node_id, _) in &self.nodes {
+            let result = self.read_range(node_id, convert_to_ticks(period)).await;
+            let (values, is_complete) =
+                result.with_context(|| format!("cannot read the history of source.nodes.{tag}"))?;
+            if !values.is_empty() || !is_complete {
+                return Ok(true);
             }
         }
-        Ok(has_rows)
+        Ok(false)
     }
 }
 

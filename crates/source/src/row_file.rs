@@ -1,7 +1,7 @@
 //! Writes one period's rows, and compares them with the stored ones.
 
 use std::fs::File;
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -18,13 +18,21 @@ pub(crate) struct LineCounter {
 }
 
 impl LineCounter {
-    /// Returns `None` if there is no file at `path`.
-    pub fn read_file(path: &Path) -> io::Result<Option<Self>> {
+    /// Reads at most `max_byte_count` bytes. A missing file has no lines.
+    pub fn read_file(path: &Path, max_byte_count: u64) -> io::Result<Self> {
         let mut counter = Self::default();
         match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => io::copy(&mut file?, &mut counter).map(|_| Some(counter)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(counter),
+            file => io::copy(&mut file?.take(max_byte_count), &mut counter).map(|_| counter),
         }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.line_count == 0
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.hasher.count()
     }
 
     /// Counts the lines after the header that are not blank.
@@ -67,6 +75,11 @@ impl RowFile {
         std::fs::remove_file(&path).ok();
         let file = File::options().write(true).create_new(true).mode(PRIVATE_MODE).open(&path)?;
         Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), counter: LineCounter::default() })
+    }
+
+    /// Returns the path, at which every written byte can then be read.
+    pub fn flush_file(&mut self) -> io::Result<&Path> {
+        self.writer.flush().map(|()| self.path.as_path())
     }
 
     pub fn store_file(mut self, directory: &Path, name: &str) -> io::Result<()> {

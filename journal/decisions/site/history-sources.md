@@ -15,12 +15,12 @@ These options were weighed on paper. Only the last was built.
 | A cursor with an overlap, and a union of lines | A corrected value conflicts with its old line, and import then refuses the log |
 | Everything, every night | 4 s for two years of 20 tags, but hours for a historian with a row a second. It loses what the historian has deleted |
 | Monthly files, of which the last is replaced | A historian that keeps a week deletes the month's start before its end arrives |
-| **Disjoint periods, each replaced whole: months for the past, days from now on** | Chosen. The file names are the only state |
+| **Disjoint periods, each requested whole: months for the past, days from now on** | Chosen. The file names are the only state |
 
 - A period is requested again while it is within `late_days` of the newest stored one. Measuring from the clock would
   settle the empty days of a historian whose replication has stalled.
 - A thirtieth of the older files is requested again each day, so a row arrives however late it is.
-- A response with fewer rows replaces nothing. A source that deleted old rows and one that deleted a wrong row give the
+- A response removes no row. A source that deleted old rows and one that deleted a wrong row give the
   same response, and only the first loss is irreversible.
 - An empty period has no file, so each fetch asks again. After an empty month, one request asks whether the rest of the gap
   has any row, and halves it if so. The 50 years before a log cost two requests.
@@ -42,10 +42,30 @@ These options were weighed on paper. Only the last was built.
 Ignoring digits in the comparison with the empty output would also recognize a title with the export's time, but could discard a
 sparse period of a source that repeats its last value. Such a title only costs a file for each month since `start`.
 
-Keeping the longer file is a limit. These histories give the same responses: an engineer deletes a faulty afternoon, or the
+Keeping deleted rows is a limit. These histories give the same responses: an engineer deletes a faulty afternoon, or the
 historian is restored from that noon's backup and resumes at midnight. Only a retention period can be told apart, since it leaves no older rows.
 
 Local times without an offset lose their two autumn hours, with a warning, if an index returns them sorted.
+
+## A response is merged by row
+
+Replacing a file by any response with as many lines lost rows in five ways: late rows beside retention, an error page, a command without
+placeholders, a wrong clock, and nulls in a pivot. Line counts cannot show any of these.
+
+| Option | Why not |
+|---|---|
+| Keep every response, and let import prefer the last | Each day would add seven files, and import refuses conflicts on purpose |
+| A union of lines | A corrected value conflicts with its old line |
+| Parse with import's reader | It needs the task and `[format]`, and the agent fetches before it has either |
+| A key of the time and all text cells | A quality flag changes with the corrected value |
+| **A key of the time and the fewest labels that tell its rows apart** | Chosen |
+
+Equal lines are matched first, so the key matters only for the rows that have changed or gone. A stored row without a counterpart stays
+after its predecessor, and a null keeps the stored number. If a stored column has no counterpart, the file is kept under another name, and import reads both.
+The property test has eight forms of output, among them decimal commas, numeric tags, a time of correction and UTF-16.
+
+A response that only appends is compared as a stream. Any other change needs both texts in memory. Where under a tenth of the rows share a time, the key is the time alone, so
+a deleted row and a late row of another tag with exactly its time would count as a correction.
 
 ## PostgreSQL
 
@@ -65,7 +85,8 @@ dev profile on a machine with a load of about 200 on 32 cores.
 ## OPC UA
 
 asyncua 3.0.1 gives no continuation point to a page that the client's limit ended, and its continuation point is a timestamp,
-which repeats equal ones. So each page starts at the last timestamp, and skips the values that were read with it.
+which repeats equal ones. Starting each page at the last timestamp lost backfilled values, since it also returns them in the order of their insertion.
+So a request is narrowed until one page holds its result.
 
 ## Old logs in the status
 

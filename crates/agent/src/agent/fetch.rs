@@ -70,10 +70,19 @@ impl<'a> Fetcher<'a> {
         }
     }
 
+    /// Whether the stored rows are only the newest of the source's, or the first fetch is still under way.
+    pub(super) fn is_history_partial(&self) -> bool {
+        let config = &self.source.config;
+        config.source.as_ref().is_some_and(|source| !source.get_completion_path(&config.data_directory).exists())
+            && (self.last_start.borrow().is_none() || config.has_fetched_rows())
+    }
+
     /// Fetches once for each `run`. After `source.wait_seconds`, the fetch continues for the next run.
     pub(super) async fn fetch_before_run(&self, run: u64) {
         let Some(config) = self.source.config.source.as_ref() else { return };
-        self.wait_for_first_rows().await;
+        if self.source.config.logs.is_empty() {
+            self.wait_for_first_rows().await;
+        }
         if self.requesting_run.replace(Some(run)) == Some(run) {
             return;
         }

@@ -108,8 +108,8 @@ async fn run_agent(config: SiteConfig) -> anyhow::Result<()> {
     let (view_sender, views) = watch::channel(None);
     let (release_sender, releases) = watch::channel(release);
     let source = Arc::new(LogSource::new(credentials.get_identity().name.parse()?, config));
-    let updater = PolicyUpdater { source: source.clone(), store: store.clone(), report: &report };
     let fetcher = Fetcher::new(source.clone(), &report);
+    let updater = PolicyUpdater { source: source.clone(), store: store.clone(), report: &report, fetcher: &fetcher };
     let agent = Agent {
         fetcher: &fetcher,
         source: source.clone(),

@@ -13,6 +13,7 @@ use pessimist_supervisor::{read_live_problem, read_pause_reason};
 use pessimist_types::Release;
 use tokio::sync::watch;
 
+use super::fetch::Fetcher;
 use super::log_check::{FAILURE_RETRY_INTERVAL, compute_next_import_time};
 use crate::background::run_log_job;
 use crate::log_source::LogSource;
@@ -77,6 +78,7 @@ pub(super) struct PolicyUpdater<'a> {
     pub(super) source: Arc<LogSource>,
     pub(super) store: PolicyStore,
     pub(super) report: &'a RefCell<Report>,
+    pub(super) fetcher: &'a Fetcher<'a>,
 }
 
 impl PolicyUpdater<'_> {
@@ -95,6 +97,7 @@ impl PolicyUpdater<'_> {
             postponed_since: None,
             failed_fingerprint: None,
         };
+        let mut is_history_partial = false;
         tokio::time::timeout(FIRST_VIEW_TIMEOUT, views.changed()).await.ok();
         loop {
             schedule.is_release_new |= releases.has_changed()?;
@@ -106,6 +109,15 @@ impl PolicyUpdater<'_> {
             if view.as_ref().is_some_and(|view| view.active_run.is_some()) {
                 self.report.borrow_mut().is_derivation_current = false;
             }
+            // A part of the history must not replace the policy that all of it gave.
+            let was_partial = std::mem::replace(&mut is_history_partial, self.fetcher.is_history_partial());
+            if was_partial && !is_history_partial {
+                schedule.refresh_at = Instant::now();
+            }
+            let contents = contents.filter(|contents| {
+                let has_policy = || self.report.borrow().policy.as_ref().is_some_and(|status| status.has_policy);
+                !(is_history_partial && has_policy()) || self.store.is_derivation_missing(&contents.release)
+            });
             if let Some(contents) = &contents {
                 let task_hash = contents.task_text.as_deref().and_then(compute_task_hash);
                 schedule.update_clearance(self.store.find_clearance(&state, task_hash));

@@ -86,13 +86,13 @@ async fn execute_on_cluster(
     let mut run_number = None;
     let run_cluster = async {
         let status = process_group.keep_running_during(async { Ok(client.get_status().await?) }).await?;
-        let is_restoring = status.state.restore.is_some();
-        if is_restoring {
+        if status.state.restore.is_some() {
             process_group.start_processes(&layout.sites)?;
             process_group.write_cluster_file()?;
             process_group.keep_running_during(wait_for_restore(&client, &layout, &progress)).await?;
+            process_group.stop_sites();
         }
-        // The agent of an unregistered site exits.
+        // The agent of an unregistered site exits, so all start after the registration.
         let state = process_group.keep_running_during(prepare_cluster(&client, &task_directory)).await?;
         process_group.keep_running_during(activate_task(&client, &layout, &task_directory)).await?;
         process_group.start_processes(&layout.shards)?;
@@ -100,10 +100,8 @@ async fn execute_on_cluster(
         run_number = Some(state.last_run + 1);
         // Agents that find a run active skip the work that they do on their logs between runs.
         let run = process_group.keep_running_during(async { Ok(client.start_run(parameters, None).await?) }).await?;
-        if !is_restoring {
-            process_group.start_processes(&layout.sites)?;
-            process_group.write_cluster_file()?;
-        }
+        process_group.start_processes(&layout.sites)?;
+        process_group.write_cluster_file()?;
         process_group.keep_running_during(follow_run(&client, &run, &layout.log_directory, &progress)).await?;
         process_group
             .keep_running_during(release_changed_task(&client, arguments.release_uncompared, &progress))

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use pessimist_agent::predict_health;
-use pessimist_ledger::{HoldReason, SiteStatus};
+use pessimist_ledger::{HoldReason, Site, SiteStatus};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteReport;
@@ -47,9 +47,16 @@ pub async fn wait_for_site_policies(
     }
     // During a restore's hold, a site keeps the release that it has, or stays without one.
     let is_withheld = status.state.hold_reason == Some(HoldReason::Restore);
-    let is_current = |record: Option<PolicyRecord>| {
-        record.map_or(is_withheld, |record| {
-            (is_withheld || record.release.release == status.state.last_release)
+    let is_current = |site: &Site, record: Option<PolicyRecord>| {
+        // Only the pilots get a candidate.
+        let is_pilot = status.staging_policy.as_ref().is_some_and(|policy| policy.is_pilot(site));
+        let expected_release = match status.candidate.filter(|_| !is_pilot) {
+            Some(_) => status.release.map(|release| release.release),
+            None => Some(status.state.last_release),
+        };
+        let expected_release = expected_release.filter(|_| !is_withheld);
+        record.map_or(expected_release.is_none(), |record| {
+            expected_release.is_none_or(|expected| record.release.release == expected)
                 && record.checked_at_ms >= Some(started_at_ms)
         })
     };
@@ -57,7 +64,8 @@ pub async fn wait_for_site_policies(
     loop {
         for SiteReport { site, seen_at_ms, health, .. } in client.list_sites().await? {
             let status = awaited_sites.get(&site.id).and_then(|store| store.read_status().ok());
-            let is_done = status.is_some_and(|status| is_current(status.latest.clone()) && is_reported(status, health));
+            let is_done =
+                status.is_some_and(|status| is_current(&site, status.latest.clone()) && is_reported(status, health));
             if is_done || site.status == SiteStatus::Revoked {
                 awaited_sites.remove(&site.id);
             }

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::{PolicyStore, get_verdict, has_undone_policy, restrict_record};
 use crate::lease::{PolicyOrigin, find_lease_problem};
+use crate::policy_directory::POLICY_FILE;
 use crate::records::PolicyRecord;
 
 #[derive(Debug, Default, Serialize)]
@@ -56,10 +57,16 @@ impl PolicyStore {
         if let Some(record) = installed.as_mut().filter(|_| has_policy) {
             let (task_hash, is_meter_verified) = (self.released_directory.read_task_hash(), self.is_meter_verified);
             let (version_hash, verdict) = (record.release.hash, get_verdict(record));
-            let origin = PolicyOrigin { version_hash, task_hash, verdict, is_meter_verified };
+            let mut origin = PolicyOrigin { version_hash, task_hash, verdict, is_meter_verified };
+            // A held file may have been derived under another config, and the live processes go by the file.
+            if let Some(held) =
+                state.is_held().then(|| PolicyOrigin::read_file(&self.released_directory.0.join(POLICY_FILE))).flatten()
+            {
+                origin.is_meter_verified = held.is_meter_verified;
+            }
             lease_problem = find_lease_problem(&self.states, Some(&origin));
             // A held file is frozen, but the lease applies a later flag to it.
-            restrict_record(record, &self.find_clearance(&state, task_hash));
+            restrict_record(record, &origin.find_clearance(&state));
         }
         Ok(PolicyStatus {
             share_costs: self.share_costs,

@@ -1,7 +1,7 @@
 //! Decides which periods to request, and stores the responses.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::command::CommandSource;
 use crate::config::{SourceConfig, SourceKind};
+use crate::merge::{Merge, Outline, merge_rows};
 use crate::opc_ua::OpcUaSource;
 use crate::period::Period;
 use crate::postgres::PostgresSource;
@@ -23,6 +24,8 @@ use crate::row_file::{LineCounter, RowFile};
 const REFRESH_INTERVAL_DAYS: i32 = 30;
 /// Holds the output of a command that takes no period.
 const WHOLE_HISTORY_FILE: &str = "history.csv";
+/// The start of a text that must have its header and first row. Import allows as much before a header.
+const OUTLINE_BYTES: u64 = 1 << 20;
 
 pub(crate) trait Source {
     /// Writes the rows of `period` as CSV with a header.
@@ -32,6 +35,11 @@ pub(crate) trait Source {
 
     fn is_empty_response(&self, response: &LineCounter) -> bool {
         response.count_rows() == 0
+    }
+
+    /// Whether the response has as many lines as one for a period without rows.
+    fn resembles_empty_response(&self, response: &LineCounter) -> bool {
+        self.is_empty_response(response)
     }
 }
 
@@ -44,7 +52,7 @@ pub struct FetchSummary {
     pub request_count: u64,
     /// They hold the rows of earlier settings, which import does not read.
     pub unused_directories: Vec<PathBuf>,
-    /// They have more rows than the source returns, although that still has older rows.
+    /// They have rows or values that the source no longer returns, although that still has older rows.
     pub outdated_files: Vec<PathBuf>,
 }
 
@@ -55,7 +63,7 @@ impl FetchSummary {
         };
         let format_deletion = |path: &PathBuf| {
             let path = path.display();
-            format!("{path} has more rows than the source returns, so it stays as it is; delete it to fetch it again")
+            format!("{path} keeps rows or values that the source no longer returns; to drop them, delete it")
         };
         let warnings = self.unused_directories.iter().filter(|path| !logs.contains(path)).map(format_warning);
         warnings.chain(self.outdated_files.iter().map(format_deletion)).collect()
@@ -95,7 +103,7 @@ pub fn fetch_history_until(
     };
     let lock = lock_directory().with_context(|| format!("cannot open {}", directory.display()))?;
     let today = Offset::UTC.to_datetime(Timestamp::now()).date();
-    let mut fetch = Fetch { config, directory: &directory, today, summary: FetchSummary::default(), last_hash: None };
+    let mut fetch = Fetch::new(config, &directory, today);
     let has_files = |path: &PathBuf| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
     let completion_path = config.get_completion_path(data_directory);
     if !has_files(&directory) {
@@ -149,15 +157,35 @@ struct Fetch<'a> {
     summary: FetchSummary,
     /// Of the last response with rows.
     last_hash: Option<blake3::Hash>,
+    /// Some response had rows, or the header of its period's stored rows.
+    has_seen_table: bool,
+    /// The response for a stored period was a message without that header.
+    has_seen_message: bool,
 }
 
-impl Fetch<'_> {
+/// A missing file is empty.
+fn read_outline(path: &Path) -> Result<Outline> {
+    let mut text = Vec::new();
+    match File::open(path).and_then(|file| file.take(OUTLINE_BYTES).read_to_end(&mut text)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        result => _ = result.with_context(|| format!("cannot read {}", path.display()))?,
+    }
+    Ok(Outline::from_text(&text))
+}
+
+impl<'a> Fetch<'a> {
+    fn new(config: &'a SourceConfig, directory: &'a Path, today: Date) -> Self {
+        let summary = FetchSummary::default();
+        Self { config, directory, today, summary, last_hash: None, has_seen_table: false, has_seen_message: false }
+    }
+
     fn get_whole_period(&self) -> Period {
         // Local times without an offset can be a day ahead of UTC.
         Period { start: self.config.start, end: self.today + 2.days() }
     }
 
-    /// Requests the newest periods first, since a run may not wait for the others.
+    /// Requests the newest periods first, since a run may not wait for the others. The stored ones within `late_days`
+    /// precede any later one, because a later file ends their repetition, also if the fetch then fails.
     async fn update_periods(&mut self, source: &mut impl Source) -> Result<()> {
         let mut stored = Vec::new();
         for entry in fs::read_dir(self.directory)? {
@@ -168,15 +196,24 @@ impl Fetch<'_> {
         let newest_start = stored.last().map_or(self.today, |period| period.start).min(self.today);
         let late_start = newest_start - i32::from(self.config.late_day_count).days();
         let day_number = (self.today - Date::ZERO).get_days();
+        for &period in stored.iter().rev().filter(|period| period.end > late_start) {
+            self.update_period(source, period).await?;
+        }
         let mut remainder = self.get_whole_period();
         for (index, &period) in stored.iter().enumerate().rev() {
             self.fill_gap(source, Period { start: period.end.max(remainder.start), ..remainder }).await?;
             remainder.end = remainder.end.min(period.start);
-            if period.end > late_start || (day_number - index as i32) % REFRESH_INTERVAL_DAYS == 0 {
+            if period.end <= late_start && (day_number - index as i32) % REFRESH_INTERVAL_DAYS == 0 {
                 self.update_period(source, period).await?;
             }
         }
-        self.fill_gap(source, remainder).await
+        self.fill_gap(source, remainder).await?;
+        // A source may print a message for a period without rows, but not for every period.
+        ensure!(
+            self.has_seen_table || !self.has_seen_message,
+            "no response has rows or the stored rows' header; the source may be printing an error page"
+        );
+        Ok(())
     }
 
     /// Stores the rows of a period without files. A gap of decades takes two requests if it has no rows.
@@ -213,50 +250,76 @@ impl Fetch<'_> {
 
     /// Returns whether the source has rows in `period`.
     async fn update_period(&mut self, source: &mut impl Source, period: Period) -> Result<bool> {
-        let file = self.request_rows(source, period).await?;
-        let (name, is_empty) = (period.format_file_name(), source.is_empty_response(&file.counter));
-        let stored = self.read_stored_rows(&name)?;
-        // A source that has deleted old rows, or was restored from an old backup, must not delete the site's copy.
-        if stored.count_rows() > if is_empty { 0 } else { file.counter.count_rows() } {
-            // A retention period deletes the oldest rows first, and needs no attention.
-            let earlier = Period { start: self.config.start, end: period.start };
-            if !earlier.is_empty() && source.has_rows(earlier).await? {
-                self.summary.outdated_files.push(self.directory.join(name));
-            }
-            return Ok(!is_empty);
-        }
-        if is_empty {
-            return Ok(false);
-        }
-        let hash = file.counter.compute_hash();
+        let (mut file, name) = (self.request_rows(source, period).await?, period.format_file_name());
+        let (received, stored) = (read_outline(file.flush_file()?)?, read_outline(&self.directory.join(&name))?);
+        let has_rows = received.has_rows && !source.is_empty_response(&file.counter);
+        let is_table = has_rows || stored.has_rows && received.header == stored.header;
         ensure!(
-            self.last_hash.replace(hash) != Some(hash),
-            "two periods gave the same rows; return a header, and then only the rows from the period's start until its end"
+            is_table || source.resembles_empty_response(&file.counter),
+            "the response for {} until {} has {} lines, but no header with rows; it may be an error page",
+            period.start,
+            period.end,
+            file.counter.count_rows() + 1
         );
-        self.store_rows(file, &name, &stored).map(|()| true)
+        self.has_seen_table |= is_table;
+        self.has_seen_message |= !is_table && stored.has_rows && !file.counter.is_blank();
+        let mut has_kept_rows = stored.has_rows;
+        if has_rows {
+            let hash = file.counter.compute_hash();
+            ensure!(
+                self.last_hash.replace(hash) != Some(hash),
+                "two periods gave the same rows; return a header, and then only the rows from the period's start until its end"
+            );
+            has_kept_rows = self.store_rows(file, &name)?;
+        }
+        // A retention period deletes the oldest rows first, and needs no attention.
+        let earlier = Period { start: self.config.start, end: period.start };
+        if has_kept_rows && !earlier.is_empty() && source.has_rows(earlier).await? {
+            self.summary.outdated_files.push(self.directory.join(name));
+        }
+        Ok(has_rows)
     }
 
     async fn replace_history(&mut self, source: &mut impl Source) -> Result<()> {
-        let file = self.request_rows(source, self.get_whole_period()).await?;
-        ensure!(file.counter.count_rows() > 0, "source.command printed no rows");
-        self.store_rows(file, WHOLE_HISTORY_FILE, &self.read_stored_rows(WHOLE_HISTORY_FILE)?)
+        let mut file = self.request_rows(source, self.get_whole_period()).await?;
+        ensure!(read_outline(file.flush_file()?)?.has_rows, "source.command printed no rows");
+        self.store_rows(file, WHOLE_HISTORY_FILE).map(drop)
     }
 
-    fn read_stored_rows(&self, name: &str) -> Result<LineCounter> {
+    /// The only function that changes a stored file. Returns whether that keeps rows or values which `file` lacks.
+    ///
+    /// It leaves an unchanged file as it is, so that the agent does not import it again.
+    fn store_rows(&mut self, mut file: RowFile, name: &str) -> Result<bool> {
         let path = self.directory.join(name);
-        Ok(LineCounter::read_file(&path)
-            .with_context(|| format!("cannot read {}", path.display()))?
-            .unwrap_or_default())
-    }
-
-    /// Leaves an unchanged file as it is, so that the agent does not import it again.
-    fn store_rows(&mut self, file: RowFile, name: &str, stored: &LineCounter) -> Result<()> {
-        let (path, row_count) = (self.directory.join(name), file.counter.count_rows());
+        let [read_error, write_error] = ["read", "write"].map(|verb| format!("cannot {verb} {}", path.display()));
+        let stored = LineCounter::read_file(&path, u64::MAX).context(read_error.clone())?;
         if stored.compute_hash() == file.counter.compute_hash() {
-            return Ok(());
+            return Ok(false);
         }
-        self.summary.new_row_count += row_count.saturating_sub(stored.count_rows());
-        file.store_file(self.directory, name).with_context(|| format!("cannot write {}", path.display()))
+        let (mut new_row_count, mut has_kept_rows) =
+            (file.counter.count_rows().saturating_sub(stored.count_rows()), false);
+        // A response that only appends rows needs neither text in memory.
+        if LineCounter::read_file(file.flush_file()?, stored.count_bytes())?.compute_hash() != stored.compute_hash() {
+            let (stored_text, received_text) = (fs::read(&path).context(read_error)?, fs::read(file.flush_file()?)?);
+            match merge_rows(&stored_text, &received_text) {
+                Merge::Text { text, new_row_count: row_count, kept_rows } => {
+                    (new_row_count, has_kept_rows) = (row_count, !kept_rows.is_empty());
+                    if *text == *stored_text {
+                        return Ok(has_kept_rows);
+                    } else if *text != *received_text {
+                        drop(file);
+                        file = RowFile::create_file(self.directory.with_extension("partial"))?;
+                        file.write_all(&text)?;
+                    }
+                }
+                Merge::Incompatible => {
+                    let earlier_path = path.with_extension(format!("{:.8}.csv", stored.compute_hash().to_hex()));
+                    fs::rename(&path, earlier_path).context(write_error.clone())?;
+                }
+            }
+        }
+        self.summary.new_row_count += new_row_count;
+        file.store_file(self.directory, name).context(write_error).map(|()| has_kept_rows)
     }
 }
 

@@ -1,4 +1,8 @@
+use std::collections::BTreeSet;
 use std::ops::Range;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
@@ -45,7 +49,7 @@ struct Site(tempfile::TempDir);
 
 impl Site {
     fn new() -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
         fs::create_dir(directory.path().join("rows")).unwrap();
         Self(directory)
     }
@@ -53,7 +57,7 @@ impl Site {
     fn fetch_on_day(&self, historian: &mut Historian, day: i64) -> Result<FetchSummary> {
         let config = &toml::from_str("command = ['unused']")?;
         let (directory, today) = (&self.0.path().join("rows"), FIRST_DAY + day.days());
-        let mut fetch = Fetch { config, directory, today, summary: FetchSummary::default(), last_hash: None };
+        let mut fetch = Fetch::new(config, directory, today);
         run_to_completion(fetch.update_periods(historian)).map(|()| fetch.summary)
     }
 
@@ -136,5 +140,46 @@ fn file_with_rows_that_no_retention_period_deleted_is_named_until_it_is_deleted(
         fs::remove_file(&paths[0]).unwrap();
         assert!(site.fetch_on_day(&mut historian, 10).unwrap().outdated_files.is_empty());
         assert!(site.read_rows() == historian.rows);
+    }
+}
+
+#[test]
+fn every_row_that_a_fetch_received_stays_under_retention_late_rows_failures_and_a_wrong_clock() {
+    for seed in 0..20 {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let (site, mut historian, mut delayed_hours) = (Site::new(), Historian::default(), Vec::new());
+        let mut expected = BTreeSet::new();
+        for day in 3..30 {
+            delayed_hours.extend(24 * day - 21..24 * day + 3);
+            if generator.random_bool(0.7) {
+                historian.rows.extend(delayed_hours.drain(..).map(|hour| (hour, hour as usize)));
+            }
+            historian.rows.retain(|row| row.0 >= 24 * (day - 5));
+            expected.extend(site.read_rows());
+            let failing_request = generator.random_bool(0.3).then(|| generator.random_range(0..8));
+            (historian.failing_request, historian.request_count) = (failing_request, 0);
+            let clock_error = if day == 3 || generator.random_bool(0.1) { generator.random_range(0..50) } else { 0 };
+            if site.fetch_on_day(&mut historian, day + clock_error).is_ok() {
+                expected.extend(&historian.rows);
+            }
+            let rows = site.read_rows();
+            assert!(rows.is_sorted_by(|first, second| first < second), "seed {seed} repeats a row on day {day}");
+            assert!(expected.is_subset(&rows.into_iter().collect()), "seed {seed} lacks a row on day {day}");
+        }
+    }
+}
+
+#[test]
+fn fetch_that_fails_after_a_long_outage_does_not_settle_the_last_stored_day() {
+    for failing_request in 0..15 {
+        let (site, mut historian) = (Site::new(), Historian::default());
+        historian.add_rows(0..24 * 5 + 3);
+        site.fetch_on_day(&mut historian, 5).unwrap();
+        historian.add_rows(24 * 5 + 3..24 * 16);
+        (historian.failing_request, historian.request_count) = (Some(failing_request), 0);
+        site.fetch_on_day(&mut historian, 15).ok();
+        historian.failing_request = None;
+        site.fetch_on_day(&mut historian, 15).unwrap();
+        assert!(site.read_rows() == historian.rows, "failing_request is {failing_request}");
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
 use jiff::{SignedDuration, Timestamp};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Config, Statement};
+use tokio_postgres::{Client, Config, Row, RowStream};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,12 +19,12 @@ use crate::fetch::{Source, apply_timeout};
 use crate::period::Period;
 use crate::url::SourceUrl;
 
-const PARAMETER_TYPES: [Type; 2] = [Type::TIMESTAMPTZ, Type::TIMESTAMPTZ];
-/// Many rows are at midnight. With bounds just before it, `>` and `between` give each of those once too.
 const BOUND_OFFSET: SignedDuration = SignedDuration::from_micros(1);
+/// The end of a time that the query has computed from an offset bound.
+const OFFSET_TIME_SUFFIX: &str = ":59.999999";
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
-const SESSION_SETTINGS: &str =
-    "set default_transaction_read_only = on; set datestyle = iso; set extra_float_digits = 3";
+/// A pooler gives the connection to other clients after each transaction, so no setting and no statement may outlast one.
+const TRANSACTION_START: &str = "begin read only; set local datestyle = iso; set local extra_float_digits = 3";
 /// Lists a query for each timestamp column of the readable tables and views, other than partitions.
 const TABLE_QUERY: &str = r"
     select format('select * from %s where %2$I >= $1 and %2$I < $2', c.oid::regclass, a.attname)
@@ -56,9 +56,7 @@ impl Connection {
         config.ssl_mode(ssl_mode).application_name("pessimist");
         password.into_iter().for_each(|password| _ = config.password(password));
         let (client, task) = apply_timeout(timeout, config.connect(connector.clone())).await??;
-        let connection = Self { client, connector, timeout, _task: AbortOnDropHandle::new(tokio::spawn(task)) };
-        connection.await_response(connection.client.batch_execute(SESSION_SETTINGS)).await?;
-        Ok(connection)
+        Ok(Self { client, connector, timeout, _task: AbortOnDropHandle::new(tokio::spawn(task)) })
     }
 
     /// Cancels the query after a timeout, since the server would otherwise keep one for each attempt.
@@ -71,12 +69,28 @@ impl Connection {
         Ok(result??)
     }
 
-    async fn prepare_query(&self, query: &str) -> Result<Statement> {
-        self.await_response(self.client.prepare_typed(query, &PARAMETER_TYPES)).await
+    /// Runs `query` as an unnamed statement. [`Self::end_query`] must follow, or else the connection must be closed.
+    async fn start_query(&self, query: &str, bounds: [Timestamp; 2]) -> Result<RowStream> {
+        self.await_response(self.client.batch_execute(TRANSACTION_START)).await?;
+        self.await_response(self.client.query_typed_raw(query, bounds.map(|bound| (bound, Type::TIMESTAMPTZ)))).await
+    }
+
+    async fn end_query(&self) -> Result<()> {
+        self.await_response(self.client.batch_execute("rollback")).await
+    }
+
+    async fn list_rows(&self, query: &str, bounds: [Timestamp; 2]) -> Result<Vec<Row>> {
+        let rows = self.await_response(self.start_query(query, bounds).await?.try_collect()).await?;
+        self.end_query().await.map(|()| rows)
+    }
+
+    /// Returns the first column, which must be text.
+    async fn list_texts(&self, query: &str) -> Result<Vec<String>> {
+        Ok(self.list_rows(query, [Timestamp::UNIX_EPOCH; 2]).await?.iter().map(|row| row.get(0)).collect())
     }
 
     pub async fn list_table_queries(&self) -> Result<Vec<String>> {
-        Ok(self.await_response(self.client.query(TABLE_QUERY, &[])).await?.iter().map(|row| row.get(0)).collect())
+        self.list_texts(TABLE_QUERY).await
     }
 }
 
@@ -84,12 +98,21 @@ pub(crate) struct PostgresSource {
     connection: Connection,
     column_names: Vec<String>,
     /// The server converts each column to text, as it does for `copy`, which takes no parameters.
-    row_statement: Statement,
-    existence_statement: Statement,
+    row_query: String,
+    existence_query: String,
 }
 
-fn compute_bounds(period: Period) -> [Timestamp; 2] {
-    period.to_timestamps().map(|timestamp| timestamp - BOUND_OFFSET)
+/// Returns the bounds for a query that only compares with them, and for one that computes its times from them.
+///
+/// Many rows are at midnight. With bounds just before it, `>` and `between` give each of those once too. A grid of times
+/// must start at midnight itself.
+fn list_bounds(period: Period) -> [[Timestamp; 2]; 2] {
+    let [start, end] = period.to_timestamps();
+    [[start - BOUND_OFFSET, end - BOUND_OFFSET], [start, end - BOUND_OFFSET]]
+}
+
+fn list_cells(row: &Row) -> Result<Vec<&str>> {
+    (0..row.len()).map(|index| Ok(row.try_get::<_, Option<&str>>(index)?.unwrap_or_default())).collect()
 }
 
 impl PostgresSource {
@@ -101,10 +124,21 @@ impl PostgresSource {
     ) -> Result<Self> {
         let connection = Connection::open_connection(url, password, &config.base_directory, config.timeout).await?;
         let query = query.trim_end_matches(|character: char| character.is_whitespace() || character == ';');
-        let statement = connection.prepare_query(query).await.context("cannot prepare source.query")?;
-        let columns = statement.columns();
-        let is_timestamp = |&index: &usize| [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(columns[index].type_());
-        let time_indexes: Vec<_> = (0..columns.len()).filter(is_timestamp).collect();
+        // The library would describe the columns with named statements. The line break ends a comment in `query`.
+        let null_row = format!(
+            "(select source.* from (select) as one left join (select * from ({query}\n) as source limit 0) as source on true) as source"
+        );
+        let name_query = format!("select json_object_keys(row_to_json(source.*)) from {null_row}");
+        let column_names = connection.list_texts(&name_query).await.context("cannot prepare source.query")?;
+        let list_columns = |prefix: &str, suffix: &str| {
+            Vec::from_iter((0..column_names.len()).map(|index| format!("{prefix}c{index}{suffix}"))).join(",")
+        };
+        // `coalesce` replaces a domain by its base type.
+        let types = list_columns("pg_typeof(coalesce(", ", null))::text");
+        let type_query = format!("select unnest(array[{types}]) from {null_row}({})", list_columns("", ""));
+        let type_names = connection.list_texts(&type_query).await?;
+        let is_timestamp = |&index: &usize| type_names[index].starts_with("timestamp with");
+        let time_indexes: Vec<_> = (0..type_names.len()).filter(is_timestamp).collect();
         let filter = match time_indexes[..] {
             _ if query.contains("$1") && query.contains("$2") => String::new(),
             [index] => format!("where c{index} >= $1 and c{index} < $2"),
@@ -114,16 +148,9 @@ impl PostgresSource {
                 time_indexes.len()
             ),
         };
-        let list_columns =
-            |suffix| (0..columns.len()).map(|index| format!("c{index}{suffix}")).collect::<Vec<_>>().join(",");
-        // The line break ends a comment in `query`.
-        let clauses = format!("from ({query}\n) as source({}) {filter}", list_columns(""));
-        Ok(Self {
-            column_names: columns.iter().map(|column| column.name().into()).collect(),
-            row_statement: connection.prepare_query(&format!("select {} {clauses}", list_columns("::text"))).await?,
-            existence_statement: connection.prepare_query(&format!("select exists(select {clauses})")).await?,
-            connection,
-        })
+        let clauses = format!("from ({query}\n) as source({}) {filter}", list_columns("", ""));
+        let row_query = format!("select {} {clauses}", list_columns("", "::text"));
+        Ok(Self { connection, column_names, row_query, existence_query: format!("select exists(select {clauses})") })
     }
 }
 
@@ -131,19 +158,33 @@ impl Source for PostgresSource {
     async fn write_rows(&mut self, period: Period, output: &mut impl Write) -> Result<()> {
         let (connection, mut writer) = (&self.connection, csv::Writer::from_writer(output));
         writer.write_record(&self.column_names)?;
-        let rows = connection.client.query_raw(&self.row_statement, compute_bounds(period));
-        let mut rows = std::pin::pin!(connection.await_response(rows).await?);
-        while let Some(row) = connection.await_response(rows.try_next()).await? {
-            for index in 0..row.len() {
-                writer.write_field(row.try_get::<_, Option<&str>>(index)?.unwrap_or_default())?;
+        for (bounds, is_offset) in list_bounds(period).into_iter().zip([true, false]) {
+            let mut rows = Box::pin(connection.start_query(&self.row_query, bounds).await?);
+            let first_row = connection.await_response(rows.try_next()).await?;
+            // A grid from an offset bound joins no row, or shows the offset in its times.
+            let cells = first_row.as_ref().map(list_cells).transpose()?;
+            let is_usable =
+                cells.is_some_and(|cells| !(is_offset && cells.iter().any(|cell| cell.contains(OFFSET_TIME_SUFFIX))));
+            let mut next_row = first_row.filter(|_| is_usable);
+            while let Some(row) = next_row {
+                writer.write_record(list_cells(&row)?)?;
+                next_row = connection.await_response(rows.try_next()).await?;
             }
-            writer.write_record(None::<&[u8]>)?;
+            drop(rows);
+            connection.end_query().await?;
+            if is_usable {
+                break;
+            }
         }
         Ok(writer.flush()?)
     }
 
     async fn has_rows(&mut self, period: Period) -> Result<bool> {
-        let ([start, end], client) = (compute_bounds(period), &self.connection.client);
-        Ok(self.connection.await_response(client.query_one(&self.existence_statement, &[&start, &end])).await?.get(0))
+        for bounds in list_bounds(period) {
+            if self.connection.list_rows(&self.existence_query, bounds).await?.iter().any(|row| row.get(0)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

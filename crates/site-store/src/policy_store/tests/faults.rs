@@ -226,3 +226,23 @@ fn offline_withdrawal_beside_an_unmounted_disk_applies_when_the_disk_returns() {
     assert!(site.find_problem().contains("withdrawn at this plant"));
     assert_eq!(site.store.states.select_reported_hold().unwrap().sequence, 6);
 }
+
+#[test]
+fn held_policy_stops_when_the_plant_retracts_its_meters_verification() {
+    for judgements in [Vec::new(), vec![Judgement { round: 1, ..Judgement::default() }]] {
+        let mut site = TestSite::new();
+        let (record, lease) = (create_record(1), Lease { judgements, ..create_lease(&[1], None) });
+        let mut policy = SitePolicy::from_onnx(&create_files(&record).onnx).unwrap();
+        policy.metadata.insert(crate::METER_VERIFIED_KEY.into(), "true".into());
+        site.store.store_latest(record, Some(PolicyFiles { onnx: policy.to_onnx(), task_text: None })).unwrap();
+        site.run_command(Hold).unwrap();
+        for is_verified in [true, false, true] {
+            site.config.meter_verified = is_verified;
+            site.store = site.open_store();
+            site.receive_lease(lease.clone());
+            let problem = LeaseCheck::new(&SiteConfig::default(), &site.get_policy_path()).find_problem();
+            assert_eq!(problem.is_none(), is_verified);
+            assert_eq!(site.store.read_status().unwrap().lease_problem, problem);
+        }
+    }
+}
