@@ -412,6 +412,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
+- [slow-link-replica-never-catches-up](bugs/fixed/cluster/bug-slow-link-replica-never-catches-up.md): A replica on a slow link never caught up
 - [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links
 - [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
 - [slow-poll](bugs/fixed/cluster/bug-slow-poll.md): A slow connection lost recorded rows (slow-poll-loses-rows)
@@ -438,6 +439,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [test-port-assigned-twice](bugs/fixed/cluster/bug-test-port-assigned-twice.md): The test harness assigned a port twice
 - [test-restarts-node-on-open-port](bugs/fixed/cluster/bug-test-restarts-node-on-open-port.md): A cluster test restarted a node whose port was still open
 - [tests-under-overload](bugs/fixed/cluster/bug-tests-under-overload.md): Three tests failed on an overloaded machine
+- [two-blocked-ports-stall-run](bugs/fixed/cluster/bug-two-blocked-ports-stall-run.md): A leader with two half-broken links kept the leadership
 - [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
 - [uncommitted-record-wins-recovery](bugs/fixed/cluster/bug-uncommitted-record-wins-recovery.md): An uncommitted record displaced a confirmed one in a recovery
 - [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests

@@ -17,6 +17,20 @@ A ping that times out is ignored if the peer delivered another reply in the seco
 
 Not changed: a copy is still hedged after a fixed delay, whatever its progress. Nothing here was measured with 15,000 sites.
 
+A late ping is not cancelled, and pings have their own connections. A handshake takes three round trips, so a ping that closed its connection after 1 s never succeeded at 0.4 s.
+
+## Appends on a slow link
+
+A replica was 100 rounds behind, on 1 Mbit/s with a queue of 20 packets. One run each:
+
+| Option | Result after 90 s |
+|---|---|
+| A timeout of 5 s, plus the size at 1 Mbit/s | No entry applied. I had assumed the nominal rate, but one plain TCP flow got only 9 kB/s there |
+| And a timeout only without acknowledged bytes | No entry applied, with 2.3 MB on the link |
+| **And a batch that takes about 1 s longer than a small append** | Caught up after 81 s |
+
+The first two stay for a single large entry, which cannot be split.
+
 ## Leadership
 
 The leader steps down, since only it can do so without disturbing a working cluster. Its pings use its own connections, so their replies tell it who cannot connect to it.

@@ -1,5 +1,6 @@
 //! The transport between nodes: length-prefixed postcard messages over mutual TLS, one call at a time per connection.
 
+mod batch_limit;
 mod connection;
 mod message;
 mod raft_client;

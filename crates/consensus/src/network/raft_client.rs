@@ -1,7 +1,7 @@
 //! openraft's network traits on the transport.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -14,6 +14,7 @@ use pessimist_ledger::NodeId;
 use serde::de::DeserializeOwned;
 
 use super::Call;
+use super::batch_limit::BatchLimit;
 use crate::node::Node;
 use crate::storage::{Snapshot, SnapshotData, count_command_bytes};
 use crate::types::{Cluster, Identity, NodeRecord, TypeConfig, Vote};
@@ -39,7 +40,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
 
     async fn new_client(&mut self, node_id: NodeId, record: &NodeRecord) -> RaftClient {
         let target = Identity { cluster: self.cluster, node_id };
-        RaftClient { node: self.node.clone(), target, peer: record.peer.clone() }
+        RaftClient { node: self.node.clone(), target, peer: record.peer.clone(), batch_limit: BatchLimit::default() }
     }
 }
 
@@ -47,6 +48,7 @@ pub struct RaftClient {
     node: Arc<Node>,
     target: Identity,
     peer: Peer,
+    batch_limit: BatchLimit,
 }
 
 impl RaftClient {
@@ -68,15 +70,24 @@ impl RaftNetworkV2<TypeConfig> for RaftClient {
 
     async fn append_entries(
         &mut self,
-        request: AppendEntriesRequest<TypeConfig>,
+        mut request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> CallResult<AppendResult<TypeConfig>> {
+        // openraft sends the other entries after this partial success.
+        let entry_count = self.batch_limit.count_entries(request.entries.iter().map(count_command_bytes));
+        let is_truncated = entry_count < request.entries.len();
+        request.entries.truncate(entry_count);
         let size_bytes: usize = request.entries.iter().map(count_command_bytes).sum();
         let transfer_time = Duration::from_secs((size_bytes / MIN_APPEND_BYTES_PER_SECOND) as u64);
         let duration = if request.entries.is_empty() { RAFT_CALL_TIMEOUT } else { APPEND_TIMEOUT + transfer_time };
         let released = self.node.find_storage().and_then(|storage| storage.get_gate().get_released());
-        let result: StreamAppendResult<TypeConfig> = self.send_call(Call::Append(request, released), duration).await?;
-        Ok(result.map_err(Into::into))
+        let start = Instant::now();
+        let result: CallResult<StreamAppendResult<TypeConfig>> =
+            self.send_call(Call::Append(request, released), duration).await;
+        if entry_count > 0 && !matches!(result, Ok(Err(_))) {
+            self.batch_limit.record_append(size_bytes, is_truncated, result.is_ok().then(|| start.elapsed()));
+        }
+        Ok(result?.map_err(Into::into))
     }
 
     // A candidate counts its own vote, so the fence also applies to the requests that it sends.

@@ -19,14 +19,14 @@ pub fn count_queued_bytes(socket: &OwnedFd) -> i32 {
     byte_count
 }
 
-/// Returns after `deadline`, once the count of queued bytes has stopped changing.
-pub async fn wait_for_stall(mut deadline: Instant, count_bytes: impl Fn() -> i32) {
-    let mut previous_count = None;
-    while Instant::now() < deadline {
+/// Returns after `timeout`, once the count of queued bytes has stopped changing.
+pub async fn wait_for_stall(mut timeout: Duration, count_bytes: impl Fn() -> i32) {
+    let (start, mut previous_count) = (Instant::now(), None);
+    while start.elapsed() < timeout {
         sleep(SAMPLE_INTERVAL).await;
         let count = count_bytes();
         if previous_count.replace(count).is_some_and(|previous| previous != count) {
-            deadline = deadline.max(Instant::now() + IDLE_TIMEOUT);
+            timeout = timeout.max(start.elapsed() + IDLE_TIMEOUT);
         }
     }
 }
@@ -43,7 +43,7 @@ mod tests {
         for (transfer_seconds, expected_seconds) in [(0, 5), (100, 110)] {
             let start = Instant::now();
             let count_bytes = || 1000 - start.elapsed().as_secs().min(transfer_seconds) as i32;
-            wait_for_stall(start + Duration::from_secs(5), count_bytes).await;
+            wait_for_stall(Duration::from_secs(5), count_bytes).await;
             assert_eq!(start.elapsed().as_secs(), expected_seconds);
         }
     }

@@ -12,7 +12,7 @@ use pessimist_protocol::pki::{Credentials, NODE_SERVER_NAME};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, encode_message};
@@ -109,7 +109,7 @@ impl Transport {
         request: &Request,
         duration: Duration,
     ) -> io::Result<(Connection, Result<T, Error>)> {
-        let (message, deadline) = (self.encode_request(request), tokio::time::Instant::now() + duration);
+        let message = self.encode_request(request);
         let watched_socket = OnceLock::new();
         let is_large = message.len() >= MIN_WATCHED_BYTES;
         let exchange = async {
@@ -128,8 +128,8 @@ impl Transport {
         let result = tokio::select! {
             biased;
             result = exchange => Some(result),
-            () = sleep_until(deadline), if !is_large => None,
-            () = wait_for_stall(deadline, || watched_socket.get().map_or(0, count_queued_bytes)), if is_large => None,
+            () = sleep(duration), if !is_large => None,
+            () = wait_for_stall(duration, || watched_socket.get().map_or(0, count_queued_bytes)), if is_large => None,
         };
         result.ok_or(io::ErrorKind::TimedOut)?.inspect_err(|_| {
             // After a restart of the peer, the other connections to it are broken too.
