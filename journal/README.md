@@ -68,6 +68,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Decisions: import
 
+- [faults-in-live-feeds](decisions/import/faults-in-live-feeds.md): Gaps, damage and late lines in a live feed
 - [import-ambiguities](decisions/import/import-ambiguities.md): Hidden cells, stated units and local times
 - [log-import](decisions/import/log-import.md): Log import
 - [resampler](decisions/import/resampler.md): One resampler on a fixed grid
@@ -478,6 +479,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
+- [control-keeps-replaced-reward-column](bugs/fixed/site/bug-control-keeps-replaced-reward-column.md): `control --task` ignored a changed reward column
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
@@ -523,6 +525,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
 - [opc-ua-backfill-lost](bugs/fixed/site/bug-opc-ua-backfill-lost.md): Backfilled OPC UA values were skipped
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
+- [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current
 - [opc-ua-unit-ignored](bugs/fixed/site/bug-opc-ua-unit-ignored.md): A node's `EngineeringUnits` were ignored
 - [opc-ua-value-without-source-time](bugs/fixed/site/bug-opc-ua-value-without-source-time.md): One value without a source timestamp stopped the fetch
 - [opposed-plant-not-listed](bugs/fixed/site/bug-opposed-plant-not-listed.md): A plant that was told to check its meters was not listed under Problems
@@ -567,12 +570,15 @@ One file for each design decision, measurement and bug, with the options that we
 - [rollback-to-task-lost-in-restore](bugs/fixed/site/bug-rollback-to-task-lost-in-restore.md): A rollback to a task whose run a restore lost left the plants without a policy
 - [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
 - [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
+- [setpoint-in-force-ramps-past-limits](bugs/fixed/site/bug-setpoint-in-force-ramps-past-limits.md): `control` stayed active while the setpoint in force drifted past its limit
 - [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
 - [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
+- [task-change-redates-earlier-rows](bugs/fixed/site/bug-task-change-redates-earlier-rows.md): A task change gave earlier JSON rows the current time
+- [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
@@ -614,9 +620,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
 - [irregular-summed-feed-hides-loss](bugs/fixed/import/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss
 - [jitter-loses-transitions](bugs/fixed/import/bug-jitter-loses-transitions.md): A fine log with jitter lost transitions
+- [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
+- [live-feed-holds-value-across-gap](bugs/fixed/import/bug-live-feed-holds-value-across-gap.md): A live feed held values across an outage
+- [live-feed-holds-value-after-damaged-line](bugs/fixed/import/bug-live-feed-holds-value-after-damaged-line.md): A live feed held a value whose update was unreadable
 - [local-aborts-on-one-site-config](bugs/fixed/import/bug-local-aborts-on-one-site-config.md): One site's missing constant stopped a local night
 - [local-ignores-logs-setting](bugs/fixed/import/bug-local-ignores-logs-setting.md): `local` ignored a site's `logs`
 - [local-night-after-new-column](bugs/fixed/import/bug-local-night-after-new-column.md): `local` refused a task with a new column
@@ -665,6 +674,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [swapped-dates-in-daily-workbooks](bugs/fixed/import/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day
 - [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)
 - [trial-continues-on-zero-reward](bugs/fixed/import/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0
+- [truncated-line-read-as-header](bugs/fixed/import/bug-truncated-line-read-as-header.md): A line that was cut after its tag made all later lines unreadable
 - [two-meters-merge-under-unknown-column](bugs/fixed/import/bug-two-meters-merge-under-unknown-column.md): Two meters were merged if their column had an unknown name
 - [two-minute-feed-hides-metered-loss](bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured
 - [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent

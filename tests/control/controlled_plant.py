@@ -64,14 +64,14 @@ class ControlledPlant:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         }
 
-    def start_control(self, mode="control", timeout_seconds=TIMEOUT_SECONDS):
+    def start_control(self, mode="control", timeout_seconds=TIMEOUT_SECONDS, arguments=()):
         config = (self.directory / "site.toml").read_text() + self.format_config(mode, timeout_seconds)
         for old, new in self.config_edits.items():
             assert old in config
             config = config.replace(old, new)
         (self.directory / "control.toml").write_text(config)
         with (self.directory / "control.log").open("a") as log:
-            command = [self.binary, "control", "--config", self.directory / "control.toml"]
+            command = [self.binary, "control", "--config", self.directory / "control.toml", *arguments]
             self.process = subprocess.Popen(command, stderr=log, env=self.environment)
 
     def kill_control(self):

@@ -34,3 +34,13 @@ async def test_control_follows_the_installed_task_and_waits_for_a_config_that_fi
         await site.wait_until(lambda: site.read_output().count(" started") == 2, "the start under the first task")
         await run_day()
         assert site.setpoint_writes and site.process.poll() is None
+
+
+async def test_the_installed_task_replaces_a_given_one_with_the_same_hash(alliance, tmp_path):
+    async with create_detached_plant(alliance, tmp_path, ModbusServer) as site:
+        task_path = tmp_path / "data/released/task.toml"
+        shutil.copy(task_path, tmp_path / "given.toml")
+        site.start_control(arguments=["--task", tmp_path / "given.toml"])
+        await site.wait_until(lambda: " started" in site.read_output(), "the start")
+        task_path.write_text('columns.timestamp = "time"\n' + task_path.read_text())
+        await site.wait_until(lambda: "the task has changed" in site.read_output(), "the change")

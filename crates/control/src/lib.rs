@@ -10,6 +10,7 @@ mod connection;
 mod controller;
 mod feed;
 mod file_watcher;
+mod in_force;
 mod inputs;
 mod limits_watcher;
 mod live;

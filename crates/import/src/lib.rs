@@ -14,6 +14,7 @@ mod derive;
 mod diagnosis;
 mod draft;
 mod error;
+mod feed_observer;
 mod files;
 mod format;
 mod import;
@@ -37,6 +38,7 @@ use pessimist_task::*;
 
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
+pub use feed_observer::{FeedObserver, LineSummary};
 pub use files::{FETCH_DIRECTORY, list_log_files, strip_log_extensions};
 pub use format::LogFormat;
 pub use import::{READING_COLUMN_PREFIX, RECORDED_LOG_PREAMBLE, import_columns, import_log, import_reference_log};

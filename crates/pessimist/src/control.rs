@@ -20,7 +20,7 @@ pub struct Arguments {
     /// The site's site.toml, with a [control] table
     #[arg(long)]
     config: PathBuf,
-    /// The task file, which is reloaded when it changes. Without --policy, another task that the agent installs replaces it
+    /// The task file, which is reloaded when it changes. Without --policy, the task that the agent installs replaces it
     #[arg(long)]
     task: Option<PathBuf>,
     /// The policy file, which is reloaded when it changes [default: the one that the agent installs]
@@ -34,12 +34,12 @@ impl Arguments {
         [self.task.clone(), Some(installed_path).filter(|_| self.policy.is_none() || self.task.is_none())]
     }
 
-    /// The agent's policy can act only under its own task.
+    /// The agent's policy can act only under its own task. An equal hash is not enough, since it omits `[columns]`.
     fn load_task(&self, site: &SiteConfig) -> anyhow::Result<Task> {
         let [given_path, installed_path] = self.list_task_paths(site);
         let (given, installed) = (given_path.map(Task::load_file).transpose()?, installed_path.map(Task::load_file));
         Ok(match (given, installed) {
-            (Some(given), Some(Ok(installed))) if given.compute_hash() != installed.compute_hash() => installed,
+            (_, Some(Ok(installed))) => installed,
             (Some(given), _) => given,
             (None, installed) => installed.expect("without --task, the installed one is listed")?,
         })

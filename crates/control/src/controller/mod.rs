@@ -4,7 +4,6 @@
 mod tests;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
@@ -15,13 +14,11 @@ use pessimist_task::Task;
 use pessimist_types::PlantMode;
 
 use crate::connection::Reading;
+use crate::in_force::InForceCheck;
 use crate::live::{LiveAdvisor, LiveStep, NOT_RUNNING_REASON, PreviousStep, StepTiming};
 use crate::number::BoundedValue;
 use crate::recorder::{PendingRow, Violation};
 use crate::step_record::{PollTime, StepRecord};
-
-/// The tag of a setpoint in force may be coarser than the written one, by this share of its magnitude.
-const IN_FORCE_TOLERANCE: f64 = 0.01;
 
 /// Setpoints by name, or why the plant's own controller must act.
 pub type Setpoints = Result<BTreeMap<String, BoundedValue>, String>;
@@ -53,8 +50,7 @@ pub struct Controller {
     record: StepRecord,
     series: String,
     step: SignedDuration,
-    /// By tag, the values that a setpoint in force can take on its way to the written one.
-    expected_ranges: BTreeMap<String, RangeInclusive<f64>>,
+    in_force_check: InForceCheck,
     /// Whether the limits were replaced after the latest poll.
     has_new_limits: bool,
 }
@@ -104,7 +100,7 @@ impl Controller {
             record,
             series: series.into(),
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
-            expected_ranges: BTreeMap::new(),
+            in_force_check: InForceCheck::default(),
             has_new_limits: false,
             reader,
         })
@@ -154,7 +150,7 @@ impl Controller {
                 .or(row_fault)
                 .or(policy_change)
                 .or(limits_change)
-                .or_else(|| self.check_setpoints(&readings));
+                .or_else(|| self.in_force_check.check_readings(&readings, self.record.is_in_control()));
             return Ok(describe_faults(cause, &readings).map_or(Update::Keep, |cause| Update::Replace(Err(cause))));
         }
         // Later readings do not describe the start of the step.
@@ -167,8 +163,10 @@ impl Controller {
 
         // The plant's clock is that of the steps.
         let timing = if disable_cause.is_none() { StepTiming::Enabled } else { StepTiming::Disabled };
+        let was_in_control = self.record.is_in_control() && disable_cause.is_none();
+        let setpoint_fault = self.in_force_check.check_readings(&readings, was_in_control);
         // Every tag counts, since the advisor cannot see a loss without the reward's meters and the setpoints.
-        let fault = describe_faults(disable_cause, &readings);
+        let fault = describe_faults(disable_cause.or(setpoint_fault.clone()), &readings);
         // A restart continues from this copy, so it must include the stored history. The decision reports an error.
         self.live.advisor.follow_replaced_files().ok();
         // The policy has the contracts under which the row is read.
@@ -180,11 +178,20 @@ impl Controller {
             is_reward_measurable: self.record.is_reward_measurable(poll_time),
             violation: self.record.get_violation(),
         };
-        let step =
-            LiveStep { timing: timing(row.timestamp), row, fault: describe_faults(None, &readings), previous_step };
+        let step = LiveStep {
+            timing: timing(row.timestamp),
+            row,
+            fault: describe_faults(setpoint_fault, &readings),
+            previous_step,
+        };
         let decision = self.live.decide_step(&self.reader, step);
         let setpoints = fault.map_or_else(|| self.bound_setpoints(&decision), Err);
-        self.expected_ranges = self.find_expected_ranges(&decision, &values);
+        let describe_setpoint = |(action, allowed_range): (&PlantAction, &Option<(f64, f64)>)| {
+            let &(tag, current) = values.iter().find(|(tag, _)| action.tag.as_deref() == Some(tag))?;
+            Some((tag, current, (*allowed_range)?))
+        };
+        let actions = self.reader.get_actions().iter().zip(&decision.allowed_ranges);
+        self.in_force_check.start_step(actions.filter_map(describe_setpoint), was_in_control);
         let cause = setpoints.as_ref().err();
         let control_seconds = if self.record.is_in_control() { self.step.as_secs_f64() } else { 0.0 };
         self.live.record_usage(setpoints.is_ok(), control_seconds);
@@ -217,29 +224,6 @@ impl Controller {
             self.record.record_violation(Violation { description, constraints })?;
         }
         Ok(row.violation)
-    }
-
-    fn find_expected_ranges(
-        &self,
-        decision: &Decision,
-        values: &[(&str, f64)],
-    ) -> BTreeMap<String, RangeInclusive<f64>> {
-        let find_range = |(action, allowed_range): (&PlantAction, &Option<(f64, f64)>)| {
-            let &(tag, current) = values.iter().find(|(tag, _)| action.tag.as_deref() == Some(tag))?;
-            let (min, max) = allowed_range.map(|(min, max)| (min.min(current), max.max(current)))?;
-            let tolerance = IN_FORCE_TOLERANCE * min.abs().max(max.abs());
-            Some((tag.into(), min - tolerance..=max + tolerance))
-        };
-        self.reader.get_actions().iter().zip(&decision.allowed_ranges).filter_map(find_range).collect()
-    }
-
-    /// Detects a plant that stores a written setpoint correctly but applies another one, as with a wrong scale.
-    fn check_setpoints(&self, readings: &[(&str, Reading)]) -> Option<String> {
-        readings.iter().filter(|_| self.record.is_in_control()).find_map(|(tag, reading)| {
-            let value = reading.as_ref().ok()?;
-            let is_expected = self.expected_ranges.get(*tag)?.contains(value);
-            (!is_expected).then(|| format!("{tag}: the setpoint in force, {value}, is outside this step's limits"))
-        })
     }
 
     fn bound_setpoints(&self, decision: &Decision) -> Setpoints {

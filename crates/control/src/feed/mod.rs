@@ -14,7 +14,7 @@ use pessimist_site_store::{ModeLock, POLICY_FILE, SiteConfig, TASK_FILE};
 use pessimist_supervisor::Decision;
 use pessimist_task::Task;
 use pessimist_types::PlantMode;
-use recorded_input::{FeedHistory, RecordedInput};
+use recorded_input::{FeedHistory, HistoryObserver, RecordedInput};
 
 use crate::file_watcher::FileWatcher;
 use crate::limits_watcher::LimitsWatcher;
@@ -154,15 +154,16 @@ impl<'a> FeedSession<'a> {
                 |site: &SiteConfig| self.advisor.use_advisor(|live| live.advisor.replace_limits(&site.get_plant()));
             watcher.borrow_mut().reload_limits(replace_limits)
         };
-        let replay = RefCell::new(self.history.borrow().list_lines());
-        let input = RecordedInput { input, replay: &replay, history: &self.history };
+        self.history.borrow_mut().start_replay();
+        let input = RecordedInput { input, history: &self.history };
+        let observer = HistoryObserver { history: &self.history, reload_limits };
         let mut checked_line_count = self.history.borrow().count_lines();
-        let rows = reader.follow_stream_with_limits(BufReader::new(input), reload_limits)?;
+        let rows = reader.follow_observed_stream(BufReader::new(input), &observer)?;
         if let Err(error) = sink.start_task(&plant.task, reader) {
             return Ok(Err(error));
         }
         // The previous task has answered all but the last of the replayed lines.
-        for row in rows.filter(|_| replay.borrow().is_empty()) {
+        for row in rows.filter(|_| !self.history.borrow().is_replaying()) {
             let line_count = self.history.borrow().count_lines();
             if std::mem::replace(&mut checked_line_count, line_count) != line_count
                 && (self.task_watcher.has_changed()
@@ -211,6 +212,6 @@ fn load_changed_task(
         return Ok(None);
     }
     let reader = plant.create_reader()?;
-    drop(reader.follow_stream_with_limits(Vec::from(history.list_lines()).concat().as_slice(), || None)?);
+    drop(reader.follow_stream(history.join_lines().as_slice())?);
     Ok(Some((plant, reader)))
 }

@@ -37,6 +37,7 @@ struct Login {
 pub struct OpcUaConnection {
     server: OpenSession,
     data_types: HashMap<NodeId, VariantScalarTypeId>,
+    confirmations: HashMap<NodeId, node::Confirmation>,
     max_age_seconds: f64,
     max_nodes_per_read: usize,
 }
@@ -119,6 +120,7 @@ impl Connection for OpcUaConnection {
         Ok(Self {
             server: OpenSession::open_session(&options, &context.points, Some(&namespaces_path)).await?,
             data_types: HashMap::new(),
+            confirmations: HashMap::new(),
             max_age_seconds: context.max_age_seconds,
             max_nodes_per_read: usize::MAX,
         })
@@ -132,13 +134,13 @@ impl Connection for OpcUaConnection {
                 [VariableId::Server_ServerStatus_CurrentTime, VariableId::Server_ServerStatus_State].map(NodeId::from),
             );
         }
-        let values = self.read_attributes(&ids.into_iter().map(ReadValueId::from).collect::<Vec<_>>()).await?;
+        let values = self.read_attributes(&ids.iter().cloned().map(ReadValueId::from).collect::<Vec<_>>()).await?;
         let (values, [current_time, state]) = values.split_at(points.len()) else {
             return Ok(values.iter().map(decode_value).collect());
         };
         let clock = self.decode_clock(current_time)?;
         let default_max_age = if are_sensors { self.max_age_seconds } else { f64::INFINITY };
-        let decode_current_value = |(point, data): (&&Node, &DataValue)| {
+        let decode_current_value = |((point, id), data): ((&&Node, NodeId), &DataValue)| {
             check_server_state(state)?;
             let value = decode_value(data)?;
             // A value that may stay constant forever, such as a price or a setpoint, may also be entered by hand.
@@ -146,9 +148,10 @@ impl Connection for OpcUaConnection {
             if must_be_measured {
                 check_measurement(data.status())?;
             }
-            clock.check_age(data, point.max_age_seconds.unwrap_or(default_max_age)).map(|()| value)
+            let latest = self.confirmations.entry(id).or_default();
+            clock.check_age(data, point.max_age_seconds.unwrap_or(default_max_age), latest).map(|()| value)
         };
-        Ok(points.iter().zip(values).map(decode_current_value).collect())
+        Ok(points.iter().zip(ids).zip(values).map(decode_current_value).collect())
     }
 
     async fn write_point(

@@ -18,17 +18,31 @@ pub struct ServerClock {
     pub offset_ticks: i64,
 }
 
+/// A node's latest timestamp, and the time by which it had been read, both in ticks of the server's clock.
+#[derive(Default)]
+pub struct Confirmation {
+    stated_ticks: i64,
+    read_ticks: i64,
+}
+
 impl ServerClock {
-    /// Returns the time, on the server's clock, at which the server last confirmed the value in `data`.
+    /// Returns the time at which the server last confirmed the value in `data`.
     fn find_confirmation_ticks(&self, data: &DataValue) -> Option<i64> {
-        // The source timestamp changes only with the value, whereas the server timestamp also confirms a constant one.
+        // The server timestamp also confirms a constant value. The source timestamp may be from another clock.
         let server_ticks = data.server_timestamp.map(|timestamp| timestamp.ticks() + self.offset_ticks);
-        data.source_timestamp.map(|timestamp| timestamp.ticks()).max(server_ticks).filter(|&ticks| ticks > NULL_TICKS)
+        let source_ticks = data.source_timestamp.map(|timestamp| timestamp.ticks());
+        [server_ticks, source_ticks].into_iter().flatten().find(|&ticks| ticks > NULL_TICKS)
     }
 
-    pub fn check_age(&self, data: &DataValue, max_age_seconds: f64) -> Result<(), String> {
-        let Some(ticks) = self.find_confirmation_ticks(data) else { return Ok(()) };
-        if (self.now.ticks() + self.offset_ticks - ticks) as f64 > max_age_seconds * TICKS_PER_SECOND as f64 {
+    /// `latest` belongs to the node of `data`. With it, a timestamp that is ahead ages from when it was first read.
+    pub fn check_age(&self, data: &DataValue, max_age_seconds: f64, latest: &mut Confirmation) -> Result<(), String> {
+        let Some(stated_ticks) = self.find_confirmation_ticks(data) else { return Ok(()) };
+        let now_ticks = self.now.ticks() + self.offset_ticks;
+        if stated_ticks != latest.stated_ticks {
+            *latest = Confirmation { stated_ticks, read_ticks: now_ticks };
+        }
+        let ticks = stated_ticks.min(latest.read_ticks);
+        if (now_ticks - ticks) as f64 > max_age_seconds * TICKS_PER_SECOND as f64 {
             let timestamp = DateTime::from(ticks);
             return Err(format!("the value is stale since {timestamp}, with max_age_seconds = {max_age_seconds}"));
         }
@@ -140,7 +154,30 @@ mod tests {
             {
                 let (source_timestamp, server_timestamp) = (Some(source), Some(server - offset));
                 let data = DataValue { source_timestamp, server_timestamp, ..DataValue::value_only(2.5) };
-                assert_eq!(clock.check_age(&data, 600.0).is_err(), is_stale, "{offset} {data:?}");
+                assert_eq!(
+                    clock.check_age(&data, 600.0, &mut Confirmation::default()).is_err(),
+                    is_stale,
+                    "{offset} {data:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_timestamp_that_is_ahead_keeps_no_value_current() {
+        let get_time = |minute: u16| DateTime::ymd_hms(2027, 1, 1, minute / 60, minute % 60, 0);
+        // The sensor stops in minute 30.
+        for (source_lead, server_lead) in [(120, Some(0)), (5, Some(0)), (120, None), (120, Some(120))] {
+            let mut latest = Confirmation::default();
+            for minute in 0..200 {
+                let data = DataValue {
+                    source_timestamp: Some(get_time(minute.min(30) + source_lead)),
+                    server_timestamp: server_lead.map(|lead| get_time(minute.min(30) + lead)),
+                    ..DataValue::value_only(2.5)
+                };
+                let result =
+                    ServerClock { now: get_time(minute), offset_ticks: 0 }.check_age(&data, 600.0, &mut latest);
+                assert_eq!(result.is_err(), minute > 40, "{source_lead} {server_lead:?} {minute}");
             }
         }
     }

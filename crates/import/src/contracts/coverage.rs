@@ -90,16 +90,54 @@ fn is_inside_file(files: &[&FileCoverage], (start, end): Period) -> bool {
     files.iter().any(|file| file.period.0 <= start && end <= file.period.1)
 }
 
+/// Decides which gaps end the held values, in a log and in a live feed.
+pub(crate) struct GapRule {
+    max_gap_microseconds: i64,
+    stop_seconds: Option<[f64; 2]>,
+}
+
+impl GapRule {
+    pub fn new(signals: &Signals, settings: &Settings) -> Self {
+        let default_gap = MAX_GAP_STEP_COUNT * settings.step_microseconds;
+        let max_gap_microseconds = signals.max_gap_seconds.map_or(default_gap, |seconds| (seconds * 1e6) as i64);
+        Self { max_gap_microseconds, stop_seconds: signals.stop_seconds }
+    }
+
+    fn is_stop(&self, (start, end): Period) -> bool {
+        self.stop_seconds.is_some_and(|[min, max]| (min..=max).contains(&((end - start) as f64 / 1e6)))
+    }
+
+    /// Returns the time after which held values are unknown, if the `gap` ends them.
+    pub fn find_hold_end(&self, gap @ (start, end): Period, settings: &Settings) -> Option<i64> {
+        let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
+        let hold = settings.find_shortest_hold_microseconds();
+        let max_gap = self.max_gap_microseconds.max(hold).max(step).saturating_add(tolerance);
+        let is_long = end - start > max_gap && end - start - measure_repeated_time(gap, settings) > max_gap;
+        // The export before a gap extends until its next row is due.
+        (is_long && !self.is_stop(gap)).then(|| start + (hold + tolerance).max(step - 1))
+    }
+}
+
+/// Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
+fn measure_repeated_time((start, end): Period, settings: &Settings) -> i64 {
+    let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds());
+    2_000_000 * (get_offset(start) - get_offset(end)).max(0)
+}
+
+/// Returns the most frequent required fields, whose gaps count. An optional column may come from another source.
+pub(crate) fn list_gap_fields(settings: &Settings) -> impl Iterator<Item = usize> {
+    let hold = settings.find_shortest_hold_microseconds();
+    let fields = settings.schema.get_logged_fields();
+    let fields = fields.filter(|(_, field)| field.slot != Slot::Terminal && !field.is_optional);
+    fields.map(|(index, _)| index).filter(move |&index| settings.fields[index].hold_microseconds == hold)
+}
+
 impl Coverage {
     /// `rows` are those of one series, sorted by time and not yet merged.
     pub fn new(table: &Table, rows: Range<usize>, settings: &Settings, get_file_index: impl Fn(usize) -> u32) -> Self {
         let fields = || settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal);
         let hold = settings.find_shortest_hold_microseconds();
-        // An optional column may come from another source.
-        let gap_fields: Vec<_> = fields()
-            .filter(|&(index, field)| settings.fields[index].hold_microseconds == hold && !field.is_optional)
-            .map(|(index, _)| index)
-            .collect();
+        let gap_fields: Vec<_> = list_gap_fields(settings).collect();
         let (mut files, mut gaps, mut previous_time) = (HashMap::new(), Vec::new(), None);
         for row in rows {
             let time = table.timestamps[row];
@@ -177,33 +215,22 @@ impl Coverage {
         settings: &Settings,
         ended_holds: &mut EndedHolds,
     ) -> Vec<LostUpdate> {
-        let (step, tolerance) = (settings.step_microseconds, settings.tolerance_microseconds);
-        let hold = settings.find_shortest_hold_microseconds();
+        let (tolerance, rule) = (settings.tolerance_microseconds, GapRule::new(signals, settings));
         // A proposed limit describes the pauses within files. A gap between two files is a lost export.
+        let rule_between_files =
+            GapRule { stop_seconds: signals.stop_seconds, ..GapRule::new(&settings.declared_signals, settings) };
         let files = self.gap_fields.first().map_or(Vec::new(), |&index| self.list_export_files(index));
-        let find_max_gap = |gap: Period| {
-            let signals = if is_inside_file(&files, gap) { signals } else { &settings.declared_signals };
-            signals.max_gap_seconds.map_or(MAX_GAP_STEP_COUNT * step, |seconds| (seconds * 1e6) as i64)
-        };
-        // Both occurrences of a repeated local hour may have been skipped, but their held values are kept.
-        let measure_repeated_time = |(start, end): Period| {
-            let get_offset = |time| i64::from(settings.time_zone.to_offset(convert_timestamp(time)).seconds());
-            2_000_000 * (get_offset(start) - get_offset(end)).max(0)
-        };
-        let is_stop = |(start, end): Period| {
-            signals.stop_seconds.is_some_and(|[min, max]| (min..=max).contains(&((end - start) as f64 / 1e6)))
-        };
         let mut updates = Vec::new();
         for field_index in list_held_fields(settings) {
             let mut end_hold = |period, microseconds| {
                 updates.push(LostUpdate { series: None, field_index, microseconds });
                 ended_holds.0.entry(period).or_default().insert(field_index);
             };
-            for &gap @ (start, end) in &self.gaps {
-                let is_long = end - start > find_max_gap(gap).max(hold) + tolerance + measure_repeated_time(gap);
-                if is_long && !is_stop(gap) && self.is_interrupted(field_index, gap) {
-                    // The export before a gap extends until its next row is due.
-                    end_hold(gap, start + (hold + tolerance).max(step - 1));
+            for &gap in &self.gaps {
+                let rule = if is_inside_file(&files, gap) { &rule } else { &rule_between_files };
+                if let Some(time) = rule.find_hold_end(gap, settings).filter(|_| self.is_interrupted(field_index, gap))
+                {
+                    end_hold(gap, time);
                 }
             }
             let contract = signals.get_contract(&settings.schema.fields[field_index].name);
@@ -216,8 +243,8 @@ impl Coverage {
                 let next_period = next_period.and_then(|(_, end)| export_period.find_period(end));
                 if let Some((start, _)) = next_period.filter(|&(start, end)| {
                     end <= next_start + tolerance
-                        && next_start - start > 2 * measure_repeated_time((start, next_start))
-                        && !is_stop((last_time, next_start))
+                        && next_start - start > 2 * measure_repeated_time((start, next_start), settings)
+                        && !rule.is_stop((last_time, next_start))
                 }) {
                     end_hold((start, next_start), start - tolerance);
                 }
@@ -235,7 +262,7 @@ impl Coverage {
     }
 }
 
-fn list_held_fields(settings: &Settings) -> impl Iterator<Item = usize> {
+pub(crate) fn list_held_fields(settings: &Settings) -> impl Iterator<Item = usize> {
     let fields = settings.schema.get_logged_fields().filter(|(_, field)| field.slot != Slot::Terminal);
     fields.map(|(index, _)| index).filter(|&index| settings.fields[index].hold_microseconds > 0)
 }

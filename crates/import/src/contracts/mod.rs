@@ -53,6 +53,7 @@ pub(crate) struct Contract {
 
 pub(crate) struct Contracts {
     pub grid: Grid,
+    pub gap_rule: coverage::GapRule,
     pub sensors: Vec<Contract>,
 }
 
@@ -151,6 +152,7 @@ impl Contracts {
         let sensors = schema.get_logged_fields().filter(|(_, field)| settings.is_sensor(field));
         Self {
             grid: Grid::new(settings, signals.grid_offset_seconds),
+            gap_rule: coverage::GapRule::new(&signals, settings),
             sensors: sensors.map(resolve_contract).collect(),
         }
     }

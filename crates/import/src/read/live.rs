@@ -11,13 +11,15 @@ use super::csv::{CsvSource, TextKind};
 use super::dialect::Dialect;
 use super::file_reader::FileReader;
 use super::layout::{ColumnName, Layout, normalize_name};
+use super::lost_updates::LostUpdateTracker;
 use super::numeric_time::StreamSample;
-use super::source::{Batch, FileLabel};
+use super::source::{Batch, FileLabel, SkipCause};
 use super::text::LineReader;
 use super::{RawRows, find_live_series, read_log_conventions};
+use crate::contracts::coverage::list_held_fields;
 use crate::settings::Settings;
 use crate::table::Table;
-use crate::{ImportError, ImportErrorKind, ImportReport};
+use crate::{FeedObserver, ImportError, ImportErrorKind, ImportReport};
 
 pub(crate) struct LiveRow {
     /// Holds exactly one row.
@@ -29,8 +31,29 @@ pub(crate) struct LiveRow {
     pub is_partial: bool,
 }
 
+/// A held value that an unreadable line may have replaced.
+pub(crate) struct LiveLoss {
+    /// `None` stands for every series.
+    pub series: Option<String>,
+    pub field_index: usize,
+    /// The readings until this time are outdated. `None` stands for all so far.
+    pub microseconds: Option<i64>,
+}
+
+pub(crate) struct LiveLine {
+    /// The rows, or why the line could not be read. A header or an unused tag has none.
+    pub rows: Result<Vec<LiveRow>, String>,
+    pub losses: Vec<LiveLoss>,
+    /// The cells that name the line's series and tag.
+    pub names: Vec<String>,
+    pub is_header: bool,
+}
+
+/// The error of a line without cells, and the held fields that it may have updated.
+type UnreadableLine = (ImportError, Vec<usize>);
+
 pub(crate) struct LiveReader<'a> {
-    batches: Box<dyn Iterator<Item = Result<Batch, ImportError>> + 'a>,
+    batches: Box<dyn Iterator<Item = Result<Batch, UnreadableLine>> + 'a>,
     reader: FileReader<'a>,
     rows: RawRows,
     /// The current header, and why the rows under it cannot be read.
@@ -45,6 +68,7 @@ impl<'a> LiveReader<'a> {
         input: impl BufRead + 'a,
         settings: &'a Settings,
         is_required: &[bool],
+        observer: &'a dyn FeedObserver,
     ) -> Result<Self, ImportError> {
         let (label, format) = (FileLabel { name: "standard input".into(), position_noun: "line" }, &settings.format);
         let mut lines = LineReader::new(input, settings.encoding).map_err(|cause| label.create_read_error(cause))?;
@@ -60,11 +84,15 @@ impl<'a> LiveReader<'a> {
             // With several series, no row of the log would be found among the trial's blocks.
             find_live_series(&rows.series_names, settings)?;
         }
-        let create_reader =
-            |delimiter| FileReader::new(settings, format, Dialect::new(format, delimiter), label.clone(), "");
+        let create_reader = |delimiter| {
+            let mut reader = FileReader::new(settings, format, Dialect::new(format, delimiter), label.clone(), "");
+            reader.lost_updates = settings.holds_values().then(LostUpdateTracker::default);
+            reader
+        };
         let log_periods = [rows.zoned_period.clone(), rows.local_period.clone()];
         if is_json {
-            let batches = Box::new(JsonLines { lines: Some(lines), label: label.clone(), settings, layout: None });
+            let batches =
+                Box::new(JsonLines { lines: Some(lines), label: label.clone(), settings, observer, layout: None });
             return Ok(Self {
                 batches,
                 reader: create_reader(b','),
@@ -85,7 +113,7 @@ impl<'a> LiveReader<'a> {
             return Err(ImportError::combine_errors(rows.report.errors));
         }
         Ok(Self {
-            batches: Box::new(source),
+            batches: Box::new(source.map(|batch| batch.map_err(|error| (error, Vec::new())))),
             reader,
             rows,
             header: None,
@@ -94,14 +122,50 @@ impl<'a> LiveReader<'a> {
         })
     }
 
-    /// Waits for a line, and returns its rows or why it could not be read. A header or an unused tag has none.
-    /// `get_settings` is called once the line has arrived, and may give other limits than the stream was opened with.
-    pub fn read_line(&mut self, get_settings: impl FnOnce() -> Arc<Settings>) -> Option<Result<Vec<LiveRow>, String>> {
+    /// Waits for a line. `get_settings` is called once it has arrived, and may give other limits than the stream was
+    /// opened with.
+    pub fn read_line(&mut self, get_settings: impl FnOnce() -> Arc<Settings>) -> Option<LiveLine> {
         let (batch, settings) = (self.batches.next()?, get_settings());
-        Some(batch.and_then(|batch| self.decode_batch(&batch, &settings)).map_err(|error| error.to_string()))
+        let create_loss = |series, field_index| LiveLoss { series, field_index, microseconds: None };
+        let batch = match batch {
+            Ok(batch) => batch,
+            Err((error, field_indexes)) => {
+                let losses = field_indexes.into_iter().map(|index| create_loss(None, index)).collect();
+                return Some(LiveLine { rows: Err(error.to_string()), losses, names: Vec::new(), is_header: false });
+            }
+        };
+        let result = self.decode_batch(&batch, &settings);
+        let [dated, undated] =
+            self.reader.lost_updates.as_mut().map(LostUpdateTracker::take_updates).unwrap_or_default();
+        let updates = dated.into_iter().map(|update| (Some(update.microseconds), update));
+        // The previous line, by which the tracker dates an update, may be late itself.
+        let updates = updates.chain(undated.into_iter().map(|update| (None, update)));
+        let mut losses: Vec<_> = updates
+            .map(|(microseconds, update)| LiveLoss { microseconds, ..create_loss(update.series, update.field_index) })
+            .collect();
+        let (layout, mut names) = (&batch.layout, Vec::new());
+        if !batch.lines.is_empty() {
+            let row = batch.extract_damaged_row(0);
+            let name_columns = layout.series.into_iter().chain(layout.groups.iter().filter_map(|group| group.tag));
+            let selection_columns = layout.groups.iter().flat_map(|group| &group.selection).map(|entry| entry.0);
+            names.extend(name_columns.chain(selection_columns).map(|column| row.cells[column].clone()));
+            // Import would refuse the file, so the tracker does not know of this line.
+            for group in layout.groups.iter().filter(|_| result.is_err()) {
+                let series = layout.series.map(|column| row.cells[column].clone()).filter(|name| !name.is_empty());
+                let field_indexes = row.list_held_fields(group, &settings, |_| false);
+                losses.extend(field_indexes.into_iter().map(|index| create_loss(series.clone(), index)));
+            }
+        }
+        let is_header = batch.skipped_rows.iter().any(|(_, cause)| matches!(cause, SkipCause::Header));
+        Some(LiveLine { rows: result.unwrap_or_else(|error| Err(error.to_string())), losses, names, is_header })
     }
 
-    fn decode_batch(&mut self, batch: &Batch, settings: &Settings) -> Result<Vec<LiveRow>, ImportError> {
+    /// The inner error says why the line was skipped, as a file's would be.
+    fn decode_batch(
+        &mut self,
+        batch: &Batch,
+        settings: &Settings,
+    ) -> Result<Result<Vec<LiveRow>, String>, ImportError> {
         let Self { reader, rows, header, timestamp_sample, log_periods, .. } = self;
         rows.truncate_rows(0);
         rows.report = ImportReport::default();
@@ -132,9 +196,10 @@ impl<'a> LiveReader<'a> {
         check_ambiguities(rows, settings, Purpose::Advice);
         let ImportReport { mut errors, mut damaged_rows, mut warnings, .. } = std::mem::take(&mut rows.report);
         errors.extend(header.iter().flat_map(|(_, errors)| errors).filter(|_| !batch.lines.is_empty()).cloned());
-        if rows.table.count_rows() == 0 {
-            let cause = damaged_rows.pop().or(warnings.pop().map(|warning| warning.message));
-            errors.extend(cause.map(|cause| ImportError::new(ImportErrorKind::InvalidValue, cause)));
+        let skip_cause = damaged_rows.pop().or(warnings.pop().map(|warning| warning.message));
+        match skip_cause.filter(|_| rows.table.count_rows() == 0) {
+            Some(cause) if errors.is_empty() => return Ok(Err(cause)),
+            cause => errors.extend(cause.map(|cause| ImportError::new(ImportErrorKind::InvalidValue, cause))),
         }
         if !errors.is_empty() {
             return Err(ImportError::combine_errors(errors));
@@ -147,7 +212,7 @@ impl<'a> LiveReader<'a> {
         };
         let mut live_rows: Vec<_> = (0..rows.table.count_rows()).map(copy_row).collect();
         live_rows.sort_by_key(|row| row.table.timestamps[0]);
-        Ok(live_rows)
+        Ok(Ok(live_rows))
     }
 }
 
@@ -156,11 +221,26 @@ struct JsonLines<'a> {
     lines: Option<LineReader<'a>>,
     label: FileLabel,
     settings: &'a Settings,
+    observer: &'a dyn FeedObserver,
     /// The layout of the previous line.
     layout: Option<Arc<Layout>>,
 }
 
 impl JsonLines<'_> {
+    /// Returns the held fields that the unreadable `text` may have updated. A line of a long layout has only one tag.
+    fn list_lost_fields(&self, text: &str) -> Vec<usize> {
+        if !text.contains(['{', '}', '"', '\0']) {
+            return Vec::new();
+        }
+        let is_long = self.layout.as_ref().is_some_and(|layout| layout.groups[0].tag.is_some());
+        let is_one_object =
+            text.rfind('{').is_some_and(|index| text[..index].trim().is_empty()) && !text.contains('\0');
+        let tags = self.settings.tags.iter().filter(|tag| text.contains(&Value::from(&*tag.tag).to_string()));
+        let named_fields: Vec<_> = tags.map(|tag| tag.field_index).collect();
+        let has_known_tag = is_long && is_one_object && !named_fields.is_empty();
+        list_held_fields(self.settings).filter(|index| !has_known_tag || named_fields.contains(index)).collect()
+    }
+
     fn parse_line(&mut self, text: &str, line: u64) -> Result<Batch, ImportError> {
         let mut object: serde_json::Map<_, _> = serde_json::from_str(text).map_err(|cause| {
             let message = format!("{}: it is not a JSON object ({cause})", self.label.describe_line(line));
@@ -173,7 +253,7 @@ impl JsonLines<'_> {
         if !self.settings.timestamp_tags.iter().any(has_tag) {
             // A time under the task's name must not be replaced by the current time.
             let timestamp = object.remove(&self.settings.task.columns.timestamp);
-            let timestamp = timestamp.unwrap_or_else(|| jiff::Timestamp::now().to_string().into());
+            let timestamp = timestamp.unwrap_or_else(|| self.observer.get_arrival_time().to_string().into());
             object.insert(self.settings.get_timestamp_tag().into(), timestamp);
         }
         let layout = match self.layout.take().filter(|layout| layout.names.iter().eq(object.keys())) {
@@ -195,7 +275,7 @@ impl JsonLines<'_> {
 }
 
 impl Iterator for JsonLines<'_> {
-    type Item = Result<Batch, ImportError>;
+    type Item = Result<Batch, UnreadableLine>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut lines = self.lines.take()?;
@@ -204,10 +284,11 @@ impl Iterator for JsonLines<'_> {
                 Ok(true) if lines.text.trim().is_empty() => {}
                 Ok(true) => break,
                 Ok(false) => return None,
-                Err(cause) => return Some(Err(self.label.create_read_error(cause))),
+                Err(cause) => return Some(Err((self.label.create_read_error(cause), Vec::new()))),
             }
         }
-        let batch = self.parse_line(&lines.text, lines.line);
+        let batch =
+            self.parse_line(&lines.text, lines.line).map_err(|error| (error, self.list_lost_fields(&lines.text)));
         self.lines = Some(lines);
         Some(batch)
     }

@@ -178,6 +178,12 @@ impl LostUpdateTracker {
         }
     }
 
+    /// Removes the updates so far, for a stream. The second list repeats those without a time of their own.
+    pub fn take_updates(&mut self) -> [Vec<LostUpdate<String>>; 2] {
+        let undated_updates = self.cursors.values_mut().flat_map(|cursor| cursor.undated_updates.drain(..)).collect();
+        [std::mem::take(&mut self.updates), undated_updates]
+    }
+
     /// A bare cell after the last row has no later time to contradict it, so it counts as a truncated row.
     pub fn collect_updates(mut self, settings: &Settings) -> Vec<LostUpdate<String>> {
         for mut cursor in self.cursors.into_values() {

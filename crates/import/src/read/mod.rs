@@ -44,7 +44,7 @@ use container::{DocumentName, is_encoded, visit_documents};
 use corrupt_files::CorruptFiles;
 use dialect::Dialect;
 use file_reader::FileReader;
-pub(crate) use live::{LiveReader, LiveRow};
+pub(crate) use live::{LiveLine, LiveReader, LiveRow};
 pub(crate) use live_series::find_live_series;
 pub(crate) use lost_updates::LostUpdate;
 use lost_updates::LostUpdateTracker;

@@ -16,6 +16,8 @@ pub(crate) struct HeldValues {
     pub next_row: usize,
     /// The updates that are not applied yet, sorted from the latest.
     lost_updates: Vec<LostUpdate>,
+    /// For each field, the time of its latest applied update. A reading until then is outdated even if it arrives later.
+    lost_times: Vec<i64>,
     tolerance_microseconds: i64,
 }
 
@@ -23,7 +25,17 @@ impl HeldValues {
     pub fn new(settings: &Settings, next_row: usize, mut lost_updates: Vec<LostUpdate>) -> Self {
         lost_updates.sort_unstable_by_key(|update| Reverse(update.microseconds));
         let readings = vec![(i64::MIN, MISSING); settings.fields.len()];
-        Self { readings, next_row, lost_updates, tolerance_microseconds: settings.tolerance_microseconds }
+        let lost_times = vec![i64::MIN; readings.len()];
+        Self { readings, next_row, lost_updates, lost_times, tolerance_microseconds: settings.tolerance_microseconds }
+    }
+
+    /// Makes the field's readings until `microseconds` unknown afterwards.
+    pub fn add_lost_update(&mut self, field_index: usize, microseconds: i64) {
+        let updates = &mut self.lost_updates;
+        if !updates.iter().any(|other| (other.field_index, other.microseconds) == (field_index, microseconds)) {
+            let index = updates.partition_point(|other| other.microseconds > microseconds);
+            updates.insert(index, LostUpdate { series: None, field_index, microseconds });
+        }
     }
 
     /// Records the samples before `end_row`, and the updates that were lost before `time`. Status text replaces a held
@@ -37,12 +49,14 @@ impl HeldValues {
                 let value = samples.get_value(row, field.slot);
                 if !value.is_nan() && field.slot != Slot::Terminal && samples.timestamps[row] >= self.readings[index].0
                 {
-                    self.readings[index] = (samples.timestamps[row], value);
+                    let is_outdated = samples.timestamps[row] <= self.lost_times[index];
+                    self.readings[index] = (samples.timestamps[row], if is_outdated { INVALID } else { value });
                 }
             }
         }
         self.next_row = self.next_row.max(end_row);
         while let Some(update) = self.lost_updates.pop_if(|update| update.microseconds < time) {
+            self.lost_times[update.field_index] = self.lost_times[update.field_index].max(update.microseconds);
             let (reading_time, value) = &mut self.readings[update.field_index];
             if *reading_time <= update.microseconds && !value.is_nan() {
                 *value = INVALID;
@@ -53,6 +67,7 @@ impl HeldValues {
     /// Makes the values no newer than `time`, after the clock was set back to it, for samples that start anew.
     pub fn restart_at(&mut self, time: i64) {
         self.readings.iter_mut().for_each(|reading| reading.0 = reading.0.min(time));
+        self.lost_times.fill(i64::MIN);
         self.next_row = 0;
     }
 

@@ -15,6 +15,8 @@ pub(super) enum Action {
     Answer(i64),
     /// Looks for a violation at a time between two answers.
     Check(i64),
+    /// A sensor's line has changed the held values since a time that was checked before.
+    Recheck(i64),
 }
 
 /// The lines of a series within the tolerance of one time.
@@ -131,6 +133,9 @@ impl Assembler {
             }
         }
         actions.push(Action::Insert(line.table.into()));
+        if is_late && fields().any(|(index, field)| has_field[index] && !rules.is_outcome(field)) {
+            actions.push(Action::Recheck(time));
+        }
         let is_complete = fields().filter(|(_, field)| field.slot != Slot::Terminal).all(|(index, field)| {
             let may_change = rules.is_held(index) && !rules.is_outcome(field) && open.has_value[index];
             let is_sent_first = settings.declared_signals.get_contract(&field.name).is_sent_first == Some(true);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::align::{find_nearest_index, split_chains};
+use crate::contracts::coverage::list_gap_fields;
 use crate::contracts::{Contracts, FROZEN_STEP_COUNT, Frozen, Monitor, SignalState};
 use crate::derive::derive_running_in_chains;
 use crate::resample::{AMOUNT_WINDOW_STEP_COUNT, Convention, HeldValues, Resampler, append_step};
@@ -47,6 +48,8 @@ pub(super) struct LiveSeries {
     samples: Table,
     /// The held values before the first of `samples`.
     held_values: HeldValues,
+    /// The latest time of a sample with a field whose gaps end the held values.
+    covered_time: Option<i64>,
     /// The steps before the cell `open_index`, and the monitor after them.
     final_steps: Table,
     final_monitor: Monitor,
@@ -70,6 +73,7 @@ impl LiveSeries {
         Self {
             samples: Table::new(&settings.schema),
             held_values: HeldValues::new(settings, 0, Vec::new()),
+            covered_time: None,
             final_steps: Table::new(&settings.schema),
             final_monitor: monitor.clone(),
             open_index: i64::MIN,
@@ -95,6 +99,29 @@ impl LiveSeries {
         for monitor in [&mut self.monitor, &mut self.final_monitor] {
             *monitor = Monitor::new(new, monitor.list_states(old, settings), settings);
         }
+    }
+
+    /// Returns the time after which held values are unknown, if `line` follows a gap. Unlike import, it cannot wait for
+    /// a field whose gaps count, so any line ends a silence.
+    pub fn find_hold_end(&self, line: &Table, context: &Context) -> Option<i64> {
+        let (settings, time) = (context.settings, line.timestamps[0]);
+        if let Some(suspended) = self.suspended.as_ref().filter(|other| other.samples.timestamps.last() < Some(&time)) {
+            return suspended.find_hold_end(line, context);
+        }
+        let find_end = |start| context.contracts.gap_rule.find_hold_end((start, time), settings);
+        let follows_silence = || self.samples.timestamps.last().copied().and_then(find_end).is_some();
+        find_end(self.covered_time?).filter(|_| has_gap_field(line, settings) || follows_silence())
+    }
+
+    /// Makes the field's readings until `time` unknown afterwards. Without a time, all readings so far are.
+    pub fn end_hold(&mut self, field_index: usize, time: Option<i64>, settings: &Settings) {
+        self.suspended.iter_mut().for_each(|suspended| suspended.end_hold(field_index, time, settings));
+        let latest_end = self.samples.timestamps.last().map(|latest| latest + settings.tolerance_microseconds);
+        time.or(latest_end).into_iter().for_each(|time| self.held_values.add_lost_update(field_index, time));
+    }
+
+    pub fn list_sample_times(&self, period: Range<i64>) -> Vec<i64> {
+        self.samples.timestamps.iter().copied().filter(|time| period.contains(time)).collect()
     }
 
     /// Adds the only row of `line`. As in import, it joins a sample with its time, or a close one that lacks its
@@ -125,7 +152,7 @@ impl LiveSeries {
             steps.set_row_count(steps.timestamps.partition_point(|&other| other < time - step / 2));
             let (states, mut held_values) =
                 (self.monitor.list_states(context.contracts, settings), self.held_values.clone());
-            held_values.advance_to(&self.samples, self.samples.count_rows(), time, settings);
+            held_values.advance_to(&self.samples, self.samples.count_rows(), i64::MAX, settings);
             held_values.restart_at(time);
             let series = Self { final_steps: steps, held_values, ..Self::new(context.contracts, states, settings) };
             let mut earlier = std::mem::replace(self, series);
@@ -138,6 +165,7 @@ impl LiveSeries {
         if time < self.settled_time.saturating_sub(FROZEN_STEP_COUNT as i64 * step) && time > self.newest_time {
             self.settled_time = i64::MIN;
         }
+        self.covered_time = self.covered_time.max(has_gap_field(line, settings).then_some(time));
         let can_join = |&row: &usize| {
             self.samples.timestamps[row] == time
                 || filled_fields().all(|(_, field)| self.samples.get_value(row, field.slot).is_nan())
@@ -232,6 +260,10 @@ impl LiveSeries {
         self.final_steps
             .remove_first_rows(self.final_steps.count_rows().saturating_sub(context.count_retained_steps()));
     }
+}
+
+fn has_gap_field(line: &Table, settings: &Settings) -> bool {
+    list_gap_fields(settings).any(|index| !line.get_value(0, settings.schema.fields[index].slot).is_nan())
 }
 
 /// Evaluates `running` in the last `rows` of `table`. It works on a copy, since it fills in absent fields.

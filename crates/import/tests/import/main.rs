@@ -4,6 +4,7 @@ mod archives;
 mod bad_values;
 mod delivery;
 mod expressions;
+mod faulty_feeds;
 mod frozen;
 mod headers;
 mod irregular_exports;

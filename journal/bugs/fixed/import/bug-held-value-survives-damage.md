@@ -16,7 +16,7 @@ of the adjacent lines. A gap in the required columns gives one for every field, 
 **Tests.** `crates/import/tests/import/lost_updates.rs`.
 
 **Cost.** After a long outage, or a line that is cut before its tag, rows are dropped until the setpoint is stored again, even if it did not change.
-The step of a damaged row is no longer filled from the row before. Live feeds hold as before.
+The step of a damaged row is no longer filled from the row before. Live feeds [followed later](../../../decisions/import/faults-in-live-feeds.md).
 
 **A missing file of a regular export** passed if it was shorter than an hour, or held only setpoints beside one sensor file. `list_missing_periods` now finds the interval at
 which a field's files start, and a skipped one ends the hold. Tests: `a_missing_setpoint_file_ends_a_hold_although_one_sensor_file_spans_it`,

@@ -224,6 +224,15 @@ impl<'a> CsvSource<'a> {
             {
                 true
             }
+            // A truncated line of a long layout names one of the task's columns too.
+            Err(error)
+                if error.match_count == 1
+                    && self.layout.groups[0].tag.is_some_and(|column| {
+                        self.settings.tags.iter().any(|tag| tag.tag == trim_cell(self.record.get_cell(column)))
+                    }) =>
+            {
+                false
+            }
             Err(error) if self.has_rows && error.match_count > 0 && !self.record.list_cells().any(is_number) => {
                 self.unusable_header_line = Some(self.lines.line);
                 true
@@ -317,7 +326,7 @@ impl<'a> CsvSource<'a> {
     /// Skips the current record. `is_closed` is false if it ends before a cell that could not be read.
     fn skip_damaged_row(&self, line: u64, cause: SkipCause, is_closed: bool, batch: &mut Batch) {
         batch.skipped_rows.push((line, cause));
-        if self.kind != TextKind::Stream && self.settings.holds_values() {
+        if self.settings.holds_values() {
             let cells: Vec<_> = self.record.list_cells().map(|cell| trim_cell(cell).to_string()).collect();
             let is_aligned = self.unusable_header_line.is_none() && cells.len() <= self.layout.names.len();
             let intact_count = if is_aligned { cells.len() - usize::from(is_closed) } else { 0 };
