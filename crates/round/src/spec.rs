@@ -118,6 +118,16 @@ mod tests {
         }
     }
 
+    /// See `journal/bugs/open/bug-per-site-constraint-keeps-policy.md`.
+    #[test]
+    #[should_panic(expected = "the run continues the earlier policy")]
+    fn narrower_constraint_has_another_task_hash() {
+        let [earlier, current] =
+            ["max = 5", "max = 5, per_site = true"].map(|keys| parse_task("min = 0, max = 9", keys));
+        assert!(has_narrower_constraints(&earlier, &current));
+        assert_ne!(earlier.compute_hash(), current.compute_hash(), "the run continues the earlier policy");
+    }
+
     #[test]
     fn whitespace_in_expressions_changes_neither_the_columns_nor_the_objective() {
         let [earlier, reformatted, changed] = ["flow-1", "flow - 1", "flow - 2"].map(|expression| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::Either;
 use futures::{StreamExt, stream};
 use pessimist_ledger::{
-    Blob, BlobKind, Command, Node, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies,
+    Blob, BlobKind, Command, Node, NodeId, Queries, ReadStore, StoreResult, TaskQueries, count_required_copies,
 };
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
@@ -251,20 +251,53 @@ pub async fn maintain_upload_copies(coordinator: Arc<Coordinator>) {
     }
 }
 
-/// Returns the pending uploads that fewer than f+1 reachable voters and shards hold, and those nodes.
+/// Returns the pending uploads that too few of the reachable voters and shards hold, and all voters and shards.
 fn find_exposed_uploads(coordinator: &Coordinator) -> Result<(Vec<Receipt>, Vec<Node>)> {
     coordinator.read_ledger(|ledger| {
         let mut nodes = ledger.list_nodes()?;
         nodes.retain(|node| coordinator.peers.can_hold_uploads(node));
-        let reachable: Vec<_> =
-            nodes.iter().filter(|node| coordinator.peers.get_node_peer(node).health.is_reachable()).collect();
+        let peers = nodes.iter().map(|node| (node.id, coordinator.peers.get_node_peer(node)));
+        let reachable: Vec<_> = (peers.filter(|(_, peer)| peer.health.is_reachable()))
+            .map(|(id, peer)| (id, coordinator.peers.find_zone(&peer)))
+            .collect();
         let mut receipts = Vec::new();
         for receipt in ledger.list_pending_uploads()? {
             let holders = ledger.get_blob(receipt.hash)?.map(|blob| blob.holders).unwrap_or_default();
-            if reachable.iter().filter(|node| holders.contains(&node.id)).count() < count_required_copies(&nodes) {
+            if is_exposed(&holders, &reachable, count_required_copies(&nodes)) {
                 receipts.push(receipt);
             }
         }
         Ok((receipts, nodes))
     })
+}
+
+/// Tells whether fewer than `required_count` of the `reachable` nodes, which have their zones, are among `holders`, or
+/// only nodes of one of several zones.
+fn is_exposed(holders: &[NodeId], reachable: &[(NodeId, Option<String>)], required_count: usize) -> bool {
+    let zones: Vec<_> = reachable.iter().filter(|(id, _)| holders.contains(id)).map(|(_, zone)| zone).collect();
+    zones.len() < required_count
+        || required_count > 1
+            && zones.iter().all(|zone| *zone == zones[0])
+            && reachable.iter().any(|(_, zone)| zone != zones[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn upload_needs_enough_copies_in_two_zones_if_two_are_reachable() {
+        // Each letter is the zone of a reachable node, whose ID is its index.
+        for (zones, holders, required_count, expected) in [
+            ("aab", &[0, 2][..], 2, false),
+            ("aab", &[0, 1], 2, true),
+            ("aa", &[0, 1], 2, false),
+            ("ab", &[0, 2], 2, true),
+            ("ab", &[0], 1, false),
+            ("ab", &[2], 1, true),
+        ] {
+            let reachable: Vec<_> = (0..).zip(zones.chars().map(|zone| Some(zone.to_string()))).collect();
+            assert_eq!(is_exposed(holders, &reachable, required_count), expected, "{zones} {holders:?}");
+        }
+    }
 }

@@ -8,16 +8,22 @@ use pessimist_types::Hash;
 
 use super::{Peer, Peers};
 
-/// Moves a node of another zone among the first `copy_count`, if it has the same rank as the first node.
+/// Leaves the first `copy_count - 1` nodes, and moves those of other zones than the first node's directly after them, if
+/// they have its rank. The replacement of one that fails is then of another zone too.
 fn span_zones<T, R: PartialEq, Z: PartialEq>(
     nodes: &mut [T],
     copy_count: usize,
     get_rank_and_zone: impl Fn(&T) -> (R, Z),
 ) {
     let Some((first_rank, first_zone)) = nodes.first().map(&get_rank_and_zone) else { return };
-    let index = nodes.iter().map(get_rank_and_zone).position(|(rank, zone)| rank == first_rank && zone != first_zone);
-    if let Some(index) = index.filter(|&index| (2..=index).contains(&copy_count)) {
-        nodes[copy_count - 1..=index].rotate_right(1);
+    let is_of_other_zone = |node: &T| {
+        let (rank, zone) = get_rank_and_zone(node);
+        rank == first_rank && zone != first_zone
+    };
+    if let Some((kept_nodes @ [_, ..], other_nodes)) = nodes.split_at_mut_checked(copy_count.saturating_sub(1))
+        && !kept_nodes.iter().any(is_of_other_zone)
+    {
+        other_nodes.sort_by_cached_key(|node| !is_of_other_zone(node));
     }
 }
 
@@ -52,7 +58,7 @@ impl Peers {
     }
 
     /// Returns the zone that `peer` declared in its last ping.
-    fn find_zone(&self, peer: &Peer) -> Option<String> {
+    pub fn find_zone(&self, peer: &Peer) -> Option<String> {
         match self.is_own_peer(peer) {
             true => self.own_zone.clone(),
             false => peer.last_ping.lock().as_ref()?.health.zone.clone(),
@@ -71,7 +77,8 @@ mod tests {
             ("aab", 2, "aba"),
             ("aba", 2, "aba"),
             ("aaB", 2, "aaB"),
-            ("aaabc", 3, "aabac"),
+            ("aaabc", 3, "aabca"),
+            ("abac", 2, "abca"),
             ("ab", 1, "ab"),
             ("", 2, ""),
         ] {

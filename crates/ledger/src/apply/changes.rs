@@ -20,12 +20,12 @@ impl Ledger<'_> {
             Ok((ledger.state.clone(), ledger.store.get_schedule()?, site))
         };
         let previous_records = read_affected_records(self)?;
-        let previous_bundle = self.store.get_task_activation()?.map(|active| active.bundle);
+        let previous_activation = self.store.get_task_activation()?;
         let response = self.dispatch_command(request.clone())?;
 
         let Some((kind, mut description)) = describe_request(&request, &response) else { return Ok(response) };
         if self.has_version_6_rules() {
-            description.extend(self.describe_task_choice(&request, previous_bundle)?);
+            description.extend(self.describe_task_choice(&request, previous_activation.map(|active| active.bundle))?);
         }
         let last_change = self.store.list_changes(None, 1)?.pop();
         let is_new = if matches!(request, Command::RecordNodeRequest { .. } | Command::Task(_))
@@ -37,7 +37,8 @@ impl Ledger<'_> {
         } else {
             kind == ChangeKind::SetWebhook || read_affected_records(self)? != previous_records
         };
-        if is_new {
+        // An activation of the active task accepts the scores of a changed simulator.
+        if is_new || self.has_version_6_rules() && self.store.get_task_activation()? != previous_activation {
             let change = Change {
                 change: last_change.map_or(1, |last| last.change + 1),
                 operator: administrator,

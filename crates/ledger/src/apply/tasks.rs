@@ -83,7 +83,7 @@ impl Ledger<'_> {
         if let Some(cause) = self.find_name_conflict(&self.load_task(bundle)?)? {
             return Err(CommandError::InvalidArgument(cause).into());
         }
-        self.save_activation(TaskActivation { bundle, last_run: self.state.last_run })
+        self.save_activation(TaskActivation { bundle, last_run: self.state.last_run, released_run: 0 })
     }
 
     fn save_activation(&mut self, activation: TaskActivation) -> Outcome<()> {
@@ -139,13 +139,34 @@ impl Ledger<'_> {
         Ok(conflict)
     }
 
+    /// Before ledger version 6, an activation did not record its release. The last one of that task stands in for it.
+    pub(super) fn migrate_activation(&mut self) -> Outcome<()> {
+        let Some(active) = self.store.get_task_activation()? else { return Ok(()) };
+        let runs = self.store.list_runs(None, usize::MAX)?;
+        for run in runs.into_iter().filter(|run| run.released_version.is_some()) {
+            if self.store.get_run_spec(run.run)?.is_some_and(|spec| spec.bundle == Some(active.bundle)) {
+                return Ok(ACTIVE_TASK.put_record(
+                    self.store,
+                    &(),
+                    &TaskActivation { released_run: run.run, ..active },
+                )?);
+            }
+        }
+        Ok(())
+    }
+
     /// Activates the task of a version that is being released, so that the next run continues it. An administrator's
-    /// choice since the start of that version's run stays.
+    /// choice since the start of that version's run stays, as does the task that a later run's release has activated.
     pub(super) fn activate_released_task(&mut self, version: u64) -> Outcome<()> {
         let Some((bundle, run)) = self.find_version_bundle(version)? else { return Ok(()) };
         let active = self.store.get_task_activation()?;
-        if active.is_none_or(|active| active.bundle != bundle && active.last_run < run) {
-            self.save_activation(TaskActivation { bundle, last_run: active.map_or(0, |active| active.last_run) })?;
+        if active.is_none_or(|active| active.bundle != bundle && active.last_run.max(active.released_run) < run) {
+            let released_run = if self.has_version_6_rules() { run } else { 0 };
+            self.save_activation(TaskActivation {
+                bundle,
+                last_run: active.map_or(0, |active| active.last_run),
+                released_run,
+            })?;
             self.outdate_requests(&Subject::Task)?;
         }
         Ok(())

@@ -39,6 +39,7 @@ impl Ledger<'_> {
         }
         if previous.ledger == 5 && self.has_version_6_rules() {
             self.accept_forked_hashes()?;
+            self.run_in_each_task(Self::migrate_activation)?;
         }
         self.run_in_each_task(|ledger| {
             if let Some(run) = ledger.state.active_run.filter(|_| previous.learner.is_some()) {

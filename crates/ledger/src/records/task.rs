@@ -1,5 +1,6 @@
 //! Tasks. Their tables have the prefixes 60 to 69.
 
+use pessimist_types::field_format::AddedField;
 use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -61,6 +62,9 @@ pub struct TaskActivation {
     pub bundle: Hash,
     /// The last run that had started when an administrator last chose the task.
     pub last_run: u64,
+    /// The run whose release has activated the task since then, or 0.
+    #[serde(default, with = "AddedField::<1>")]
+    pub released_run: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

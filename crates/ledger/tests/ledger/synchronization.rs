@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use crate::harness::*;
 
-fn upgrade_ledger(ledger: &mut Harness, number: u8) {
+pub fn upgrade_ledger(ledger: &mut Harness, number: u8) {
     let previous = ledger.get_state().version;
     let version = ClusterVersion { ledger: number, ..previous };
     ledger.apply_valid(Command::Upgrade { previous, version, schedule_spec: None, now_ms: 0 });

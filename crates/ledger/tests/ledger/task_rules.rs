@@ -4,6 +4,7 @@ use pessimist_ledger::*;
 
 use crate::harness::*;
 use crate::request_pairs::store_revision;
+use crate::synchronization::upgrade_ledger;
 
 fn stage_releases(ledger: &mut Harness) {
     let (sites, added) = (vec![get_site_id(0)], vec!["pilot".into()]);
@@ -101,5 +102,42 @@ fn run_compares_its_best_version_with_a_release_that_followed_its_last_merge() {
         ledger.apply_valid(Command::Staging(StagingCommand::Promote { release: 2, now_ms: 0 }));
         ledger.finish_run(RunStatus::Completed);
         assert_eq!(ledger.get_last_run().release_outcome, Some(expected));
+    }
+}
+
+#[test]
+fn release_of_an_earlier_version_keeps_the_task_of_a_later_one() {
+    for first_version in [5, 6] {
+        let mut ledger = Harness::with_version_1(1);
+        upgrade_ledger(&mut ledger, first_version);
+        let [wide, narrow] = ["wide", "narrow"].map(|text| store_revision(&mut ledger, "heat", text));
+        ledger.apply_valid(Command::Task(TaskCommand::Activate { bundle: wide }));
+        ledger.complete_run(&[101.0]);
+        ledger.apply_valid(ledger.create_start(RunSpec { bundle: Some(narrow), ..create_spec("task", 1) }));
+        ledger.prepare_run();
+        ledger.open_round();
+        ledger.complete_round([0], 102.0);
+        upgrade_ledger(&mut ledger, 6);
+        for command in [
+            Command::ReleaseVersion { release: 3, version: 1, now_ms: 0 },
+            Command::RollBackRelease { release: 4, target: 2, now_ms: 0 },
+        ] {
+            ledger.apply_valid(command);
+            assert_eq!(ledger.store.get_active_task().unwrap().unwrap().task_text, "narrow");
+        }
+    }
+}
+
+#[test]
+fn activation_is_listed_again_after_a_run() {
+    let mut ledger = Harness::with_sites(1);
+    let bundle = store_revision(&mut ledger, "heat", "task");
+    for expected_count in [1, 2] {
+        for _ in 0..2 {
+            ledger
+                .apply_valid(Command::Task(TaskCommand::Activate { bundle }).with_administrator("operator".into(), 0));
+        }
+        assert_eq!(ledger.store.list_changes(None, 9).unwrap().len(), expected_count);
+        ledger.complete_run(&[101.0]);
     }
 }
