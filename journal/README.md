@@ -169,6 +169,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
 - [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
+- [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
@@ -283,6 +284,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
 - [lost-disk-with-new-ports](bugs/fixed/cluster/bug-lost-disk-with-new-ports.md): `local` hangs after a lost disk and a taken port
+- [lost-model-blocks-new-voter](bugs/fixed/cluster/bug-lost-model-blocks-new-voter.md): A lost model that the ledger still names blocked a new voter beside a dead one
 - [lost-model-stays-in-ledger](bugs/fixed/cluster/bug-lost-model-stays-in-ledger.md): A model that a recovery had lost blocked later operations
 - [lost-task-files-are-not-reported](bugs/fixed/cluster/bug-lost-task-files-are-not-reported.md): Nothing reported the task files that a recovery lost
 - [lower-scores-refuse-rounds](bugs/fixed/cluster/bug-lower-scores-refuse-rounds.md): A reference command that scores everything lower gets every round refused
@@ -349,6 +351,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [removed-task-returns-without-name](bugs/fixed/cluster/bug-removed-task-returns-without-name.md): A removed task returned from a recovery without its name
 - [rename-beside-staged-release](bugs/fixed/cluster/bug-rename-beside-staged-release.md): The first task could be renamed while its pilots had a candidate
 - [renewal-overwrites-copied-credentials](bugs/fixed/cluster/bug-renewal-overwrites-copied-credentials.md): A renewal overwrote the credentials of a rotation
+- [repeated-activation-not-in-changes](bugs/fixed/cluster/bug-repeated-activation-not-in-changes.md): `changes` omitted a second activation that accepted new scores
 - [repeated-recover-distrusts-current-archive](bugs/fixed/cluster/bug-repeated-recover-distrusts-current-archive.md): A repeated recovery skipped the numbers of a current archive
 - [repeated-task-removal](bugs/fixed/cluster/bug-repeated-task-removal.md): A repeated removal deleted the task that was created since
 - [replaced-state-of-other-cluster-accepted](bugs/fixed/cluster/bug-replaced-state-of-other-cluster-accepted.md): A recovery accepted another cluster's replaced state
@@ -384,6 +387,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rollback-lost-with-its-model](bugs/fixed/cluster/bug-rollback-lost-with-its-model.md): A held site kept a rolled-back policy after a restore
 - [rollback-of-ledger-version-1](bugs/fixed/cluster/bug-rollback-of-ledger-version-1.md): Rollbacks during and after the upgrade from 0.1.0
 - [rolled-back-candidate-acts-at-held-pilot](bugs/fixed/cluster/bug-rolled-back-candidate-acts-at-held-pilot.md): A rolled-back candidate kept acting at a held pilot
+- [rolled-back-release-widens-task](bugs/fixed/cluster/bug-rolled-back-release-widens-task.md): A release of an earlier version made its wider task active again
 - [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
 - [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
 - [rotation-after-abandon-discards-all-state](bugs/fixed/cluster/bug-rotation-after-abandon-discards-all-state.md): After an abandoned recovery, a rotation made every replica give up its state
@@ -457,6 +461,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list
 - [upgrade-reverts-narrowed-action-limit](bugs/fixed/cluster/bug-upgrade-reverts-narrowed-action-limit.md): The upgrade reverted a narrowed action limit
 - [upload-burst-memory](bugs/fixed/cluster/bug-upload-burst-memory.md): A burst of uploads took 1.5 GB beside a dead replica (K36)
+- [upload-copies-stay-in-one-zone](bugs/fixed/cluster/bug-upload-copies-stay-in-one-zone.md): Both copies of an upload stayed in one zone
 - [verify-accepts-damaged-backup-header](bugs/fixed/cluster/bug-verify-accepts-damaged-backup-header.md): `--verify` passed for a backup that `recover` refused
 - [waiver-with-old-disk](bugs/fixed/cluster/bug-waiver-with-old-disk.md): `resume-without` accepted an old disk
 - [wider-range-refused-forever](bugs/fixed/cluster/bug-wider-range-refused-forever.md): After a wider action range, the gate refused every round

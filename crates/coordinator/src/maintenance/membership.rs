@@ -130,7 +130,9 @@ async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node], file
     let mut is_own_copy_needed =
         files == FileSet::Versions && voters.iter().any(|peer| coordinator.peers.is_own_peer(peer));
     let (mut complete_count, mut missing_lists, mut causes) = (0, Vec::new(), Vec::new());
+    let mut answered_names = Vec::new();
     while let Some((peer, result)) = replies.next().await {
+        answered_names.extend(result.is_ok().then_some(&peer.name));
         match result {
             Ok(missing) if missing.is_empty() => {
                 complete_count += 1;
@@ -147,9 +149,35 @@ async fn synchronize_voters(coordinator: &Arc<Coordinator>, nodes: &[Node], file
         }
     }
     // Waiting cannot bring back a blob that no future voter can get, and would keep the cluster from being repaired.
-    if missing_lists.len() == voters.len() && missing_lists.windows(2).all(|pair| pair[0] == pair[1]) {
+    let is_unanimous = missing_lists.windows(2).all(|pair| pair[0] == pair[1]) && complete_count == 0;
+    if is_unanimous
+        && (missing_lists.len() == voters.len()
+            || missing_lists.len() >= count_required_copies(nodes)
+                && is_safe_without_silent_voters(coordinator, nodes, &answered_names, &missing_lists[0])?)
+    {
         tracing::error!(hashes = ?missing_lists.first(), "no future voter can get these version blobs");
         return Ok(missing_lists.pop().unwrap_or_default());
     }
     Err(Error::from_causes(ErrorCode::Unavailable, "too few replicas have every version", &causes))
+}
+
+/// Tells whether the membership `nodes` adds a voter and removes none, and no voter that is not among `answered_names`
+/// is a holder of the `missing` blobs.
+fn is_safe_without_silent_voters(
+    coordinator: &Coordinator,
+    nodes: &[Node],
+    answered_names: &[&String],
+    missing: &[Hash],
+) -> Result<bool> {
+    let list_voters = |nodes: Vec<Node>| Vec::from_iter(nodes.into_iter().filter(|node| node.role == NodeRole::Voter));
+    coordinator.read_ledger(|ledger| {
+        let (voters, future_voters) = (list_voters(ledger.list_nodes()?), list_voters(nodes.to_vec()));
+        let mut is_safe = voters.iter().all(|voter| future_voters.iter().any(|future| future.name == voter.name))
+            && future_voters.iter().any(|future| voters.iter().all(|voter| voter.id != future.id));
+        for hash in missing {
+            let holders = ledger.get_blob(*hash)?.map(|blob| blob.holders).unwrap_or_default();
+            is_safe &= voters.iter().all(|voter| answered_names.contains(&&voter.name) || !holders.contains(&voter.id));
+        }
+        Ok(is_safe)
+    })
 }
