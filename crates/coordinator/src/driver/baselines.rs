@@ -37,8 +37,19 @@ impl Driver {
         let inherited = inherited.filter(|model| !needs_new_start(model, &context, &check));
         let (bytes, score) =
             select_first_model(&check, self.coordinator.create_initial_model(run).await?, inherited).await?;
+        self.create_new_start(&check, run, bytes, score).await
+    }
+
+    /// Returns the command that publishes `bytes` with this node's `score`, or that fails the run if that does not count.
+    async fn create_new_start(
+        &self,
+        check: &Arc<ReferenceCheck>,
+        run: u64,
+        bytes: Bytes,
+        score: f64,
+    ) -> Result<Command> {
         let model = self.coordinator.replicator.store_version_blob(bytes).await?;
-        if let Some(cause) = self.confirm_first_score(&check, run, model.hash, score).await? {
+        if let Some(cause) = self.confirm_first_score(check, run, model.hash, score).await? {
             return Ok(self.fail_run(run, cause));
         }
         Ok(Command::PublishInitialVersion { run, model, check_id: check.get_id().into(), score, now_ms: get_now_ms() })
@@ -106,24 +117,8 @@ impl Driver {
                 let score = FLEET_BASELINE_SCORE;
                 return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
             }
-            let score = score_with_retries(&check, bytes.clone()).await?;
-            if let Some(cause) = self.confirm_first_score(&check, run, manifest.model_hash, score).await? {
-                return Ok(self.fail_run(run, cause));
-            }
-            // The fleet check compares only scores of one round.
-            if check.is_fleet() != is_fleet_check(&manifest.check_id)
-                || !(check.is_fleet() || is_reproduced(manifest.score, score))
-            {
-                // A simulator that has lost its data also gives other scores, so only an administrator can accept them.
-                let activation = coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
-                if manifest.check_id == check_id
-                    && check.is_command()
-                    && activation.is_none_or(|active| active.last_run < manifest.run)
-                {
-                    return Ok(self.fail_run(run, describe_changed_score(&manifest, score)));
-                }
-                let model = coordinator.replicator.store_version_blob(bytes).await?;
-                return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+            if let Some(command) = self.check_published_score(&check, run, &manifest, &model, bytes).await? {
+                return Ok(command);
             }
         }
         let best = coordinator.get_version(best)?.manifest;
@@ -131,15 +126,73 @@ impl Driver {
             [FLEET_BASELINE_SCORE; 2]
         } else if best.check_id == check_id || best.version == previous {
             [manifest.score, best.score]
+        } else if let Some(best_score) = self.rescore_version(&check, run, &best).await? {
+            [manifest.score, best_score]
         } else {
-            [
-                manifest.score,
-                score_with_retries(&check, coordinator.replicator.load_version_blob(best.model_hash).await?).await?,
-            ]
+            // The changed check gives the best version no score that counts, so the gate starts anew from the previous.
+            let bytes = coordinator.replicator.load_version_blob(manifest.model_hash).await?;
+            let (model, score) = (coordinator.replicator.store_version_blob(bytes).await?, manifest.score);
+            return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
         };
         let forbidden_version = self.find_forbidden_release(&context, &check).await?;
         let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, ..Baselines::default() };
         Ok(Command::RecordBaselines { run, version: previous, baselines })
+    }
+
+    /// Returns `None` if the check still gives the previous version, which has `manifest`, `model` and `bytes`, its
+    /// published score. Otherwise returns the command that makes a new start or fails the run.
+    async fn check_published_score(
+        &self,
+        check: &Arc<ReferenceCheck>,
+        run: u64,
+        manifest: &Manifest,
+        model: &GlobalModel,
+        bytes: Bytes,
+    ) -> Result<Option<Command>> {
+        let (mut result, mut untrained) = (score_with_retries(check, bytes.clone()).await, None);
+        // A failure is due to the policy, and not to an outage, only if it recurs after another model has got a score.
+        if result.is_err() {
+            let untrained_bytes = Bytes::from(model.reset_policy().to_bytes());
+            untrained = Some((untrained_bytes.clone(), score_with_retries(check, untrained_bytes).await?));
+            result = score_with_retries(check, bytes.clone()).await;
+        }
+        let own_score = result.as_ref().ok().copied();
+        if let Some(score) = own_score
+            && let Some(cause) = self.confirm_first_score(check, run, manifest.model_hash, score).await?
+        {
+            return Ok(Some(self.fail_run(run, cause)));
+        }
+        // The fleet check compares only scores of one round.
+        let is_unchanged = check.is_fleet() == is_fleet_check(&manifest.check_id)
+            && (check.is_fleet()
+                || own_score.is_some_and(|score| is_reproduced(manifest.score, score))
+                || check.is_command() && self.is_published_score_reproduced(run, manifest, own_score).await?);
+        if is_unchanged {
+            return Ok(None);
+        }
+        // A simulator that has lost its data also gives other scores, so only an administrator can accept them.
+        let activation = self.coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
+        if manifest.check_id == check.get_id()
+            && check.is_command()
+            && activation.is_none_or(|active| active.last_run < manifest.run)
+        {
+            return Ok(Some(self.fail_run(run, describe_changed_score(manifest, result.as_ref().copied()))));
+        }
+        let Some(score) = own_score else {
+            let (bytes, score) = untrained.expect("the untrained model is scored after a failure");
+            return self.create_new_start(check, run, bytes, score).await.map(Some);
+        };
+        let (model, check_id) = (self.coordinator.replicator.store_version_blob(bytes).await?, check.get_id().into());
+        Ok(Some(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() }))
+    }
+
+    /// Returns the score of a version that another check has published, or `None` if it gets none that counts.
+    async fn rescore_version(&self, check: &Arc<ReferenceCheck>, run: u64, manifest: &Manifest) -> Result<Option<f64>> {
+        let bytes = self.coordinator.replicator.load_version_blob(manifest.model_hash).await?;
+        match score_with_retries(check, bytes).await.ok() {
+            Some(score) if check.is_command() => self.find_majority_score(run, manifest.model_hash, score).await,
+            score => Ok(score),
+        }
     }
 
     /// Returns the released version if it can break a limit of the run's task. Its score could come from doing so.

@@ -35,11 +35,16 @@ pub(super) fn is_reproduced(left: f64, right: f64) -> bool {
     is_rounding_error(left, right) || (left - right).abs() <= MACHINE_TOLERANCE * left.abs()
 }
 
-pub(super) fn describe_changed_score(manifest: &Manifest, score: f64) -> String {
+/// `result` is the present score of the version of `manifest`, or why it has none.
+pub(super) fn describe_changed_score(manifest: &Manifest, result: Result<f64, &Error>) -> String {
+    let Manifest { version, score: published_score, .. } = manifest;
+    let change = match result {
+        Ok(score) => format!("scores version {version} {score}"),
+        Err(error) => format!("gives version {version} no score ({error})"),
+    };
     format!(
-        "the reference command scores version {} {score}, but it was published with {}; if its simulator was changed on \
-         purpose, run `pessimist tasks activate`",
-        manifest.version, manifest.score
+        "the reference command {change}, but it was published with {published_score}; if its simulator was changed on \
+         purpose, run `pessimist tasks activate`"
     )
 }
 
@@ -55,8 +60,10 @@ impl Driver {
         if !check.is_command() {
             return Ok(None);
         }
-        let (noise, disagreement) =
-            tokio::join!(self.detect_noise(check, model_hash, score), self.count_votes(run, model_hash, score));
+        let (noise, disagreement) = tokio::join!(
+            self.detect_noise(check, model_hash, score),
+            self.count_votes(run, model_hash, Some(score), score)
+        );
         match noise? {
             Some(cause) => Ok(Some(cause)),
             None => self.yield_to_majority(run, model_hash, disagreement?).await,
@@ -75,7 +82,8 @@ impl Driver {
         let score_parent = async {
             score_with_retries(check, self.coordinator.replicator.load_version_blob(parent.model_hash).await?).await
         };
-        let (parent_score, disagreement) = tokio::join!(score_parent, self.count_votes(run, model_hash, score));
+        let (parent_score, disagreement) =
+            tokio::join!(score_parent, self.count_votes(run, model_hash, Some(score), score));
         let cause = match parent_score {
             Ok(parent_score) if is_reproduced(parent.score, parent_score) => {
                 // The ledger compares with the published score, which another machine may have rounded down.
@@ -86,7 +94,7 @@ impl Driver {
             }
             Ok(parent_score) => match self.detect_noise(check, parent.model_hash, parent_score).await {
                 Ok(Some(cause)) => cause,
-                _ => describe_changed_score(parent, parent_score),
+                _ => describe_changed_score(parent, Ok(parent_score)),
             },
             Err(error) if error.get_code() == ErrorCode::InvalidRequest => {
                 format!("cannot score version {} again: {error}", parent.version)
@@ -96,6 +104,31 @@ impl Driver {
         let request = HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(parent.model_hash) };
         self.try_leadership_transfer(request, Some(parent.score), &cause).await?;
         Ok(Some(cause))
+    }
+
+    /// Returns the score that a majority gives a model which this node scores `own_score`, or `None` if there is none.
+    pub(super) async fn find_majority_score(&self, run: u64, model_hash: Hash, own_score: f64) -> Result<Option<f64>> {
+        let disagreement = self.count_votes(run, model_hash, Some(own_score), own_score).await?;
+        Ok(disagreement.map_or(Some(own_score), |disagreement| disagreement.majority_score))
+    }
+
+    /// Returns whether a majority still gives a version the score that it was published with. `own_score` is `None` if
+    /// this node gives it no score. The leadership then passes to a node of the majority, if that agrees on any score.
+    pub(super) async fn is_published_score_reproduced(
+        &self,
+        run: u64,
+        manifest: &Manifest,
+        own_score: Option<f64>,
+    ) -> Result<bool> {
+        let disagreement = self.count_votes(run, manifest.model_hash, own_score, manifest.score).await?;
+        let majority_score = disagreement.as_ref().map_or(Some(manifest.score), |votes| votes.majority_score);
+        if own_score.is_none() && majority_score.is_some() {
+            let request =
+                HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(manifest.model_hash) };
+            let cause = format!("cannot score version {}", manifest.version);
+            self.try_leadership_transfer(request, majority_score, &cause).await?;
+        }
+        Ok(disagreement.is_none())
     }
 
     async fn detect_noise(&self, check: &Arc<ReferenceCheck>, model_hash: Hash, score: f64) -> Result<ScoreRefusal> {
@@ -108,9 +141,15 @@ impl Driver {
         }))
     }
 
-    /// Returns `None` as soon as a majority of the voters, this node included, gives the model `score`. Fails while
-    /// the voters that do not answer could decide.
-    async fn count_votes(&self, run: u64, model_hash: Hash, score: f64) -> Result<Option<ScoreDisagreement>> {
+    /// Returns `None` as soon as a majority of the voters, this node included with `own_score`, gives the model
+    /// `score`. Fails while the voters that do not answer could decide.
+    async fn count_votes(
+        &self,
+        run: u64,
+        model_hash: Hash,
+        own_score: Option<f64>,
+        score: f64,
+    ) -> Result<Option<ScoreDisagreement>> {
         let (voters, request) = (
             self.coordinator.consensus.get_status().get_voters(),
             HealthCheckRequest { task: self.coordinator.task, run, model_hash: Some(model_hash) },
@@ -119,7 +158,7 @@ impl Driver {
         let mut replies: FuturesUnordered<_> = others
             .map(async |voter| (&voter.peer.name, retry_check(|| self.request_score(voter, &request)).await))
             .collect();
-        let (mut scores, mut causes, mut unanswered_count) = (vec![score], Vec::new(), 0);
+        let (mut scores, mut causes, mut unanswered_count) = (Vec::from_iter(own_score), Vec::new(), 0);
         let has_majority = |scores: &[f64], score, added_count: usize| {
             2 * (scores.iter().filter(|&&other| is_reproduced(score, other)).count() + added_count) > voters.len()
         };
@@ -139,7 +178,9 @@ impl Driver {
                     let find_majority =
                         |count| scores.iter().copied().find(|&other| has_majority(&scores, other, count));
                     let majority_score = find_majority(0);
-                    if majority_score.is_none() && find_majority(unanswered_count).is_some() {
+                    let is_undecided =
+                        find_majority(unanswered_count).is_some() || has_majority(&scores, score, unanswered_count);
+                    if majority_score.is_none() && is_undecided {
                         return Err(Error::new(ErrorCode::Unavailable, cause));
                     }
                     return Ok(Some(ScoreDisagreement { cause, majority_score }));

@@ -70,11 +70,12 @@ impl Driver {
     /// Returns the score of `voter`'s health check. The error of a failed reference check has the code
     /// `InvalidRequest`.
     pub(super) async fn request_score(&self, voter: &Member, request: &HealthCheckRequest) -> Result<f64> {
-        let peer = self.coordinator.peers.get_member_peer(voter);
+        let peers = &self.coordinator.peers;
+        let peer = peers.get_member_peer(voter);
         let timeout_seconds = self.coordinator.get_run_context(request.run).await?.task.reference.timeout_seconds;
         tokio::select! {
             result = peer.request_health_check(request, timeout_seconds) => result,
-            () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peer.health.wait_until_unreachable()) => {
+            () = tokio::time::sleep(MIN_HEALTH_CHECK_WAIT).then(|()| peers.wait_until_persistently_unreachable(&peer)) => {
                 Err(peer.create_error(ErrorCode::Unavailable, "no answer"))
             }
         }

@@ -3,6 +3,7 @@
 mod access;
 mod bounds;
 mod changed_tasks;
+mod confirmed_scores;
 mod harness;
 mod impaired_leaders;
 mod links;

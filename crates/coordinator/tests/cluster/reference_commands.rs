@@ -10,7 +10,7 @@ use crate::harness::{Cluster, wait_until};
 const IS_CANDIDATE: &str = "grep -q coverage \"$1\"";
 
 /// Gives each replica its own behavior. The first script is the leader's, whose index is returned.
-async fn install_simulators(cluster: &Cluster, scripts: [&str; 3]) -> usize {
+pub async fn install_simulators(cluster: &Cluster, scripts: [&str; 3]) -> usize {
     let leader = cluster.find_leader().await;
     let cases = cluster.configs.iter().cycle().skip(leader).zip(scripts);
     let cases: String = cases.map(|(config, script)| format!("{}) {script};;\n", config.name)).collect();
