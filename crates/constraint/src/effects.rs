@@ -93,6 +93,12 @@ pub struct SiteEffects {
 }
 
 impl SiteEffects {
+    /// Returns whether these effects show that the site has the sensor of the constraint `index`.
+    pub(crate) fn measures_constraint(&self, index: usize) -> bool {
+        self.calibrations.contains_key(&index)
+            || self.effects.iter().any(|effect| effect.outcome == Outcome::Constraint(index))
+    }
+
     pub fn from_log(task: &Task, log: &Log) -> Self {
         if task.constraints.is_empty() || log.count_rows() < MIN_EVENT_COUNT {
             return Self::default();

@@ -1,6 +1,6 @@
 //! The pessimistic merge of the sites' effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pessimist_stats::compute_quantile;
 use serde::{Deserialize, Serialize};
@@ -125,6 +125,39 @@ impl FleetEffects {
             Some(_) => None,
             None => Some(merged),
         }
+    }
+
+    /// Returns, for each of `versions`, the fraction of the constraints for which `site` gets no limit from its effects,
+    /// among those for which it gets one from any version's.
+    pub fn measure_missing_limits(versions: &[&Self], site: &SiteEffects) -> Vec<f32> {
+        let needs_drop_bound = |index: &usize| {
+            !site.measures_constraint(*index) && versions.iter().any(|version| version.drop_bounds.contains_key(index))
+        };
+        let list_limits = |version: &&Self| {
+            let mut indices = version.list_controllable_constraints(site);
+            indices.retain(|index| version.drop_bounds.contains_key(index) || !needs_drop_bound(index));
+            indices
+        };
+        let limits: Vec<_> = versions.iter().map(list_limits).collect();
+        let total_count = limits.iter().flatten().collect::<BTreeSet<_>>().len();
+        limits.iter().map(|indices| (total_count - indices.len()) as f32 / total_count.max(1) as f32).collect()
+    }
+
+    /// Returns the constraints on which `site` assumes a clear effect. There are none without a clear effect on the
+    /// reward, since the site then runs no action at a limit.
+    fn list_controllable_constraints(&self, site: &SiteEffects) -> BTreeSet<usize> {
+        let keys = (self.effects.iter().map(|effect| (effect.action_index, effect.outcome)))
+            .chain(site.effects.iter().map(|effect| (effect.action_index, effect.outcome)));
+        let (mut indices, mut has_reward_effect) = (BTreeSet::new(), false);
+        for (action_index, outcome) in keys.filter(|(_, outcome)| !matches!(outcome, Outcome::Observation(_))) {
+            if self.find_effect(site, action_index, outcome).is_some_and(|effect| effect.gain != 0.0) {
+                match outcome {
+                    Outcome::Constraint(index) | Outcome::Source(index) => drop(indices.insert(index)),
+                    _ => has_reward_effect = true,
+                }
+            }
+        }
+        if has_reward_effect { indices } else { BTreeSet::new() }
     }
 
     /// Returns the fleet's median change of the reward per unit of the action, in multiples of the mean absolute reward.

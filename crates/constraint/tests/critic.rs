@@ -193,6 +193,24 @@ fn soft_sensor_gives_a_limit_only_once_two_sites_have_measured_its_error() {
     }
 }
 
+#[test]
+fn missing_limits_are_those_that_the_critic_lacks_under_a_version() {
+    let create_fleet = |site_count, sensor_count| {
+        let create_site = |seed| Room { seed, has_sensor: seed <= sensor_count, ..ROOM_DEFAULTS }.measure_effects();
+        merge_sites(&(1..=site_count).map(create_site).collect::<Vec<_>>())
+    };
+    let versions = [create_fleet(4, 4), create_fleet(4, 1), create_fleet(2, 2), FleetEffects::default()];
+    for (step, has_sensor) in [(1.5, true), (1.5, false), (0.0, true)] {
+        let room = Room { step, has_sensor, ..ROOM_DEFAULTS };
+        let expected = versions.each_ref().map(|version| {
+            let critic = room.fit_critic(version);
+            f32::from(!critic.has_limit(0, Side::Lower) || critic.get_reward_gain(0) == 0.0)
+        });
+        let fractions = FleetEffects::measure_missing_limits(&versions.each_ref(), &room.measure_effects());
+        assert_eq!((expected[0], &fractions[..]), (0.0, &expected[..]), "step {step}, has_sensor {has_sensor}");
+    }
+}
+
 /// Calls `edit_row` with each uploaded row of `kind`. See `upload.rs` for the kinds and the columns.
 fn edit_rows(site: &mut SiteEffects, kind: f32, edit_row: impl FnMut(&mut [f32])) {
     let mut values = site.to_values(&create_task());

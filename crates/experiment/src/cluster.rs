@@ -214,7 +214,14 @@ impl<'a> Cluster<'a> {
         let models: Vec<_> = (sealed.compared_versions.iter())
             .map(|version| Ok((version.manifest.version, self.load_model(version.manifest.version)?)))
             .collect::<Result<_>>()?;
-        let decision = decide_round(RoundInput { sealed: &sealed, evaluation_states, uploads, models: &models, check });
+        let decision = decide_round(RoundInput {
+            sealed: &sealed,
+            evaluation_states,
+            uploads,
+            models: &models,
+            check,
+            revoked_sites: &[],
+        });
         let blobs: Vec<Blob> = decision.list_blobs().into_iter().map(|bytes| self.store_blob(bytes)).collect();
         Ok(decision.into_command(&blobs, self.now_ms))
     }

@@ -15,10 +15,10 @@ use pessimist_nn::{Architecture, Matrix, Mlp};
 use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
-use crate::SiteProfile;
 use crate::normalization::{MAX_INPUT, Normalization, Normalizations};
 use crate::statistics::{are_bounded, compute_quantile};
 use crate::training::{SMALL_WIDTHS, create_architecture};
+use crate::{GlobalModel, SiteProfile};
 
 /// Everything about a site that [`crate::GlobalModel::get_site_policy`] needs.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +26,8 @@ pub struct SiteContext {
     pub(crate) profile: SiteProfile,
     /// Without an origin, a relative model gives its context-free policy.
     pub(crate) origin: Option<Origin>,
+    /// The site's own measurements, which complete a version's effects.
+    pub(crate) effects: SiteEffects,
 }
 
 impl SiteContext {
@@ -35,7 +37,13 @@ impl SiteContext {
     }
 
     pub fn from_profile(profile: SiteProfile) -> Self {
-        Self { profile, origin: None }
+        Self { profile, origin: None, effects: SiteEffects::default() }
+    }
+
+    /// Returns, for each of `models`, the fraction of the site's limits that only the other models' effects give it.
+    pub fn measure_missing_limits(&self, models: &[&GlobalModel]) -> Vec<f32> {
+        let versions: Vec<_> = models.iter().map(|model| &model.header.constraints.effects).collect();
+        FleetEffects::measure_missing_limits(&versions, &self.effects)
     }
 }
 

@@ -13,8 +13,10 @@ pub struct Format {
     version: u8,
 }
 
-pub const MERGE_STATE: Format = Format { name: "merge state", version: 4 };
-/// Lacks `MergeState::constraints` and `MergeState::is_relative`.
+pub const MERGE_STATE: Format = Format { name: "merge state", version: 5 };
+/// Lacks `MergeState::site_weights` and `MergeState::has_inherited_policy`.
+pub const MERGE_STATE_VERSION_4: Format = Format { version: 4, ..MERGE_STATE };
+/// Lacks `MergeState::constraints` and `MergeState::is_relative` too.
 pub const MERGE_STATE_VERSION_3: Format = Format { version: 3, ..MERGE_STATE };
 /// Lacks `MergeState::run` too.
 pub const MERGE_STATE_VERSION_2: Format = Format { version: 2, ..MERGE_STATE };

@@ -117,7 +117,8 @@ pub struct CriticEvaluation {
 impl CriticEvaluation {
     /// Returns the site's context. Its origin needs [`EvaluationStates::is_site_sampled`] for [`CONTEXT_SAMPLE_SIZE`].
     pub fn get_context(&self) -> SiteContext {
-        SiteContext { profile: self.summary.statistics.profile.clone(), origin: self.origin.clone() }
+        let effects = self.summary.constraints.as_ref().map(|site| site.effects.clone()).unwrap_or_default();
+        SiteContext { profile: self.summary.statistics.profile.clone(), origin: self.origin.clone(), effects }
     }
 
     /// Returns the index of each estimate in the row-major `[states, actions]`.

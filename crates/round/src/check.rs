@@ -68,13 +68,17 @@ fn score_on_fleet(
     compared: &[(u64, GlobalModel)],
     sealed: &SealedRound,
 ) -> Scores {
-    let estimate_gains = |model: &GlobalModel| {
-        let gains = fleet.estimate_model_gains(model);
-        // An untrained version is never released, so under it the plants keep their own controllers.
-        if model.is_trained() { gains } else { SiteGains(vec![0.0; gains.0.len()]) }
+    let models: Vec<_> = compared.iter().map(|(_, model)| model).chain([candidate]).collect();
+    let mut model_gains = match sealed.released_version {
+        Some(_) => fleet.estimate_compared_gains(&models),
+        None => models.iter().map(|model| fleet.estimate_model_gains(model)).collect(),
     };
-    let gains = estimate_gains(candidate);
-    let compared: Vec<_> = compared.iter().map(|(version, model)| (*version, estimate_gains(model))).collect();
+    // An untrained version is never released, so under it the plants keep their own controllers.
+    for (gains, _) in model_gains.iter_mut().zip(models).filter(|(_, model)| !model.is_trained()) {
+        gains.0.fill(0.0);
+    }
+    let gains = model_gains.pop().expect("the candidate is the last model");
+    let compared: Vec<_> = compared.iter().map(|(version, _)| *version).zip(model_gains).collect();
     let find_gains = |version: u64| compared.iter().find(|(other, _)| *other == version).map(|(_, gains)| gains);
     let scale = fleet.create_scale(sealed.released_version.and_then(find_gains).cloned());
     let score_version = |version| find_gains(version).map(|gains| scale.compute_score(gains));

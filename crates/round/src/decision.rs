@@ -10,7 +10,8 @@ use pessimist_learn::{
     Candidate, Contribution, Diagnosis, EvaluationStates, GlobalModel, MergeInput, RoundPosition, merge_contributions,
 };
 use pessimist_ledger::{
-    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, SealedRound, Submission, UsedUpload,
+    Blob, Command, Evidence, RefusalReason, Rejection, Round, RoundStatus, ScoredVersion, SealedRound, Submission,
+    UsedUpload,
 };
 use pessimist_nn::Policy;
 use pessimist_site_policy::{Verdict, find_effect_signs, opposes_effect_signs};
@@ -28,6 +29,8 @@ pub struct RoundInput<'a> {
     /// The numbers and models of `sealed.compared_versions`.
     pub models: &'a [(u64, GlobalModel)],
     pub check: Check<'a>,
+    /// See [`MergeInput::revoked_sites`].
+    pub revoked_sites: &'a [&'a str],
 }
 
 /// A round's result, which becomes a command once its blobs are stored.
@@ -109,10 +112,11 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
     let merge_input = MergeInput {
         step_scale: round.step_scale as f32,
         check: matches!(input.check, Check::External(_)).then_some(&rank_policy),
+        revoked_sites: input.revoked_sites,
         ..MergeInput::new(input.evaluation_states, &contributions, position)
     };
     // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { model, merge_state, refusal_state, evidence, metrics, conflicting_actions } =
+    let Candidate { model, merge_state, refusal_state, evidence, metrics, conflicting_actions, is_policy_kept } =
         rayon::scope(|_| merge_contributions(merge_input))
             .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
@@ -122,6 +126,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         round = round.round,
         flagged_count,
         disputed_actions = ?conflicting_actions,
+        is_policy_kept,
         ?metrics,
         "uploads merged"
     );
@@ -168,6 +173,11 @@ impl Decision {
 
     pub fn get_score(&self) -> Option<f64> {
         Some(self.merged.as_ref().ok()?.scores.as_ref()?.as_ref().ok()?.candidate)
+    }
+
+    /// Returns the scores of the compared versions, which the caller may correct or remove.
+    pub fn get_compared_scores(&mut self) -> Option<&mut Vec<ScoredVersion>> {
+        Some(&mut self.merged.as_mut().ok()?.scores.as_mut()?.as_mut().ok()?.compared)
     }
 
     pub fn set_check_error(&mut self, cause: String) {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::try_join_all;
-use pessimist_learn::GlobalModel;
-use pessimist_ledger::{Command, Manifest, Queries, SealedRound, Version};
+use pessimist_learn::{EvaluationStates, GlobalModel};
+use pessimist_ledger::{Command, Manifest, Queries, ScoredVersion, SealedRound, SiteStatus, Version};
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
 use pessimist_round::{RoundInput, is_policy_comparable, merge_round};
+use pessimist_types::SiteId;
 use tokio::sync::oneshot;
 
 use super::Driver;
@@ -35,6 +36,7 @@ impl Driver {
 
         self.set_phase(DriverPhase::Merging);
         let round_scores = Arc::clone(&collector.round_scores);
+        let revoked_sites = self.list_revoked_sites(&sealed, &round_scores.evaluation_states)?;
         let (merge_check, parent) = (check.clone(), coordinator.get_version(sealed.round.base_version)?.manifest);
         let (blob_sender, blob_receiver) = oneshot::channel();
         let decide_round = run_blocking(move || {
@@ -45,6 +47,7 @@ impl Driver {
                     uploads,
                     models: &models,
                     check,
+                    revoked_sites: &revoked_sites.iter().map(SiteId::as_str).collect::<Vec<_>>(),
                 };
                 let mut decision = merge_round(&input);
                 // The receiver is gone if the run was cancelled or the leadership lost.
@@ -76,9 +79,47 @@ impl Driver {
         {
             decision.set_check_error(cause);
         }
+        if let Some(scores) = decision.get_compared_scores().filter(|_| check.is_command()) {
+            *scores = self.confirm_compared_scores(run, scores).await?;
+        }
         coordinator.metrics.record_phase("checking", start);
         self.set_phase(DriverPhase::Publishing);
         Ok(decision.into_command(&blobs, get_now_ms()))
+    }
+
+    /// Replaces this node's `scores` by a majority's. A version without one is omitted, so that the release stays and the
+    /// next round scores it again.
+    async fn confirm_compared_scores(&self, run: u64, scores: &[ScoredVersion]) -> Result<Vec<ScoredVersion>> {
+        let mut confirmed_scores = Vec::new();
+        for &ScoredVersion { version, score: own_score } in scores {
+            let model_hash = self.coordinator.get_version(version)?.manifest.model_hash;
+            let majority_score = self.find_majority_score(run, model_hash, own_score).await.ok().flatten();
+            if majority_score != Some(own_score) {
+                tracing::warn!(
+                    version,
+                    own_score,
+                    majority_score,
+                    "no majority confirms this node's score of a version"
+                );
+            }
+            confirmed_scores.extend(majority_score.map(|score| ScoredVersion { version, score }));
+        }
+        Ok(confirmed_scores)
+    }
+
+    /// Returns the revoked sites whose earlier contributions would count in the merge.
+    fn list_revoked_sites(&self, sealed: &SealedRound, states: &EvaluationStates) -> Result<Vec<SiteId>> {
+        let is_absent =
+            |site: &&str| sealed.receipts.binary_search_by_key(site, |receipt| receipt.site.as_str()).is_err();
+        self.coordinator.read_ledger(|ledger| {
+            let mut revoked_sites = Vec::new();
+            for site in states.iterate_usable_sites().filter(is_absent).filter_map(|site| site.parse().ok()) {
+                if ledger.get_site(&site)?.is_none_or(|record| record.status == SiteStatus::Revoked) {
+                    revoked_sites.push(site);
+                }
+            }
+            Ok(revoked_sites)
+        })
     }
 
     /// Omits a released version that the check cannot score, so that the run continues but does not replace it.

@@ -14,7 +14,8 @@
 //!
 //! `ensemble` computes the weights, `aggregation` the medians, and `update` the change. The step shrinks over a run,
 //! after a refusal, with stale uploads, and while the sites that support the policy are absent. Units, roles and ranges
-//! come only from the current run's uploads (`fleet`), so a corrected log takes effect in the next run.
+//! come only from the current run's uploads (`fleet`), so a corrected log takes effect in the next run. The constraints'
+//! effects also come from absent sites, and an earlier run's policy stays unchanged while it depends on them.
 
 pub(crate) mod aggregation;
 pub(crate) mod baselines;
@@ -76,12 +77,14 @@ pub struct MergeInput<'a> {
     pub position: RoundPosition,
     /// Ranks the candidates for the first policy, one call at a time. The gate is the caller's.
     pub check: Option<ScoreFunction<'a>>,
+    /// The sites of [`EvaluationStates::iterate_usable_sites`] whose earlier contributions must no longer count.
+    pub revoked_sites: &'a [&'a str],
 }
 
 impl<'a> MergeInput<'a> {
     /// Returns the input for a full step without a check.
     pub fn new(states: &'a EvaluationStates, contributions: &'a [Contribution<'a>], position: RoundPosition) -> Self {
-        Self { states, contributions, step_scale: 1.0, position, check: None }
+        Self { states, contributions, step_scale: 1.0, position, check: None, revoked_sites: &[] }
     }
 
     /// Returns the number of sites in the fleet, including the absent and the flagged ones.
@@ -122,6 +125,8 @@ pub struct Candidate {
     /// The indices of the actions that are restricted to the operators' range in this run, since the sites' gradients
     /// conflict beyond it.
     pub conflicting_actions: Vec<usize>,
+    /// Whether `model` has the parent's policy, since that depends on absent sites.
+    pub is_policy_kept: bool,
 }
 
 /// Builds the next version. Equal inputs give an equal candidate.
@@ -142,13 +147,15 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
 
     // 1. Weight each site by its agreement with the majority, and by its data.
     let statistics = contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary));
-    state.record_statistics(states.round, input.position.index_in_run, statistics);
+    state.remove_site_weights(input.revoked_sites);
+    state.record_statistics(states.round, input.position.index_in_run, model.is_trained(), statistics);
     let absent_sites = states.merge_state.list_dropped_statistics(&state);
     let find_sizes = |sites: &[&LogStatistics]| fleet::update_size_scaling(sites, &absent_sites, &states.parent);
     let all_site_scaling = find_sizes(&state.list_statistics());
     let (trusts, diagnoses) = diagnosis::assess_sites(input, &all_site_scaling);
     let ensemble = Ensemble::new(input, &trusts);
     let participation_rate = state.record_supports(states.round, ensemble.list_supports());
+    let depends_on_absent_sites = state.record_action_weights(ensemble.list_action_weights());
 
     // 2. Update the policy. That needs a usable site, and states in which unlike plants are comparable.
     // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once, and corrects
@@ -185,7 +192,10 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         .then(|| have_unlike_limits(&usable_constraints, &fleet::pool_action_variations(&usable_sites)));
     let must_become_relative = has_unlike_limits == Some(true) && may_become_relative(input);
     model.header.has_unlike_limits = has_unlike_limits.or(model.header.has_unlike_limits);
-    if is_ready && !must_become_relative {
+    // Without the sites that have logged the policy's actions, the others would move it back to their own. Their states
+    // and ranges cannot replace the absent sites' either.
+    let is_policy_kept = depends_on_absent_sites && model.is_trained() && is_ready && !must_become_relative;
+    if is_ready && !must_become_relative && !is_policy_kept {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {
                 model.network = initialization::initialize_policy(input, &ensemble, generator)
@@ -210,9 +220,11 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
 
     // 3. Recompute the fleet's statistics from this run's records, and pool the next round's state distribution.
-    fleet::update_statistics(&mut model, &usable_sites, size_scaling, |column, has_reader| {
-        is_input_kept(input, column, has_reader)
-    });
+    if !is_policy_kept {
+        fleet::update_statistics(&mut model, &usable_sites, size_scaling, |column, has_reader| {
+            is_input_kept(input, column, has_reader)
+        });
+    }
     if !usable_constraints.is_empty() {
         model.header.constraints = FleetConstraints::merge_sites(&usable_constraints, model.count_actions());
     }
@@ -226,10 +238,12 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     state.run.has_new_sizes |= is_resized && index_in_run == 0 && states.parent.is_trained();
     state.is_relative = model.is_relative();
     let participations = ensemble.measure_participations();
-    state.distribution =
-        distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
-    let members: Vec<_> = ensemble.members.iter().map(|member| member.contribution).collect();
-    imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
+    if !is_policy_kept {
+        state.distribution =
+            distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
+        let members: Vec<_> = ensemble.members.iter().map(|member| member.contribution).collect();
+        imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
+    }
     model.round_parameters();
     model.validate_fields()?;
 
@@ -251,6 +265,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         evidence: evidence.collect(),
         metrics,
         conflicting_actions,
+        is_policy_kept,
     })
 }
 

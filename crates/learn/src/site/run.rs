@@ -159,7 +159,8 @@ impl Run {
     }
 
     pub fn get_context(&self) -> SiteContext {
-        SiteContext { profile: self.state.statistics.profile.clone(), origin: self.get_origin().cloned() }
+        let effects = self.origin.as_ref().map(|fitted| fitted.constraints.effects.clone()).unwrap_or_default();
+        SiteContext { profile: self.state.statistics.profile.clone(), origin: self.get_origin().cloned(), effects }
     }
 
     /// One round at a site.

@@ -8,11 +8,11 @@ use rand::{RngExt, SeedableRng};
 use crate::fixture::{Fleet, change_tensor, compute_action, create_settings};
 
 /// The setpoint that each plant needs at the mean load.
-const DESIGNS: [f32; 8] = [50.0, 85.0, 60.0, 75.0, 55.0, 80.0, 65.0, 70.0];
+pub const DESIGNS: [f32; 8] = [50.0, 85.0, 60.0, 75.0, 55.0, 80.0, 65.0, 70.0];
 /// These plants run a script with a surplus of 20, and the others have one of about 6.
 const STALE_SITES: [usize; 2] = [0, 1];
 
-fn create_task() -> Task {
+pub fn create_task() -> Task {
     let text = r#"
         name = "supply"
         step_seconds = 300
@@ -50,7 +50,7 @@ fn generate_log(site: usize, design: f32) -> Log {
     Log { constraints: vec![constraint], ..builder.build_log() }
 }
 
-fn generate_logs(designs: [f32; 8]) -> Vec<Log> {
+pub fn generate_logs(designs: [f32; 8]) -> Vec<Log> {
     designs.into_iter().enumerate().map(|(site, design)| generate_log(site, design)).collect()
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod absent_sites;
 mod contexts;
 mod false_statistics;
 mod faults;

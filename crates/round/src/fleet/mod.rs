@@ -10,6 +10,10 @@ use rayon::prelude::*;
 
 pub use self::scale::{FleetScale, SiteGains};
 
+/// The gain of a version whose effects give a site none of the limits that a compared version's do. It is negative,
+/// since a gain model covers only a small part of the distance to a limit.
+const GAIN_WITHOUT_LIMITS: f32 = -0.1;
+
 /// Scores policies by what the sites would run under supervision, from their gain models alone.
 pub struct FleetCheck {
     /// Each evaluating site's index and gain model.
@@ -40,6 +44,21 @@ impl FleetCheck {
             gain_model.estimate_gain(&model.get_site_policy(&gain_model.get_context()))
         };
         SiteGains(self.evaluators.par_iter().map(estimate_gain).collect())
+    }
+
+    /// Evaluates `models` for a comparison with a release. A site derives its limits from the effects of the version
+    /// that it runs, whereas its uploaded context has those of the latest one.
+    pub fn estimate_compared_gains(&self, models: &[&GlobalModel]) -> Vec<SiteGains> {
+        let estimate_gains = |(_, gain_model): &(usize, GainModel)| -> Vec<f32> {
+            let context = gain_model.get_context();
+            let estimate_gain = |(model, missing_fraction): (&&GlobalModel, f32)| {
+                let gain = gain_model.estimate_gain(&model.get_site_policy(&context));
+                gain + missing_fraction * (GAIN_WITHOUT_LIMITS - gain)
+            };
+            models.iter().zip(context.measure_missing_limits(models)).map(estimate_gain).collect()
+        };
+        let sites: Vec<_> = self.evaluators.par_iter().map(estimate_gains).collect();
+        (0..models.len()).map(|index| SiteGains(sites.iter().map(|gains| gains[index]).collect())).collect()
     }
 
     /// `get_policy(site index)` returns the policy in that site's raw units.

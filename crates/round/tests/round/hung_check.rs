@@ -41,6 +41,7 @@ fn merge_first_policy(is_hung: impl Fn(usize) -> bool + Sync) -> (usize, Option<
             score_upload(&tensors.to_bytes(), &receipt.site, evaluation_states, &task).map(Arc::new)
         });
         let decision = decide_round(RoundInput {
+            revoked_sites: &[],
             sealed: &sealed,
             evaluation_states,
             uploads: uploads.collect(),
