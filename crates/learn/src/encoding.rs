@@ -14,7 +14,7 @@ pub struct Format {
 }
 
 pub const MERGE_STATE: Format = Format { name: "merge state", version: 5 };
-/// Lacks `MergeState::site_weights` and `MergeState::has_inherited_policy`.
+/// Lacks `MergeState::history`.
 pub const MERGE_STATE_VERSION_4: Format = Format { version: 4, ..MERGE_STATE };
 /// Lacks `MergeState::constraints` and `MergeState::is_relative` too.
 pub const MERGE_STATE_VERSION_3: Format = Format { version: 3, ..MERGE_STATE };

@@ -68,6 +68,7 @@ mod roles;
 mod schedule;
 mod settings;
 mod site;
+mod site_history;
 mod states;
 #[doc(hidden)]
 pub mod statistics;
@@ -89,6 +90,7 @@ pub use profile::SiteProfile;
 pub use schedule::RoundPosition;
 pub use settings::{Method, Settings};
 pub use site::{MIN_TRANSITION_COUNT, SiteLearner, adapt_policy};
+pub use site_history::PolicyBasis;
 pub use states::EvaluationStates;
 pub use upload::{OPTIONAL_TENSOR_NAME, list_learner_shapes};
 

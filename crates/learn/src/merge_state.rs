@@ -7,16 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::context::SiteConstraints;
 use crate::encoding::{MERGE_STATE, MERGE_STATE_VERSION_2, MERGE_STATE_VERSION_3, MERGE_STATE_VERSION_4};
 use crate::mixture::Mixture;
+use crate::site_history::{SiteHistory, WeightedSite};
 use crate::upload::{LogStatistics, Summary};
 use crate::{Error, GlobalModel};
 
 /// The factor by which an absent site's support decays in each round.
 const ABSENCE_DECAY_FACTOR: f32 = 0.9;
-/// The number of runs without a contribution after which a site's weights and constraints expire.
-const MAX_ABSENT_RUN_COUNT: u32 = 30;
-/// The ratio of the absent sites' weight for an action to the present sites', above which the policy depends on the
-/// absent ones.
-const MAX_ABSENT_WEIGHT_RATIO: f32 = 2.0;
 
 /// What the coordinator stores beside a version. Sites never download it. Version 0 has the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,23 +22,11 @@ pub struct MergeState {
     /// The sites that have contributed in the current run, so that the fleet's statistics include absent ones.
     records: BTreeMap<String, SiteRecord>,
     pub(crate) run: RunFindings,
-    /// For the sites of `records` and `site_weights`, if the task has constraints.
+    /// For the sites of `records` and `history`, if the task has constraints.
     constraints: BTreeMap<String, SiteConstraints>,
     /// Whether `distribution` holds the inputs of a relative network.
     pub(crate) is_relative: bool,
-    /// The sites whose last contribution was usable, also if that was in an earlier run.
-    site_weights: BTreeMap<String, SiteWeights>,
-    /// Whether the current run started from a trained policy.
-    has_inherited_policy: bool,
-}
-
-/// How much the policy depended on a site at its last contribution.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct SiteWeights {
-    /// The number of runs that have started since that contribution.
-    run_count: u32,
-    /// For each action, the site's mean weight before normalization.
-    action_weights: Vec<f32>,
+    pub(crate) history: SiteHistory,
 }
 
 /// What the current run's earlier rounds have found. Like the records, it ends with the run.
@@ -93,11 +77,11 @@ impl MergeState {
             return MERGE_STATE.decode_value(bytes);
         };
         let state = Self { distribution, records, run, constraints, is_relative, ..Self::default() };
-        let convert_record = |(site, record): (&String, &SiteRecord)| {
-            let action_weights = vec![record.support?; record.statistics.moments.action.mean.len()];
-            Some((site.clone(), SiteWeights { run_count: 0, action_weights }))
-        };
-        Ok(Self { site_weights: state.records.iter().filter_map(convert_record).collect(), ..state })
+        let usable_sites = state.records.iter().filter_map(|(site, record)| {
+            let moments = &record.statistics.moments;
+            Some(WeightedSite { site, action_weights: vec![record.support?; moments.action.mean.len()], moments })
+        });
+        Ok(Self { history: usable_sites.collect(), ..state })
     }
 
     /// Returns the default for bytes of another version or damaged ones. One round rebuilds the state.
@@ -110,12 +94,12 @@ impl MergeState {
         let mut moments = self.records.values().map(|record| &record.statistics.moments);
         self.is_relative == model.is_relative()
             && self.distribution.components.iter().all(|component| component.mean.len() == expected.0)
-            && self.site_weights.values().all(|site| site.action_weights.len() == expected.1)
+            && self.history.has_shape(expected.0, expected.1)
             && moments.all(|moments| (moments.observation.mean.len(), moments.action.mean.len()) == expected)
     }
 
     /// Records this round's sites, and drops the records of earlier runs, whose logs may since have been corrected.
-    /// An absent site's weights and constraints stay until it contributes again.
+    /// An absent site's constraints stay as long as its entry in `history`.
     pub(crate) fn record_statistics<'a>(
         &mut self,
         round: u64,
@@ -125,47 +109,14 @@ impl MergeState {
     ) {
         self.records.retain(|_, record| record.is_from_run(round, index_in_run));
         if self.records.is_empty() {
-            (self.run, self.has_inherited_policy) = (RunFindings::default(), is_parent_trained);
-            self.site_weights.values_mut().for_each(|site| site.run_count += 1);
-            self.site_weights.retain(|_, site| site.run_count <= MAX_ABSENT_RUN_COUNT);
+            self.run = RunFindings::default();
+            self.history.start_run(is_parent_trained);
         }
-        self.constraints.retain(|site, _| self.records.contains_key(site) || self.site_weights.contains_key(site));
+        self.constraints.retain(|site, _| self.records.contains_key(site) || self.history.contains_site(site));
         for (site, Summary { statistics, constraints, .. }) in sites {
-            self.site_weights.remove(site);
             self.constraints.extend(constraints.clone().map(|constraints| (site.into(), constraints)));
             self.records.insert(site.into(), SiteRecord { round, statistics: statistics.clone(), support: None });
         }
-    }
-
-    /// Returns the sites whose last contribution still counts while they are absent.
-    pub(crate) fn iterate_usable_sites(&self) -> impl Iterator<Item = &str> {
-        self.site_weights.keys().map(String::as_str)
-    }
-
-    /// Drops the weights of `sites`, so that neither they nor the sites' constraints count while they are absent.
-    pub(crate) fn remove_site_weights(&mut self, sites: &[&str]) {
-        for site in sites {
-            self.site_weights.remove(*site);
-        }
-    }
-
-    /// Records the action weights of the ensemble's `members`. Returns whether the policy of an earlier run depends on
-    /// sites that are not among them. If those outnumber the members, the fleet has changed, and needs another policy.
-    pub(crate) fn record_action_weights<'a>(&mut self, members: impl Iterator<Item = (&'a str, Vec<f32>)>) -> bool {
-        let create_entry =
-            |(site, action_weights): (&str, _)| (site.into(), SiteWeights { run_count: 0, action_weights });
-        let mut present: BTreeMap<String, _> = members.map(create_entry).collect();
-        let sum_weights = |sites: &BTreeMap<String, SiteWeights>, action: usize| {
-            sites.values().map(|site| site.action_weights[action]).sum::<f32>()
-        };
-        let action_count = present.values().next().map_or(0, |site| site.action_weights.len());
-        let depends_on_absent_sites = self.has_inherited_policy
-            && self.site_weights.len() <= present.len()
-            && (0..action_count).any(|action| {
-                sum_weights(&self.site_weights, action) > MAX_ABSENT_WEIGHT_RATIO * sum_weights(&present, action)
-            });
-        self.site_weights.append(&mut present);
-        depends_on_absent_sites
     }
 
     /// Records the support of the ensemble's members, and returns their fraction of all recorded support. Few sites
@@ -195,7 +146,7 @@ impl MergeState {
     }
 
     pub(crate) fn list_usable_constraints(&self) -> Vec<&SiteConstraints> {
-        self.site_weights.keys().filter_map(|site| self.constraints.get(site)).collect()
+        self.history.iterate_sites().filter_map(|site| self.constraints.get(site)).collect()
     }
 
     pub(crate) fn list_statistics(&self) -> Vec<&LogStatistics> {

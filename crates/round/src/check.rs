@@ -43,9 +43,11 @@ impl Check<'_> {
         candidate: &GlobalModel,
         compared: &[(u64, GlobalModel)],
         sealed: &SealedRound,
+        correction_round: u64,
     ) -> anyhow::Result<Scores> {
         if let Self::Fleet = self {
-            return Ok(score_on_fleet(fleet.context("no upload has a valid evaluator")?, candidate, compared, sealed));
+            let fleet = fleet.context("no upload has a valid evaluator")?;
+            return Ok(score_on_fleet(fleet, candidate, compared, sealed, correction_round));
         }
         let score = self.score_baseline(candidate)?;
         let score_version = |(version, model): &(u64, GlobalModel)| {
@@ -67,16 +69,21 @@ fn score_on_fleet(
     candidate: &GlobalModel,
     compared: &[(u64, GlobalModel)],
     sealed: &SealedRound,
+    correction_round: u64,
 ) -> Scores {
-    let models: Vec<_> = compared.iter().map(|(_, model)| model).chain([candidate]).collect();
-    let mut model_gains = match sealed.released_version {
-        Some(_) => fleet.estimate_compared_gains(&models),
-        None => models.iter().map(|model| fleet.estimate_model_gains(model)).collect(),
+    // A version without a round repeats the policy that was the latest at its publication.
+    let is_outdated = |number: u64| {
+        let version = sealed.compared_versions.iter().find(|version| version.manifest.version == number);
+        let round = version.and_then(|version| version.manifest.round);
+        round.map_or(correction_round == sealed.round.round, |round| round < correction_round)
     };
-    // An untrained version is never released, so under it the plants keep their own controllers.
-    for (gains, _) in model_gains.iter_mut().zip(models).filter(|(_, model)| !model.is_trained()) {
-        gains.0.fill(0.0);
-    }
+    // An untrained version is never released, and one from logs that were since corrected has no evidence. Both count
+    // as the plants' own controllers.
+    let models = compared.iter().map(|(version, model)| Some(model).filter(|_| !is_outdated(*version)));
+    let models: Vec<_> =
+        models.chain([Some(candidate)]).map(|model| model.filter(|model| model.is_trained())).collect();
+    let release_index = compared.iter().position(|(version, _)| Some(*version) == sealed.released_version);
+    let mut model_gains = fleet.estimate_compared_gains(&models, release_index.and_then(|index| models[index]));
     let gains = model_gains.pop().expect("the candidate is the last model");
     let compared: Vec<_> = compared.iter().map(|(version, _)| *version).zip(model_gains).collect();
     let find_gains = |version: u64| compared.iter().find(|(other, _)| *other == version).map(|(_, gains)| gains);

@@ -44,6 +44,8 @@ pub struct Decision {
 struct Merged {
     model: GlobalModel,
     fleet: Option<FleetCheck>,
+    /// See [`Candidate::correction_round`].
+    correction_round: u64,
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
@@ -115,10 +117,26 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         revoked_sites: input.revoked_sites,
         ..MergeInput::new(input.evaluation_states, &contributions, position)
     };
-    // Inside the rayon pool, the fit of a wide policy uses every core.
-    let Candidate { model, merge_state, refusal_state, evidence, metrics, conflicting_actions, is_policy_kept } =
-        rayon::scope(|_| merge_contributions(merge_input))
-            .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
+    // The ranking of the first policy's candidates waits for the check, which must not block other tasks' merges.
+    let own_pool = (merge_input.check.is_some() && !input.evaluation_states.is_parent_trained())
+        .then(|| rayon::ThreadPoolBuilder::new().build())
+        .transpose()
+        .map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
+    // Inside a rayon pool, the fit of a wide policy uses every core.
+    let result = match own_pool {
+        Some(pool) => pool.install(|| merge_contributions(merge_input)),
+        None => rayon::scope(|_| merge_contributions(merge_input)),
+    };
+    let Candidate {
+        model,
+        merge_state,
+        refusal_state,
+        evidence,
+        metrics,
+        conflicting_actions,
+        basis,
+        correction_round,
+    } = result.map_err(|error| (RefusalReason::MergeFailed, error.to_string()))?;
 
     tracing::debug!(round = round.round, ?evidence, "site diagnostics");
     let flagged_count = evidence.iter().filter(|site| site.flagged).count();
@@ -126,7 +144,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         round = round.round,
         flagged_count,
         disputed_actions = ?conflicting_actions,
-        is_policy_kept,
+        ?basis,
         ?metrics,
         "uploads merged"
     );
@@ -152,6 +170,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         used: used.collect(),
         effect_signs,
         fleet,
+        correction_round,
         scores: timeout_error.into_inner().filter(|_| !has_score.into_inner()).map(Err),
     })
 }
@@ -165,7 +184,8 @@ impl Decision {
     pub fn check_candidate(&mut self, input: &RoundInput) {
         if let Ok(merged @ Merged { scores: None, .. }) = &mut self.merged {
             let scores = catch_panic(|| {
-                input.check.score_models(merged.fleet.as_ref(), &merged.model, input.models, input.sealed)
+                let fleet = merged.fleet.as_ref();
+                input.check.score_models(fleet, &merged.model, input.models, input.sealed, merged.correction_round)
             });
             merged.scores = Some(scores.context("the check panicked").flatten().map_err(|error| format!("{error:#}")));
         }

@@ -160,6 +160,39 @@ impl GainModel {
         self.gradients.as_slice().iter().any(|&gradient| gradient != 0.0)
     }
 
+    /// Returns each action's gradient, averaged over the clusters.
+    pub fn list_mean_gradients(&self) -> Vec<f32> {
+        let sum_clusters = |action: usize| {
+            (0..CLUSTER_COUNT).map(|cluster| self.weights[(cluster, 0)] * self.gradients[(cluster, action)]).sum()
+        };
+        (0..self.baselines.get_column_count()).map(sum_clusters).collect()
+    }
+
+    /// Returns, for each cluster and action, the gain from the part of the policy's offset that [`Self::estimate_gain`]
+    /// clips, with one of `gradients` for each action. It is empty if the task has constraints, since those bound the offsets.
+    pub fn estimate_excess_gains(&self, policy: &Policy, gradients: &[f32]) -> Vec<f32> {
+        // Each constraint has two columns, and a task without constraints has one.
+        if self.margin_usages.get_column_count() > 1 {
+            return Vec::new();
+        }
+        let [min, max] = &self.reachable_offsets;
+        let offsets = self.find_steady_offsets(|states| {
+            let actions = policy.compute_actions(states);
+            Matrix::from_fn(CLUSTER_COUNT, gradients.len(), |cluster, action| {
+                let cell = (cluster, action);
+                let offset = actions[cell] - self.baselines[cell];
+                // Without any reach, the site lacks the action or is at its limit.
+                if [min, max][usize::from(offset > 0.0)][cell] == 0.0 { 0.0 } else { offset }
+            })
+        });
+        let estimate_gain = |cell: (usize, usize)| {
+            let excess = offsets[cell] - offsets[cell].max(min[cell]).min(max[cell]);
+            EXTRAPOLATION_FRACTION * self.weights[(cell.0, 0)] * gradients[cell.1] * excess
+        };
+        let cells = (0..CLUSTER_COUNT).flat_map(|cluster| (0..gradients.len()).map(move |action| (cluster, action)));
+        cells.map(estimate_gain).collect()
+    }
+
     /// Returns a value between 0 and 1, whatever an untrusted gain model holds. A supervisor stops a policy that loses.
     pub fn estimate_gain(&self, policy: &Policy) -> f32 {
         let action_count = self.baselines.get_column_count();

@@ -124,15 +124,23 @@ impl Driver {
         let best = coordinator.get_version(best)?.manifest;
         let [previous_score, best_score] = if check.is_fleet() {
             [FLEET_BASELINE_SCORE; 2]
-        } else if best.check_id == check_id || best.version == previous {
+        } else if best.version == previous || best.check_id == check_id && !check.is_command() {
             [manifest.score, best.score]
-        } else if let Some(best_score) = self.rescore_version(&check, run, &best).await? {
-            [manifest.score, best_score]
         } else {
-            // The changed check gives the best version no score that counts, so the gate starts anew from the previous.
-            let bytes = coordinator.replicator.load_version_blob(manifest.model_hash).await?;
-            let (model, score) = (coordinator.replicator.store_version_blob(bytes).await?, manifest.score);
-            return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+            // A changed simulator can keep the previous version's score, but not the best one's.
+            let result =
+                score_with_retries(&check, coordinator.replicator.load_version_blob(best.model_hash).await?).await;
+            match self.confirm_best_score(&check, run, &best, result.as_ref().ok().copied()).await? {
+                Some(best_score) => [manifest.score, best_score],
+                None if best.check_id == check_id && self.needs_activation(&check, &manifest)? => {
+                    return Ok(self.fail_run(run, describe_changed_score(&best, result.as_ref().copied())));
+                }
+                None => {
+                    let bytes = coordinator.replicator.load_version_blob(manifest.model_hash).await?;
+                    let (model, score) = (coordinator.replicator.store_version_blob(bytes).await?, manifest.score);
+                    return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+                }
+            }
         };
         let forbidden_version = self.find_forbidden_release(&context, &check).await?;
         let baselines = Baselines { check_id, previous_score, best_score, forbidden_version, ..Baselines::default() };
@@ -170,12 +178,7 @@ impl Driver {
         if is_unchanged {
             return Ok(None);
         }
-        // A simulator that has lost its data also gives other scores, so only an administrator can accept them.
-        let activation = self.coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
-        if manifest.check_id == check.get_id()
-            && check.is_command()
-            && activation.is_none_or(|active| active.last_run < manifest.run)
-        {
+        if self.needs_activation(check, manifest)? {
             return Ok(Some(self.fail_run(run, describe_changed_score(manifest, result.as_ref().copied()))));
         }
         let Some(score) = own_score else {
@@ -186,12 +189,31 @@ impl Driver {
         Ok(Some(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() }))
     }
 
-    /// Returns the score of a version that another check has published, or `None` if it gets none that counts.
-    async fn rescore_version(&self, check: &Arc<ReferenceCheck>, run: u64, manifest: &Manifest) -> Result<Option<f64>> {
-        let bytes = self.coordinator.replicator.load_version_blob(manifest.model_hash).await?;
-        match score_with_retries(check, bytes).await.ok() {
-            Some(score) if check.is_command() => self.find_majority_score(run, manifest.model_hash, score).await,
-            score => Ok(score),
+    /// Returns whether a changed score must fail the run, since no activation has followed the `previous` version. A
+    /// simulator that has lost its data also gives other scores, so only an administrator can accept them.
+    fn needs_activation(&self, check: &ReferenceCheck, previous: &Manifest) -> Result<bool> {
+        let activation = self.coordinator.read_ledger(|ledger| ledger.get_task_activation())?;
+        Ok(previous.check_id == check.get_id()
+            && check.is_command()
+            && activation.is_none_or(|active| active.last_run < previous.run))
+    }
+
+    /// Returns the `best` version's score, or `None` if the check that published it now gives another, or if no score
+    /// counts. `own_score` is `None` if this node gives it none.
+    async fn confirm_best_score(
+        &self,
+        check: &ReferenceCheck,
+        run: u64,
+        best: &Manifest,
+        own_score: Option<f64>,
+    ) -> Result<Option<f64>> {
+        match own_score {
+            _ if !check.is_command() => Ok(own_score),
+            _ if best.check_id == check.get_id() => {
+                Ok(self.is_published_score_reproduced(run, best, own_score).await?.then_some(best.score))
+            }
+            Some(score) => self.find_majority_score(run, best.model_hash, score).await,
+            None => Ok(None),
         }
     }
 

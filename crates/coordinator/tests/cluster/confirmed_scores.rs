@@ -21,6 +21,11 @@ async fn complete_run(cluster: &Cluster, rounds: impl ExactSizeIterator<Item = u
     cluster.wait_until_finished(run).await
 }
 
+async fn activate_task(cluster: &Cluster) {
+    let bundle = cluster.administrator.list_tasks().await.unwrap().active.unwrap().bundle;
+    cluster.administrator.activate_task(bundle).await.unwrap();
+}
+
 /// Returns a cluster that has released version 2 with the quality and the score 1000.
 async fn start_cluster_with_release() -> Cluster {
     let cluster = Cluster::start_with_sites(1).await;
@@ -72,9 +77,23 @@ async fn activation_starts_anew_if_the_changed_simulator_cannot_score_the_latest
     let detail = run.detail.unwrap();
     assert!(detail.contains("gives version 2 no score") && detail.contains("`pessimist tasks activate`"), "{detail}");
 
-    let bundle = cluster.administrator.list_tasks().await.unwrap().active.unwrap().bundle;
-    cluster.administrator.activate_task(bundle).await.unwrap();
+    activate_task(&cluster).await;
     let run = complete_run(&cluster, 3..4).await;
     let start = cluster.administrator.get_version(3).await.unwrap().manifest;
     assert_eq!((start.kind, start.score, run.published_count), (VersionKind::Initial, 900.0, 1));
+}
+
+#[tokio::test]
+async fn changed_score_of_only_the_best_version_needs_an_activation_and_then_counts() {
+    let cluster = start_cluster_with_release().await;
+    cluster.set_check_behavior(&create_script(1005, "$quality"));
+    assert_eq!(complete_run(&cluster, 3..4).await.released_version, Some(3));
+    cluster.set_check_behavior(&create_script(995, "$quality"));
+    assert_eq!(complete_run(&cluster, 4..5).await.released_version, None);
+
+    cluster.set_check_behavior(&create_script(996, "$((quality == 1005 ? 500 : quality))"));
+    let detail = cluster.wait_until_finished(cluster.start_run(1).await.run).await.detail.unwrap();
+    assert!(detail.contains("scores version 3 500, but it was published with 1005"), "{detail}");
+    activate_task(&cluster).await;
+    assert_eq!(complete_run(&cluster, 5..6).await.released_version, Some(6));
 }

@@ -15,7 +15,8 @@
 //! `ensemble` computes the weights, `aggregation` the medians, and `update` the change. The step shrinks over a run,
 //! after a refusal, with stale uploads, and while the sites that support the policy are absent. Units, roles and ranges
 //! come only from the current run's uploads (`fleet`), so a corrected log takes effect in the next run. The constraints'
-//! effects also come from absent sites, and an earlier run's policy stays unchanged while it depends on them.
+//! effects also come from absent sites, and an earlier run's policy stays unchanged while it depends on them
+//! (`site_history`).
 
 pub(crate) mod aggregation;
 pub(crate) mod baselines;
@@ -43,8 +44,8 @@ use crate::random::create_generator;
 use crate::states::count_diagnosis_rows;
 use crate::upload::LogStatistics;
 use crate::{
-    CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState, Method, RoundPosition,
-    SiteDiagnostics,
+    CriticEvaluation, Diagnosis, Error, EvaluationStates, GlobalModel, MergeMetrics, MergeState, Method, PolicyBasis,
+    RoundPosition, SiteDiagnostics,
 };
 
 /// The step scale after two refusals.
@@ -125,8 +126,10 @@ pub struct Candidate {
     /// The indices of the actions that are restricted to the operators' range in this run, since the sites' gradients
     /// conflict beyond it.
     pub conflicting_actions: Vec<usize>,
-    /// Whether `model` has the parent's policy, since that depends on absent sites.
-    pub is_policy_kept: bool,
+    /// With [`PolicyBasis::Missing`], `model` keeps the parent's policy, unless the plants' sizes or limits need another.
+    pub basis: PolicyBasis,
+    /// The versions of earlier rounds than this one were trained on logs that have since been corrected.
+    pub correction_round: u64,
 }
 
 /// Builds the next version. Equal inputs give an equal candidate.
@@ -147,7 +150,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
 
     // 1. Weight each site by its agreement with the majority, and by its data.
     let statistics = contributions.iter().map(|contribution| (contribution.site, &contribution.scores.summary));
-    state.remove_site_weights(input.revoked_sites);
+    input.revoked_sites.iter().for_each(|site| state.history.remove_site(site));
     state.record_statistics(states.round, input.position.index_in_run, model.is_trained(), statistics);
     let absent_sites = states.merge_state.list_dropped_statistics(&state);
     let find_sizes = |sites: &[&LogStatistics]| fleet::update_size_scaling(sites, &absent_sites, &states.parent);
@@ -155,7 +158,14 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     let (trusts, diagnoses) = diagnosis::assess_sites(input, &all_site_scaling);
     let ensemble = Ensemble::new(input, &trusts);
     let participation_rate = state.record_supports(states.round, ensemble.list_supports());
-    let depends_on_absent_sites = state.record_action_weights(ensemble.list_action_weights());
+    for (contribution, _) in contributions.iter().zip(&trusts).filter(|(_, trust)| **trust <= 0.0) {
+        state.history.remove_site(contribution.site);
+    }
+    // A relative policy counts from each site's own log, so no other site's revision concerns it.
+    let roles = model.get_roles().filter(|_| !model.is_relative());
+    let basis = state.history.record_sites(states.round, ensemble.list_weighted_sites().collect(), roles);
+    // Updates recover only a part of the loss from wrong logs. An external check sees that loss, and refuses a restart.
+    let must_restart = basis == PolicyBasis::Corrected && input.check.is_none();
 
     // 2. Update the policy. That needs a usable site, and states in which unlike plants are comparable.
     // New sizes change a trained policy, which the gate may refuse, so a run proposes them only once, and corrects
@@ -181,6 +191,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     };
     let is_resized = size_scaling.observations != model.header.size_scaling.observations;
     let is_ready = can_update
+        && !must_restart
         && !is_resized
         && (model.is_trained()
             || must_initialize
@@ -194,7 +205,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     model.header.has_unlike_limits = has_unlike_limits.or(model.header.has_unlike_limits);
     // Without the sites that have logged the policy's actions, the others would move it back to their own. Their states
     // and ranges cannot replace the absent sites' either.
-    let is_policy_kept = depends_on_absent_sites && model.is_trained() && is_ready && !must_become_relative;
+    let is_policy_kept = basis == PolicyBasis::Missing && is_ready && !must_become_relative;
     if is_ready && !must_become_relative && !is_policy_kept {
         match (model.header.phase, states.settings.method) {
             (Phase::Initialization, _) => {
@@ -244,6 +255,9 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         let members: Vec<_> = ensemble.members.iter().map(|member| member.contribution).collect();
         imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
     }
+    if must_restart {
+        model = model.reset_policy();
+    }
     model.round_parameters();
     model.validate_fields()?;
 
@@ -260,12 +274,13 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         });
     Ok(Candidate {
         model,
+        correction_round: state.history.correction_round,
         merge_state: state,
         refusal_state,
         evidence: evidence.collect(),
         metrics,
         conflicting_actions,
-        is_policy_kept,
+        basis,
     })
 }
 

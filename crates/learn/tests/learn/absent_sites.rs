@@ -1,18 +1,31 @@
-//! Runs that lack sites of an earlier run.
+//! Runs that lack sites of an earlier run, or have their revised logs.
 
-use pessimist_learn::{Contribution, GlobalModel, MergeInput, RoundPosition, evaluate_upload, merge_contributions};
+use pessimist_learn::{
+    Contribution, GlobalModel, MergeInput, PolicyBasis, RoundPosition, evaluate_upload, merge_contributions,
+};
 use pessimist_nn::TensorMap;
+use pessimist_task::Log;
 
 use crate::contexts;
 use crate::fixture::{Fleet, create_settings, create_task, generate_log, measure_cost};
 
 const BEST_RUN_SITES: [usize; 2] = [0, 1];
 
-/// Returns a fleet after its first run. Only `BEST_RUN_SITES` have logged setpoints near the optimum.
-fn train_fleet() -> Fleet {
-    let get_margin = |site| if BEST_RUN_SITES.contains(&site) { 4.0 } else { 40.0 };
-    let logs: Vec<_> = (0..8).map(|site| generate_log(site as u64, 3000, get_margin(site), 1.0)).collect();
-    let mut fleet = Fleet::new(&create_task(), &logs, create_settings());
+/// Only `BEST_RUN_SITES` have logged setpoints near the optimum. Their setpoints and temperatures are off by `error`.
+fn generate_logs(error: f32, row_count: usize) -> Vec<Log> {
+    let generate_site_log = |site: usize| {
+        let is_best_run = BEST_RUN_SITES.contains(&site);
+        let mut log = generate_log(site as u64, row_count, if is_best_run { 4.0 } else { 40.0 }, 1.0);
+        let values = log.observations.iter_mut().skip(1).step_by(2).chain(&mut log.actions);
+        values.filter(|_| is_best_run).for_each(|value| *value += error);
+        log
+    };
+    (0..8).map(generate_site_log).collect()
+}
+
+/// Returns a fleet after its first run on [`generate_logs`].
+fn train_fleet(error: f32) -> Fleet {
+    let mut fleet = Fleet::new(&create_task(), &generate_logs(error, 3000), create_settings());
     fleet.run_rounds(8, |_, _| ());
     fleet
 }
@@ -24,12 +37,12 @@ fn run_without_sites(fleet: &mut Fleet, round_count: usize, absent_sites: &[usiz
             *upload = TensorMap::default();
         }
     };
-    fleet.run_rounds(round_count, remove_upload).is_policy_kept
+    fleet.run_rounds(round_count, remove_upload).basis == PolicyBasis::Missing
 }
 
 #[test]
 fn policy_stays_while_the_sites_that_logged_its_actions_are_absent() {
-    let mut fleet = train_fleet();
+    let mut fleet = train_fleet(0.0);
     let policy = fleet.model.get_policy();
     for _ in 0..3 {
         run_without_sites(&mut fleet, 3, &BEST_RUN_SITES);
@@ -42,7 +55,7 @@ fn policy_stays_while_the_sites_that_logged_its_actions_are_absent() {
 
 #[test]
 fn absent_sites_keep_the_policy_for_30_runs_unless_they_are_revoked() {
-    let mut fleet = train_fleet();
+    let mut fleet = train_fleet(0.0);
     let (position, states) = (RoundPosition { index_in_run: 0, round_count: 1 }, fleet.create_states(0));
     let evaluate_site = |index: usize| {
         let (site, upload) =
@@ -54,11 +67,11 @@ fn absent_sites_keep_the_policy_for_30_runs_unless_they_are_revoked() {
         scores.iter().map(|(site, scores)| Contribution { site, staleness: 0, scores }).collect();
     let input =
         MergeInput { revoked_sites: &["site-0", "site-1"], ..MergeInput::new(&states, &contributions, position) };
-    assert!(!merge_contributions(input).unwrap().is_policy_kept);
+    assert_eq!(merge_contributions(input).unwrap().basis, PolicyBasis::Present);
 
     for run_count in 1..=31 {
         let candidate = fleet.merge_scores(&fleet.create_states(0), &scores, position);
-        assert_eq!(candidate.is_policy_kept, run_count <= 30, "run {run_count}");
+        assert_eq!(candidate.basis == PolicyBasis::Missing, run_count <= 30, "run {run_count}");
         fleet.state = candidate.merge_state;
     }
 }
@@ -75,4 +88,30 @@ fn fleet_effects_stay_while_too_few_sites_that_measured_them_are_present() {
         run_without_sites(&mut fleet, 2, &[absent_site]);
         assert_eq!(get_effects(&fleet.model), expected, "without site {absent_site}");
     }
+}
+
+#[test]
+fn corrected_logs_restart_the_policy_once() {
+    let mut fleet = train_fleet(-8.0);
+    let wrong_cost = measure_cost(&fleet.model.get_policy());
+    fleet.replace_logs(&create_task(), &generate_logs(0.0, 3000));
+    fleet.models.clear();
+    fleet.run_rounds(8, |_, _| ());
+    assert!(!fleet.models[0].is_trained() && fleet.models[1..].iter().all(GlobalModel::is_trained));
+    let cost = measure_cost(&fleet.model.get_policy());
+    assert!(cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
+    assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
+}
+
+#[test]
+fn policy_stays_while_its_logs_have_moved_away_from_the_others_but_not_when_they_grow() {
+    let mut fleet = train_fleet(0.0);
+    let policy = fleet.model.get_policy();
+    fleet.replace_logs(&create_task(), &generate_logs(-8.0, 3000));
+    for _ in 0..2 {
+        assert_eq!(fleet.run_rounds(2, |_, _| ()).basis, PolicyBasis::Missing);
+        assert!(fleet.model.get_policy() == policy);
+    }
+    fleet.replace_logs(&create_task(), &generate_logs(0.0, 4000));
+    assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
 }

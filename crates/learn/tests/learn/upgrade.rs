@@ -34,13 +34,11 @@ fn a_version_2_to_4_merge_state_keeps_its_distribution_and_records() {
     let state =
         Fleet::new(&create_task(), &generate_logs(2, 1.0), create_settings()).run_rounds(1, |_, _| ()).merge_state;
     let bytes = state.to_bytes();
-    // Version 5 appends the sites' weights, which are 0 without evaluation states, and a flag.
-    let encode_weights = |site: &str| [&[6], site.as_bytes(), &[0, 1], &0.0_f32.to_le_bytes()].concat();
-    let suffix = [vec![2], encode_weights("site-0"), encode_weights("site-1"), vec![0]].concat();
-    let version_4_body = bytes[1..].strip_suffix(&suffix[..]).unwrap();
+    // Version 5 appends the history, which begins with the count and the first name of its sites.
+    let history_index = bytes.windows(8).rposition(|window| window == b"\x02\x06site-0").unwrap();
     // Versions 3 and 4 each append an empty collection and a flag.
     for (version, suffix) in [(4, &[][..]), (3, &[0; 2]), (2, &[0; 4])] {
-        let body = version_4_body.strip_suffix(suffix).unwrap();
+        let body = bytes[1..history_index].strip_suffix(suffix).unwrap();
         assert_eq!(MergeState::decode_or_reset(&[&[version], body].concat()), state);
     }
 }

@@ -77,3 +77,11 @@ fn check_that_hangs_while_it_ranks_the_first_policies_is_called_once() {
 fn check_that_hangs_only_on_the_second_ranked_policy_still_scores_the_candidate() {
     assert_eq!(merge_first_policy(|call_index| call_index == 1), (3, None));
 }
+
+#[test]
+fn check_that_ranks_the_first_policies_blocks_no_thread_of_the_shared_pool() {
+    let shared_threads = rayon::broadcast(|_| std::thread::current().id());
+    // A call on such a thread counts as a timeout.
+    let (call_count, error) = merge_first_policy(|_| shared_threads.contains(&std::thread::current().id()));
+    assert!(call_count >= 3 && error.is_none(), "{call_count} calls, {error:?}");
+}

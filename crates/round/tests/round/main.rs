@@ -9,6 +9,7 @@ mod learner_fixture;
 #[path = "../../../site-policy/tests/site_policy/fixture.rs"]
 mod plant_fixture;
 
+mod compared_versions;
 mod false_evaluators;
 mod fleet_check;
 mod hung_check;

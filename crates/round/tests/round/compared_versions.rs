@@ -1,0 +1,31 @@
+//! The fleet check's comparison of trained versions with a release.
+
+use pessimist_learn::GlobalModel;
+use pessimist_round::FleetCheck;
+use pessimist_site_policy::SiteModel;
+
+use crate::learner_fixture::{Fleet, create_settings, create_task, generate_log, measure_cost};
+
+/// Returns the first policy of operators who keep the setpoint `margin` above the demand.
+fn train_model(margin: f32) -> GlobalModel {
+    let logs: Vec<_> = (0..3).map(|seed| generate_log(seed, 3000, margin, 1.0)).collect();
+    Fleet::new(&create_task(), &logs, create_settings()).run_rounds(2, |_, _| ()).model
+}
+
+#[test]
+fn versions_beyond_the_reach_of_every_evaluator_are_ranked_against_the_release() {
+    let create_gain_model = |seed| {
+        SiteModel::from_log(&create_task(), &generate_log(seed, 12_000, 50.0, 1.0)).unwrap().get_gain_model().clone()
+    };
+    let check = FleetCheck::new((0..4).map(create_gain_model).collect()).unwrap();
+    let [better, worse] = [4.0, 20.0].map(train_model);
+    assert!(measure_cost(&worse.get_policy()) > 10.0 * measure_cost(&better.get_policy()));
+    let measure_lead = |release, candidate| {
+        let gains = check.estimate_compared_gains(&[Some(release), Some(candidate)], Some(release));
+        let scale = check.create_scale(Some(gains[0].clone()));
+        scale.compute_score(&gains[1]) - scale.compute_score(&gains[0])
+    };
+    let [loss, gain] = [measure_lead(&better, &worse), measure_lead(&worse, &better)];
+    assert!(gain > 0.02 && loss < -gain, "the leads are {loss} and {gain}");
+    assert_eq!(measure_lead(&better, &better), 0.0);
+}
