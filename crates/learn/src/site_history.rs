@@ -149,11 +149,12 @@ impl SiteHistory {
         let returned: Vec<_> =
             (0..).zip(sites).filter_map(|(index, site)| Some((index, site, find_entry(site)?))).collect();
         let column_count = returned.first().map_or(0, |(_, _, entry)| entry.means.len());
+        let is_majority = returned.len() >= MIN_VOTER_COUNT && 2 * returned.len() > sites.len();
         let mut revisions = vec![0.0; sites.len()];
         for column in (0..column_count).filter(|&column| roles.get(column) != Some(&Role::Disturbance)) {
             let median = compute_median(self.entries.values().map(|entry| entry.means[column]));
             let changes = returned.iter().map(|(_, site, entry)| site.get_moments(column).0 - entry.means[column]);
-            let shared_change = if returned.len() >= MIN_VOTER_COUNT { compute_median(changes) } else { 0.0 };
+            let shared_change = if is_majority { compute_median(changes) } else { 0.0 };
             for &(index, site, entry) in &returned {
                 let ((mean, scale), earlier_mean) = (site.get_moments(column), entry.means[column]);
                 let own_change = (mean - earlier_mean).abs().min((mean - shared_change - earlier_mean).abs());

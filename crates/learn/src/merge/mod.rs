@@ -256,7 +256,8 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
         imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
     }
     if must_restart {
-        model = model.reset_policy();
+        // The states are those that the wrong policy leads to.
+        (model, state.distribution) = (model.reset_policy(), Default::default());
     }
     model.round_parameters();
     model.validate_fields()?;

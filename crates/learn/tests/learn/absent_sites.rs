@@ -97,7 +97,7 @@ fn corrected_logs_restart_the_policy_once() {
     fleet.replace_logs(&create_task(), &generate_logs(0.0, 3000));
     fleet.models.clear();
     fleet.run_rounds(8, |_, _| ());
-    assert!(!fleet.models[0].is_trained() && fleet.models[1..].iter().all(GlobalModel::is_trained));
+    assert!(!fleet.models[0].is_trained() && fleet.models[2..].iter().all(GlobalModel::is_trained));
     let cost = measure_cost(&fleet.model.get_policy());
     assert!(cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
     assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
