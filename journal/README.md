@@ -116,6 +116,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-fleet-score](decisions/learner/one-fleet-score.md): One fleet score, and a gate without an exemption
 - [own-log-policies](decisions/learner/own-log-policies.md): Policy files from the plant's own log
 - [parallel-fit](decisions/learner/parallel-fit.md): Fitting a wide global policy
+- [releases-across-nights](decisions/learner/releases-across-nights.md): What protects a release across nights
 - [robust-merge](decisions/learner/robust-merge.md): A merge that one site cannot set
 - [sampled-merge](decisions/learner/sampled-merge.md): A merge whose work does not grow with the fleet
 - [simulator](decisions/learner/simulator.md): The heating simulator and its operators
@@ -212,6 +213,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
+- [changed-simulator-keeps-release-score](bugs/fixed/cluster/bug-changed-simulator-keeps-release-score.md): The best version kept its score after an accepted change of the simulator
 - [check-input-change-unnoticed](bugs/fixed/cluster/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines
 - [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
@@ -275,6 +277,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
 - [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [leader-change-counts-as-simulator-change](bugs/fixed/cluster/bug-leader-change-counts-as-simulator-change.md): After an election, runs failed as if the simulator had changed
 - [leader-inbound-blocked-stall](bugs/fixed/cluster/bug-leader-inbound-blocked-stall.md): A leader that accepted no connections kept the leadership
 - [leader-keeps-outdated-check](bugs/fixed/cluster/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose
 - [leader-loses-large-packets](bugs/fixed/cluster/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term
@@ -295,6 +298,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [min-grace-skips-last-site](bugs/fixed/cluster/bug-min-grace-skips-last-site.md): From 200 sites on, the minimum grace did not wait for every live site
 - [min-grace-waits-for-dead-site](bugs/fixed/cluster/bug-min-grace-waits-for-dead-site.md): Every round waited the whole minimum grace for a site that had never sent a heartbeat
 - [missed-nights-not-recorded](bugs/fixed/cluster/bug-missed-nights-not-recorded.md): Missed nights are not recorded as failed runs
+- [missed-ping-restarts-slow-check](bugs/fixed/cluster/bug-missed-ping-restarts-slow-check.md): One missed ping restarted a follower's reference command
 - [mixed-builds-restore-stops-replicas](bugs/fixed/cluster/bug-mixed-builds-restore-stops-replicas.md): Replicas of an earlier 0.3.0 build could not decode new commands
 - [moved-replica-unreachable](bugs/fixed/cluster/bug-moved-replica-unreachable.md): A follower kept the old address of a moved replica
 - [moved-replica-votes-twice](bugs/fixed/cluster/bug-moved-replica-votes-twice.md): A moved replica and its original both voted
@@ -347,6 +351,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rejection-text-in-raft-log](bugs/fixed/cluster/bug-rejection-text-in-raft-log.md): A site's text fills the Raft log
 - [rejoining-replica-has-two-clocks](bugs/fixed/cluster/bug-rejoining-replica-has-two-clocks.md): A rejoining replica's wrong clock moved the cluster's time
 - [released-agent-misses-second-rotation](bugs/fixed/cluster/bug-released-agent-misses-second-rotation.md): An agent of 0.3.0 follows only the first rotation
+- [released-score-not-confirmed](bugs/fixed/cluster/bug-released-score-not-confirmed.md): The leader alone scored the released version
 - [removal-drops-last-model-copy](bugs/fixed/cluster/bug-removal-drops-last-model-copy.md): `nodes remove` dropped the last intact copy of a model
 - [removed-task-returns-without-name](bugs/fixed/cluster/bug-removed-task-returns-without-name.md): A removed task returned from a recovery without its name
 - [rename-beside-staged-release](bugs/fixed/cluster/bug-rename-beside-staged-release.md): The first task could be renamed while its pilots had a candidate
@@ -455,6 +460,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unreadable-model-not-repaired](bugs/fixed/cluster/bug-unreadable-model-not-repaired.md): A model file with a bad sector was not replaced
 - [unreadable-round-stops-sweep](bugs/fixed/cluster/bug-unreadable-round-stops-sweep.md): One unreadable round directory stopped the deletion of all uploads
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
+- [unscorable-policy-fails-every-run](bugs/fixed/cluster/bug-unscorable-policy-fails-every-run.md): A latest policy without a score failed every run
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
 - [upgrade-forks-decision-chain](bugs/fixed/cluster/bug-upgrade-forks-decision-chain.md): An upgrade with a lagging replica forked the ledger
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
@@ -819,6 +825,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Fixed bugs: learner
 
+- [absence-releases-worse-policy](bugs/fixed/learner/bug-absence-releases-worse-policy.md): A much worse policy replaced the release after the best-run quarter missed a night
 - [absent-sensor-shifts-policies](bugs/fixed/learner/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused
 - [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
@@ -841,15 +848,18 @@ One file for each design decision, measurement and bug, with the options that we
 - [night-reverses-policy](bugs/fixed/learner/bug-night-reverses-policy.md): One night could reverse a policy that saves
 - [noisy-site-disables-shared-range](bugs/fixed/learner/bug-noisy-site-disables-shared-range.md): One noisy honest site beside a faulty quarter turns the shared range off
 - [offline-quarter-beside-poor-explorers](bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md): Without three honest sites, a poor quarter took the release far below the best operator
+- [offline-site-erases-fleet-limits](bugs/fixed/learner/bug-offline-site-erases-fleet-limits.md): One offline site made the release erase every plant's saving
 - [one-noisy-site-disputes-action](bugs/fixed/learner/bug-one-noisy-site-disputes-action.md): One site with noisy setpoints starts a dispute for the whole fleet
 - [one-step-episodes](bugs/fixed/learner/bug-one-step-episodes.md): A log of one-step episodes could not train
 - [one-upload-panics-every-merge](bugs/fixed/learner/bug-one-upload-panics-every-merge.md): One upload panics every merge
+- [pilot-release-never-replaced](bugs/fixed/learner/bug-pilot-release-never-replaced.md): A pilot's release stayed after the fleet had grown
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
+- [ruinous-release-outranks-good-versions](bugs/fixed/learner/bug-ruinous-release-outranks-good-versions.md): A release from wrong logs outranked later versions after their correction
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights

@@ -1,0 +1,55 @@
+# What protects a release across nights
+
+**Problem.** Testers ran consecutive nights with the default check. Without the two best of eight plants, a policy of 8 replaced one of 66 (0 is the best operator, 100 the oracle).
+One absent site erased the fleet's limits. A pilot's release and a ruinous one were never replaced. Two things were missing: a run forgot the sites of earlier runs, and
+the check was flat wherever versions differ, since it clips each offset to a site's reach. Noise of 1 to 2 points, mostly from the tank, then chose the release.
+
+## Decision
+
+| Part | Rule | By itself |
+|---|---|---|
+| Effects | An absent site's constraint effects count for 30 runs | A prototype's site policies lost 0.3% instead of 8.2% |
+| Kept policy | The merge keeps the policy while sites with most of an action's weight are missing | 66, 66, 67 over the three nights, where two rounds took 66 to -15 |
+| Limits | A version gains -0.1 in proportion to the limits that only a compared version gives the site | The pilot's release is replaced on night 2: -11.3% cost instead of -1.7% |
+| Excess | Offsets beyond the reach count with the median gradient, less half of each change | The table below |
+| Correction | Logs that move toward the fleet's restart the policy, and void earlier versions' scores | -521, then 56 |
+| Revision | Logs that move away count as missing | 55 stays; without it, -83 was released |
+
+The check's parts apply only against a release, so a first night is unchanged. Badly run and absent sites come before forged uploads, and keeping a release before finding a better one.
+
+## The excess, on pairs of versions
+
+A Python copy of the score ranked three versions of the first night against those of later nights, in 15 ungated fleets of 8 or 12 plants (`standard`, `hard`). All informed the design.
+The false quarter replaces the evaluators with the largest loss, searches a grid of claims, and moves the median gradient.
+
+| Accepted pairs | 0.4.0 | Now |
+|---|---|---|
+| Over 2% worse, after an absence (123) | 69 | 0 |
+| The same, with a false quarter | 96 | 10 |
+| Over 2% worse, with shifted curves (78) | 33 | 8 |
+| The same, with a false quarter | 78 | 67 |
+| Over 5% better, after skilled sites joined (27) | 27 | 27 |
+| Over 5% better, after shifted curves were corrected (85) | 54 | **0** |
+
+With the last row, the check alone would keep every ruinous release, and so the merge must detect the correction.
+
+## What failed
+
+- **Carrying absent sites' support into the step size.** The policy still declined on 3 of 3 seeds: it drifts toward the present sites, whose support then grows.
+- **A required lead of 3 points.** No worse replacement in 16 runs, but steady nights released nothing, four tests failed, and ruinous releases stayed. The error of half of each change grows with the distance instead.
+  Without it, 9 of 12 runs with newly shifted curves released a worse policy, and 4 with it.
+- **A signed gain, or a penalty beyond each site's log.** 140 and 249 of 737 worse pairs passed, against 135. Good policies are far from most logs too.
+- **The loss that the nearest evaluators predict,** weighted 4 to 16 times. At best 9 of 12 ruinous releases were replaced, but then 3 of 9 absences released a worse policy. Gain models cannot tell a good
+  release beside shifted logs from a ruinous one beside corrected logs: the two are mirror images. Only the direction of the logs' change differs.
+- **A change of the critics' votes as the sign of a correction.** A run's first critics are unconverged, and the votes moved by 0.5 on logs that had only grown. A shift of 5 K moves a column's mean
+  by 1.1 to 2.4 standard deviations, and 40% fewer rows by at most 0.22.
+- **A wrong guess.** After a correction, nights scored 7 to 28, and I blamed the policy's history. The agents' stored signal contracts had dropped half of the corrected rows as frozen.
+  The figure of 56 is with `signals.json` deleted, and 7 without.
+
+## Limits and costs
+
+- Two histories give the same uploads: wrong logs are corrected, or correct ones become wrong by the opposite shift. The rules take the side of the majority's logs. So a fault that moves the best logs toward
+  the others' replaces a good release with a more cautious one, and its repair waits 30 runs.
+- A site that leaves for good, and had most of an action's weight, stops the training for 30 runs, unless it is revoked. A forger with that weight can do the same, or force a restart.
+- A release that revoked or flagged sites have spoiled stays until `releases withdraw`.
+- The merge state has format 5, with about 100 bytes more for each site. Earlier formats are read.
