@@ -195,3 +195,32 @@ def test_only_the_models_that_a_recovery_lost_are_excused(fleet):
     fleet.wait_for_nodes(3)
     assert len(json.loads(fleet.run_process("audit", "--json").stdout)["violations"]) == 1
     assert "no replica supplied 1" in fleet.run_process("backup", fleet.root / "third", *CONFIG, machine="a").stderr
+
+
+def test_disk_without_a_later_decision_leaves_the_archive_complete(archived_fleet, url):
+    fleet = archived_fleet
+    for name in SITES:
+        fleet.stop_process(name)
+    (fleet.root / "archive").rename(fleet.root / "unmounted")
+    wait_for_archive(fleet, False)
+    fleet.wait_for_replica("a")
+    fleet.stop_process("a")
+    destroy_replicas(fleet, "bc")
+    (fleet.root / "unmounted").rename(fleet.root / "archive")
+    restore_cluster(fleet, url, "--other-disk", "a/data", "--wait", "1s")
+    for name in SITES[:2]:
+        fleet.start_agent(name)
+    wait_for_recovery_end(fleet)
+    assert max(list_version_hashes(fleet)) == 3
+
+
+def test_only_damage_to_the_latest_attachment_fails_a_recovery(archived_fleet, url):
+    fleet = archived_fleet
+    fleet.run_command("archive", "detach")
+    fleet.run_command("archive", "attach", url)
+    stop_replicas(fleet)
+    earlier_path, latest_path = sorted(fleet.root.glob("archive/*/key"))
+    earlier_path.write_text("damaged")
+    assert fleet.run_command("recover", url, "--verify")["latest_version"] == 3
+    latest_path.write_text("damaged")
+    assert "cannot decrypt the key" in get_error(fleet, "recover", url, "--verify")

@@ -196,22 +196,6 @@ def test_backup_of_another_cluster_is_not_restored_without_its_authority(release
         assert released_fleet.run_command("recover", "backup", node, "--directory", "empty")["latest_version"] == 9
 
 
-@pytest.mark.parametrize("released_fleet", ["0.3.0"], indirect=True)
-def test_released_agent_can_follow_each_rotation_and_recovery(released_fleet):
-    """Such an agent walks the history, and moves to each certificate that the last one it trusts has signed."""
-    directory = released_fleet.root / "cluster/authority"
-    anchors = x509.load_pem_x509_certificates((directory / "ca.pem").read_bytes())
-    for arguments in (["cluster", "rotate-authority"], ["cluster", "rotate-authority"], ["recover", "backup"]):
-        released_fleet.run_command(*arguments)
-        anchors += x509.load_pem_x509_certificates((directory / "ca.pem").read_bytes())
-    for trusted in anchors:
-        for certificate in x509.load_pem_x509_certificates((directory / "ca-history.pem").read_bytes()):
-            if certificate.issuer == trusted.subject:
-                certificate.verify_directly_issued_by(trusted)
-                trusted = certificate
-        assert trusted.public_key() == anchors[-1].public_key()
-
-
 def test_recovery_returns_the_decisions_that_release_0_3_0_has_signed(deployment):
     [address] = extract_deployment(FIXTURE_DIRECTORY / "lost-cluster-0.3.0.tar.xz", deployment.root).values()
     deployment.recover_cluster("backup", f"a={address}", "--wait", "1s")

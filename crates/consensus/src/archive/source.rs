@@ -38,32 +38,25 @@ impl ArchiveSource {
             Err(StoreError::NotFound(_)) => return Err(ArchiveError::Other("no cluster has written to it".into())),
             result => String::from_utf8_lossy(&result?).into_owned(),
         };
-        let (mut histories, mut last_epoch) = (Vec::new(), 0);
+        let (mut histories, mut failures, mut last_epoch) = (Vec::new(), Vec::new(), 0);
         for name in store.list_directories().await? {
             let directory = store.open_directory(&name);
             let parse_epoch = |name: &String| name.strip_prefix(EPOCH_PREFIX)?.parse::<u64>().ok();
             let epochs: BTreeSet<_> = directory.list_directories().await?.iter().filter_map(parse_epoch).collect();
             let Some(&epoch) = epochs.last() else { continue };
             last_epoch = last_epoch.max(epoch);
-            let mut key = Key([0; 32]);
-            backup_key.decrypt_stream(&directory.read_object(KEY_OBJECT).await?[..], &mut key.0[..]).map_err(
-                |error| {
-                    ArchiveError::Other(format!("cannot decrypt the key of cluster {cluster_id} in {name}: {error}"))
-                },
-            )?;
-            let attachment = Attachment { location: location.clone(), name, key };
-            for epoch in epochs.into_iter().rev().filter(|&epoch| is_eligible(epoch)) {
-                let history = History::open_epoch(&attachment, epoch).await?;
-                let listing = history.list_segments().await?;
-                if listing.next_number > 0 {
-                    let damage =
-                        StoreError::Damaged(format!("of segment {} in {}", listing.next_number - 1, attachment.name));
-                    histories.push((history, listing.head.ok_or(damage)?));
-                    break;
-                }
+            let epochs = Vec::from_iter(epochs.into_iter().rev().filter(|&epoch| is_eligible(epoch)));
+            match open_attachment(location, &name, &directory, backup_key, &epochs).await {
+                Ok(history) => histories.extend(history),
+                Err(error) => failures.extend(epochs.first().map(|&epoch| (epoch, name, error))),
             }
         }
         histories.sort_by_key(|(_, head)| (head.cluster.epoch, head.state.get_index()));
+        // The name of an attachment begins with the time of its creation. Damage to a replaced one does not matter.
+        let latest = histories.last().map(|(_, head)| (head.cluster.epoch, &head.state.attachment.name));
+        if let Some((_, name, error)) = failures.into_iter().find(|(epoch, name, _)| Some((*epoch, name)) > latest) {
+            return Err(ArchiveError::Other(format!("{name} of cluster {cluster_id}: {error}")));
+        }
         let Some((history, head)) = histories.pop() else { return Ok(None) };
         let other_histories = histories.into_iter().rev().map(|(history, _)| history).collect();
         Ok(Some(Self { cluster_id, last_epoch, location: location.clone(), history, head, other_histories }))
@@ -112,6 +105,28 @@ impl ArchiveSource {
             result => result,
         }
     }
+}
+
+/// Opens the first of `epochs` that has a segment in `directory`, which is the attachment `name`.
+async fn open_attachment(
+    location: &Location,
+    name: &str,
+    directory: &Store,
+    backup_key: &BackupKey,
+    epochs: &[u64],
+) -> ArchiveResult<Option<(History, Head)>> {
+    let mut key = Key([0; 32]);
+    let result = backup_key.decrypt_stream(&directory.read_object(KEY_OBJECT).await?[..], &mut key.0[..]);
+    result.map_err(|error| ArchiveError::Other(format!("cannot decrypt the key: {error}")))?;
+    let attachment = Attachment { location: location.clone(), name: name.into(), key };
+    for &epoch in epochs {
+        let history = History::open_epoch(&attachment, epoch).await?;
+        let listing = history.list_segments().await?;
+        if let Some(number) = listing.next_number.checked_sub(1) {
+            return Ok(Some((history, listing.head.ok_or(StoreError::Damaged(format!("of segment {number}")))?)));
+        }
+    }
+    Ok(None)
 }
 
 /// Reads a blob from the last archive that was attached to `ledger`, which is of `epoch`.

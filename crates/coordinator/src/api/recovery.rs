@@ -211,6 +211,8 @@ async fn return_decisions(
     let pending_uploads = uploads.into_iter().filter(|upload| is_report_due && upload.status == UploadStatus::Pending);
     let pending_rounds = pending_uploads.map(|upload| upload.receipt.round).collect();
     let authority_pem = coordinator.credentials.get_authority_pem();
+    // The caller may be revoked.
+    let latest_version = latest_version.filter(|_| is_report_due);
     Ok(Json(RecoveryInvitation { is_report_due, epoch, latest_version, authority_pem, pending_rounds }))
 }
 

@@ -39,10 +39,12 @@ async fn list_sites(
     Ok(Json(sites.into_iter().map(|site| report_outdated_agent(coordinator.heartbeats.create_report(site))).collect()))
 }
 
-/// Later agents compare their learner version with the cluster's themselves.
+/// The cluster serves no agent before release 0.4.0, and such an agent cannot tell that itself.
 fn report_outdated_agent(mut report: SiteReport) -> SiteReport {
-    if let Some(health) = report.health.as_mut().filter(|health| health.agent_version == "0.1.0") {
-        health.problem = Some("must upgrade: an agent of 0.1.0 neither trains nor follows a withdrawal".into());
+    let is_outdated = |version: &str| ["0.1.", "0.2.", "0.3."].iter().any(|prefix| version.starts_with(prefix));
+    if let Some(health) = report.health.as_mut().filter(|health| is_outdated(&health.agent_version)) {
+        let version = &health.agent_version;
+        health.problem = Some(format!("must upgrade: an agent of {version} does not train, and can miss a withdrawal"));
     }
     report
 }

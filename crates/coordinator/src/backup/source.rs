@@ -177,7 +177,13 @@ impl RecoverySource {
     /// Keeps replicas that still run from extending an archive. Returns whether the version numbers can continue
     /// without the reports of all sites.
     async fn seal_archive(&self) -> anyhow::Result<bool> {
-        let Some((archive, _)) = &self.archive else { return Ok(false) };
+        let Some((archive, source)) =
+            self.list_sources().find_map(|source| Some((&source.archive.as_ref()?.0, source)))
+        else {
+            return Ok(false);
+        };
+        // A disk is ahead even of a current archive, by the entries that were never confirmed.
+        let has_later_decisions = self.ledger.get_state()?.chain != source.ledger.get_state()?.chain;
         match archive.seal_history().await {
             Err(ArchiveError::Store(error)) => {
                 tracing::warn!(%error, "cannot seal the archive, so it counts as a backup")
@@ -185,7 +191,10 @@ impl RecoverySource {
             Ok(()) if !archive.is_active() => {
                 tracing::warn!("the archive was behind or detached, so it counts as a backup")
             }
-            Ok(()) if !self.unfinished_recoveries.is_empty() => {}
+            Ok(()) if has_later_decisions => {
+                tracing::warn!("a disk has later decisions than the archive, which therefore counts as a backup")
+            }
+            Ok(()) if !source.unfinished_recoveries.is_empty() => {}
             // An unreachable archive cannot record that it is behind. The sites that report reveal a later run, but
             // not the next version of an active one, which a single site may have seen.
             Ok(()) if self.has_active_run()? => {

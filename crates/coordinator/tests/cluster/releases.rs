@@ -83,11 +83,3 @@ async fn held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged() {
         assert_eq!((view.release.map(|release| release.release), view.withdrawal), (Some(5), None));
     }
 }
-
-/// See `journal/bugs/open/bug-old-held-agent-misses-second-rollback.md`.
-#[tokio::test]
-#[should_panic(expected = "the agent applies rollback 5 to release 3 only")]
-async fn held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback() {
-    let release = poll_after_two_rollbacks(false, true).await.release;
-    assert_ne!(release.map(|release| release.release), Some(5), "the agent applies rollback 5 to release 3 only");
-}

@@ -106,9 +106,9 @@ async fn defective_uploads_are_recorded_with_their_reason() {
 }
 
 #[tokio::test]
-async fn agent_of_the_first_release_is_reported_as_outdated() {
+async fn agent_before_release_0_4_0_is_reported_as_outdated() {
     let cluster = Cluster::start_with(1, 0, 2, |_| {}).await;
-    for (site, version) in cluster.sites.iter().zip(["0.1.0", env!("CARGO_PKG_VERSION")]) {
+    for (site, version) in cluster.sites.iter().zip(["0.3.0", env!("CARGO_PKG_VERSION")]) {
         let health = SiteHealth { agent_version: version.into(), ..SiteHealth::default() };
         site.poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
     }

@@ -119,7 +119,11 @@ async fn verify_source(source: &RecoverySource, output: Output) -> anyhow::Resul
         let (versions, model_count) = (describe_versions(summary.latest_version), summary.model_count);
         let lines = violations.iter().map(|violation| format!("violation: {violation}\n"));
         lines
-            .chain([format!("Checked {versions} and {model_count} models. Violations: {}.", violations.len())])
+            .chain([format!(
+                "Checked {versions} and {model_count} models in epoch {}. Violations: {}.",
+                summary.epoch,
+                violations.len()
+            )])
             .collect()
     })?;
     ensure!(violations.is_empty(), "the verification failed");
@@ -250,7 +254,7 @@ fn create_authority(
         last_epoch + 1
     );
     let (root, authority) = match root {
-        Some(mut root) => root.issue_successor(previous, generation, None).map(|authority| (root, authority))?,
+        Some(mut root) => root.issue_successor(generation, None).map(|authority| (root, authority))?,
         None => Root::generate_after(previous, generation, None)?,
     };
     source.check_cluster_id(&root.compute_cluster_id())?;

@@ -107,7 +107,7 @@ impl Authority {
             root.trust = self.trust.clone();
         }
         let generation = root.get_generation().get_next_rotation();
-        root.issue_successor(Some(self), generation, decision).map(|authority| (root, authority))
+        root.issue_successor(generation, decision).map(|authority| (root, authority))
     }
 
     /// Writes the certificates and `ca-key.pem`, which a replica needs in order to enrol and renew.

@@ -13,9 +13,6 @@ use super::{Authority, BackupKey, Generation, PkiError, PrecedingDecision, creat
 const KEY_FILE: &str = "root-key.pem";
 /// One number in each line.
 pub(super) const ABANDONED_EPOCHS_FILE: &str = "abandoned-epochs.txt";
-/// The length of the authority history from which a predecessor no longer signs a new authority. It bounds a node's
-/// handshake, which has each certificate that a predecessor has signed.
-const MAX_CROSS_SIGNED_HISTORY: usize = 32;
 
 pub struct Root {
     /// Its current authority is the last one that this root has signed.
@@ -50,7 +47,7 @@ impl Root {
             None => parameters.self_signed(&key)?.pem(),
         };
         let issuer = Issuer::new(parameters, key);
-        let authority = sign_authority(&issuer, &history, generation, decision, None)?;
+        let authority = sign_authority(&issuer, &history, generation, decision)?;
         Ok((Self { trust: authority.trust.clone(), issuer, backup_key, abandoned_epochs: BTreeSet::new() }, authority))
     }
 
@@ -108,21 +105,16 @@ impl Root {
     }
 
     pub fn issue_authority(&mut self, generation: Generation) -> Result<Authority, PkiError> {
-        self.issue_successor(None, generation, None)
+        self.issue_successor(generation, None)
     }
 
-    /// Agents of release 0.3.0 and earlier follow only the signature of `predecessor`, which later ones ignore.
     pub fn issue_successor(
         &mut self,
-        predecessor: Option<&Authority>,
         generation: Generation,
         decision: Option<PrecedingDecision>,
     ) -> Result<Authority, PkiError> {
         assert!(generation > self.get_generation(), "{generation} does not follow {}", self.get_generation());
-        let history = &self.trust.history;
-        let needs_signature = self.trust.find_root() != history.first() && history.len() < MAX_CROSS_SIGNED_HISTORY;
-        let predecessor = predecessor.filter(|_| needs_signature).map(|authority| &authority.issuer);
-        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation, decision, predecessor)?;
+        let authority = sign_authority(&self.issuer, &self.trust.get_lineage_pem(), generation, decision)?;
         self.trust = authority.trust.clone();
         Ok(authority)
     }
@@ -171,7 +163,6 @@ fn sign_authority(
     history_pem: &str,
     generation: Generation,
     decision: Option<PrecedingDecision>,
-    predecessor: Option<&Issuer<KeyPair>>,
 ) -> Result<Authority, PkiError> {
     let (key, mut parameters) = (generate_key()?, create_issuer_parameters(&format_generation(generation))?);
     if let Some(PrecedingDecision { index, hash }) = decision {
@@ -181,10 +172,6 @@ fn sign_authority(
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let anchor_pem = parameters.self_signed(&key)?.pem();
     parameters.use_authority_key_identifier_extension = true;
-    let cross_signed = predecessor.map(|issuer| parameters.signed_by(&key, issuer)).transpose()?;
-    let cross_signed_pem = cross_signed.map(|certificate| certificate.pem()).unwrap_or_default();
-    let trust = TrustBundle::from_pem(
-        &[&anchor_pem, history_pem, &cross_signed_pem, &parameters.signed_by(&key, root)?.pem()].concat(),
-    )?;
+    let trust = TrustBundle::from_pem(&[&anchor_pem, history_pem, &parameters.signed_by(&key, root)?.pem()].concat())?;
     Ok(Authority { trust, issuer: Issuer::new(parameters, key) })
 }

@@ -81,7 +81,7 @@ pub(crate) struct TrustBundle {
     pem: String,
     /// The root, and each authority as signed by it. If the cluster is older than its root, the earlier authorities come
     /// first, and each has signed the next certificate. That part is empty while it would hold only `current`.
-    /// In such a cluster, an authority can also appear as signed by its predecessor.
+    /// In such a cluster, release 0.4.0 also added each authority as signed by its predecessor.
     pub(super) history: Vec<CertificateDer<'static>>,
     pub(super) current: CertificateDer<'static>,
     pub(super) generation: Generation,

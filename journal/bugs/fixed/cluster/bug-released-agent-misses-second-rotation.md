@@ -8,7 +8,7 @@
 
 **Fix.** In a cluster that is older than its root, the previous authority signs its successor too. Newer agents ignore that signature.
 
-**Test.** `test_released_agent_can_follow_each_rotation_and_recovery`, and a run with the released binary.
+**Test.** `test_released_agent_can_follow_each_rotation_and_recovery`, and a run with the released binary. The predecessor's signature and that test were removed after 0.4.0, with the support for such agents.
 
 **Cost.** One more certificate in a node's handshake for each of the first 15 rotations. After those, or after a recovery without `cluster/authority`,
 such an agent cannot connect until it is upgraded.

@@ -1,7 +1,6 @@
-# A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
+# A held agent of 0.2.0 keeps its policy after two quick rollbacks (agent no longer supported)
 
-**Known issue (harm to a plant).** A held agent of 0.2.0 that misses the first of two rollbacks keeps the policy that the second
-one undid.
+**Closed without a fix.** The cluster no longer supports agents before 0.4.0. `status` names each one that remains (`agent_before_release_0_4_0_is_reported_as_outdated`).
 
 **Found by** a tester of the unreleased 0.3.0 as a lead, and reproduced by a developer with an agent of 85c7974.
 
@@ -10,7 +9,7 @@ to 1. The plant kept release 2, and received no later release.
 
 **Cause.** That agent applies a rollback to a held policy only if the last release that it stored has the same version.
 
-**Failed attempt.** If another version was released in between, the poll [offered](../fixed/site/bug-old-agent-replaces-its-policy.md) such an agent the rollback
+**Failed attempt.** If another version was released in between, the poll [offered](bug-old-agent-replaces-its-policy.md) such an agent the rollback
 as a withdrawal (34fc363). A tester of the restore fixes found that this also hit an agent that had missed nothing
 (`held-old-agent-loses-rollback-release`). It stored the withdrawal under the rollback's number, so it never installed the rollback's target, even
 after its upgrade, while `status` showed it as current. That took only plain use, so the change is undone.
@@ -20,5 +19,4 @@ Offering the missed rollback first was rejected on paper: the heartbeat does not
 So was a withdrawal under the missed number, followed by the rollback. An agent that missed nothing would ignore it, and one that did would remove its policy. But the first sends
 the same heartbeat as one that has not applied the withdrawal yet, so only a guessed delay could separate the two offers, and it would delay every such rollback.
 
-**Tests.** `held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged`. The expected failure is
-`held_agent_of_an_earlier_learner_ends_its_policy_after_a_missed_rollback`.
+**Tests.** `held_agent_of_an_earlier_learner_gets_the_second_rollback_unchanged`.
