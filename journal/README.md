@@ -169,7 +169,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
-- [old-held-agent-misses-second-rollback](bugs/open/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (open)
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
@@ -222,6 +221,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [corrupt-task-files-not-replaced](bugs/fixed/cluster/bug-corrupt-task-files-not-replaced.md): A corrupt copy of a task's files was deleted and not replaced
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
+- [damaged-earlier-attachment-fails-recovery](bugs/fixed/cluster/bug-damaged-earlier-attachment-fails-recovery.md): Damage to a replaced attachment failed a recovery
 - [delayed-invitation-moves-site](bugs/fixed/cluster/bug-delayed-invitation-moves-site.md): A delayed invitation undid a later one to another task
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
 - [delayed-resume-ends-automatic-rollback-hold](bugs/fixed/cluster/bug-delayed-resume-ends-automatic-rollback-hold.md): A delayed resume ended the hold of the cluster's rollback
@@ -246,6 +246,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failover-drops-release](bugs/fixed/cluster/bug-failover-drops-release.md): A change of the leader in a run's last round dropped the release
 - [fast-clock-at-restore-blocks-next-restore](bugs/fixed/cluster/bug-fast-clock-at-restore-blocks-next-restore.md): After a restore under a fast clock, sites refuse the next one (fast-clock-at-restore-blocks-next-restore)
 - [fast-site-clock-repeats-renewal](bugs/fixed/cluster/bug-fast-site-clock-repeats-renewal.md): A site whose clock is far ahead renews its certificate every 10 s
+- [first-backup-not-durable](bugs/fixed/cluster/bug-first-backup-not-durable.md): A first backup did not sync its new directories
 - [forbidden-release-after-restore](bugs/fixed/cluster/bug-forbidden-release-after-restore.md): After a restore, a policy outside the task's new limits kept the release
 - [forced-restore-ignores-late-withdrawal](bugs/fixed/cluster/bug-forced-restore-ignores-late-withdrawal.md): After a forced restore, a late site's withdrawal and revocations were discarded
 - [forced-sensor](bugs/fixed/cluster/bug-forced-sensor.md): A forced OPC UA value counted as a reading
@@ -314,6 +315,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [old-list-lifts-saved-suspension](bugs/fixed/cluster/bug-old-list-lifts-saved-suspension.md): A list of 0.2.0 lifted a suspension that the backup held
 - [one-of-five-never-excluded](bugs/fixed/cluster/bug-one-of-five-never-excluded.md): One dead replica of five was never excluded
 - [one-way-links-stall-scoring](bugs/fixed/cluster/bug-one-way-links-stall-scoring.md): Two replicas that could not call the others stalled rounds for 40 s
+- [other-disk-demotes-archive](bugs/fixed/cluster/bug-other-disk-demotes-archive.md): `--other-disk` turned a complete archive into a backup
 - [outdated-check-on-leader](bugs/fixed/cluster/bug-outdated-check-on-leader.md): A leader with an outdated check released worse versions
 - [outdated-root-refuses-sites](bugs/fixed/cluster/bug-outdated-root-refuses-sites.md): A recovery with an earlier copy of `root` refused the sites
 - [outdated-task-on-node](bugs/fixed/cluster/bug-outdated-task-on-node.md): One node's outdated task.toml changed the cluster's task
@@ -534,6 +536,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
+- [old-held-agent-misses-second-rollback](bugs/fixed/site/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (agent no longer supported)
 - [opc-ua-backfill-lost](bugs/fixed/site/bug-opc-ua-backfill-lost.md): Backfilled OPC UA values were skipped
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
 - [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current

@@ -99,20 +99,19 @@ def test_restore_recovers_the_withdrawal_that_only_a_later_site_saw(backed_up_cl
 
 
 def test_restored_cluster_reports_what_may_be_outdated_and_blames_no_site(backed_up_cluster):
-    def get_outdated_flags():
-        view = cluster.call_as_site("north", "POST", "/v1/poll", {})
-        return [view.parse_json()[key] for key in ["is_release_withheld", "is_diagnosis_outdated"]]
+    def is_release_withheld():
+        return cluster.call_as_site("north", "POST", "/v1/poll", {}).parse_json()["is_release_withheld"]
 
     cluster = backed_up_cluster
     install_next_version(cluster)
-    assert get_outdated_flags() == [False, False]
+    assert not is_release_withheld()
     complete_restore(cluster)
     assert "never merged" not in cluster.run_process("status").stdout
-    assert get_outdated_flags() == [True, True]
+    assert is_release_withheld()
     cluster.run_command("releases", "resume")
-    assert get_outdated_flags() == [False, True]
+    assert not is_release_withheld()
     cluster.complete_run()
-    assert get_outdated_flags() == [False, False]
+    assert not is_release_withheld()
 
 
 def test_release_whose_task_the_restore_lost_keeps_its_policy(backed_up_cluster):

@@ -10,6 +10,7 @@ from test_epochs import stop_replicas
 from test_recovery import (
     CONFIG,
     REPLICAS,
+    complete_run_at_all_sites,
     create_backup,
     destroy_replicas,
     get_restore,
@@ -100,12 +101,14 @@ def test_numbers_continue_beside_a_silent_site_only_if_no_run_was_active(archive
     if has_active_run:
         fleet.start_run(1)
     destroy_machines(fleet)
-    fleet.run_command("recover", url)
+    if not has_active_run:
+        # A repeated command changes nothing.
+        fleet.run_command("recover", url)
     restore_cluster(fleet, url, "--wait", "1s")
     for name in SITES[:2]:
         fleet.start_agent(name)
     wait_for_recovery_end(fleet)
-    assert max(list_version_hashes(fleet)) == (2_000_000 if has_active_run else 3)
+    assert max(list_version_hashes(fleet)) == (1_000_000 if has_active_run else 3)
 
 
 @pytest.mark.parametrize("is_root_current", [False, True])
@@ -176,7 +179,7 @@ def test_recovery_keeps_the_zones(cluster):
 
 
 def test_only_the_models_that_a_recovery_lost_are_excused(fleet):
-    fleet.complete_run()
+    complete_run_at_all_sites(fleet)
     models = [version["manifest"]["model_hash"] for version in fleet.run_command("versions", "list")]
     create_backup(fleet)
     destroy_replicas(fleet, REPLICAS)

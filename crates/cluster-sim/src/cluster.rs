@@ -286,7 +286,6 @@ fn create_view(store: &MemoryStore, site: &SiteId) -> StoreResult<Option<SiteVie
     let Some(site_status) = store.get_site(site)?.map(|site| site.status) else { return Ok(None) };
     let latest_manifest = state.latest_version.map(|version| store.get_manifest_bytes(version)).transpose()?.flatten();
     Ok(Some(SiteView {
-        diagnosis: None,
         undone_releases: Vec::new(),
         revision: SiteView::compute_revision(&state, site_status),
         epoch: state.epoch,

@@ -8,8 +8,8 @@ use axum::Json;
 use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
-    Command, NodeRole, Queries, ReadStore, Site, SiteLeaseCommand, SiteLeaseQueries, SiteStatus, StagingQueries,
-    StoreResult, TaskQueries, list_undone_releases,
+    Command, NodeRole, Queries, ReadStore, SiteLeaseCommand, SiteLeaseQueries, SiteStatus, StagingQueries, StoreResult,
+    TaskQueries, list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use pessimist_types::{Hash, Release, SiteHold, SiteId};
@@ -193,11 +193,7 @@ fn offer_only_reversals(
         release.release == installed_release || release.release > installed_release && is_reversal(release)
     });
     let has_reversal = offered.is_some_and(|release| release.release > installed_release);
-    if is_held && !has_reversal {
-        // If it has stored no release since the installed one, it takes any rollback for the end of that one.
-        let later_release = view.release.iter_mut().filter(|release| release.release > installed_release);
-        later_release.for_each(|release| release.restored_release = None);
-    } else if view.withdrawal.is_none() {
+    if (has_reversal || !is_held) && view.withdrawal.is_none() {
         view.release = offered.filter(|release| !release.is_withdrawal);
         view.withdrawal = offered.filter(|release| release.is_withdrawal);
     }
@@ -211,11 +207,9 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_release
         // The tags must be of the same snapshot as the revision, which a change of them advances.
         let site = ledger.get_site(&caller.id)?.unwrap_or(site);
         let releases = ledger.list_site_releases(&site)?;
-        let Site { status: site_status, statistics, .. } = site;
+        let site_status = site.status;
         let state = ledger.get_state()?;
         let revision = SiteView::compute_revision(&state, site_status);
-        let last_merge = statistics.last_merged_version.filter(|_| state.epoch > 0);
-        let last_merge = last_merge.map_or(Ok(None), |version| ledger.get_version(version))?;
         let revoked_identities = ledger.list_revoked_identities()?.into_iter();
         let (release, withdrawal) = match releases.first().copied() {
             Some(last) if last.is_withdrawal => (None, Some(last)),
@@ -240,8 +234,6 @@ fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_release
             withdrawal,
             undone_releases: list_undone_releases(&releases),
             learner_version: state.version.learner,
-            diagnosis: statistics.last_diagnosis,
-            is_diagnosis_outdated: last_merge.map_or(0, |version| version.manifest.epoch) < state.epoch,
             active_task: ledger.get_task_activation()?.map(|active| active.bundle),
             proposed_tasks: ledger.list_proposed_bundles()?,
             last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),

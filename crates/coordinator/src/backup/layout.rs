@@ -17,7 +17,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use pessimist_consensus::apply_stored_log;
-use pessimist_files::{PRIVATE_MODE, copy_atomically, read_versioned, write_atomically, write_versioned};
+use pessimist_files::{
+    PRIVATE_MODE, copy_atomically, read_versioned, sync_directory, write_atomically, write_versioned,
+};
 use pessimist_ledger::{ChainHead, LogPosition};
 use pessimist_protocol::pki::{BackupKey, BackupRecipient};
 use pessimist_types::Hash;
@@ -125,6 +127,15 @@ impl BackupDirectory {
         header: &BackupHeader,
         recipient: Option<BackupRecipient>,
     ) -> anyhow::Result<()> {
+        // A new directory survives a power loss only after an fsync of its parent.
+        for directory in self.path.canonicalize()?.join("blobs").ancestors() {
+            match sync_directory(directory) {
+                Err(error) if !directory.starts_with(self.path.canonicalize()?) => {
+                    tracing::debug!(%error, "cannot sync a parent")
+                }
+                result => result?,
+            }
+        }
         match recipient {
             Some(recipient) => {
                 let encrypted = NamedTempFile::new()?;

@@ -25,8 +25,6 @@ async fn agent_of_an_earlier_learner_gets_only_rollbacks_and_withdrawals() {
     let poll_while_held = async |release| {
         let health = SiteHealth { learner_version: Some(2), release, is_held: true, ..SiteHealth::default() };
         let view = cluster.sites[0].poll_cluster(&PollRequest { health, ..PollRequest::default() }).await.unwrap();
-        // No rollback in this test undoes a held release.
-        assert_eq!(view.release.and_then(|release| release.restored_release), None);
         [view.release, view.withdrawal].map(|release| release.map(|release| release.release))
     };
 

@@ -90,12 +90,6 @@ pub struct SiteView {
     /// What the request's `decisions` lack.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decisions: Option<DecisionUpdate>,
-    /// The fault that the last merge found in this site's data, such as `wrong_unit`. Agents of 0.3.0 read it.
-    #[serde(default)]
-    pub diagnosis: Option<String>,
-    /// No version has merged this site since a restore, which may have lost a later `diagnosis`.
-    #[serde(default)]
-    pub is_diagnosis_outdated: bool,
     /// The bundle of the next run's task, for `GET /v1/tasks/{bundle}`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub active_task: Option<Hash>,
