@@ -631,10 +631,16 @@ One file for each design decision, measurement and bug, with the options that we
 - [import-fix-regressions](bugs/fixed/import/bug-import-fix-regressions.md): The first fixes of import broke ordinary files
 - [incomplete-reward-sum](bugs/fixed/import/bug-incomplete-reward-sum.md): A step's reward covered only a part of the step
 - [init-header-offset](bugs/fixed/import/bug-init-header-offset.md): `init` refused a time column whose name has an offset
+- [init-row-names-shift-columns](bugs/fixed/import/bug-init-row-names-shift-columns.md): `init` drafted shifted columns for unnamed row numbers
+- [init-tag-id-column](bugs/fixed/import/bug-init-tag-id-column.md): `init` refused a long table with `tagid`
+- [init-tag-resembles-date](bugs/fixed/import/bug-init-tag-resembles-date.md): `init` merged files whose tags end like a year and a month
 - [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
+- [init-unix-time-column](bugs/fixed/import/bug-init-unix-time-column.md): `init` found no time in `timestamp_ut`
+- [init-uses-insertion-time](bugs/fixed/import/bug-init-uses-insertion-time.md): `init` took the time of insertion for that of the measurement
 - [irregular-summed-feed-hides-loss](bugs/fixed/import/bug-irregular-summed-feed-hides-loss.md): An irregular feed with summed rewards hid a loss
 - [jitter-loses-transitions](bugs/fixed/import/bug-jitter-loses-transitions.md): A fine log with jitter lost transitions
 - [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
+- [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
@@ -681,17 +687,24 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-import-delays-its-retry](bugs/fixed/import/bug-slow-import-delays-its-retry.md): One slow import delayed the next beyond a test's timeout
 - [slow-sensor-freeze-undetected](bugs/fixed/import/bug-slow-sensor-freeze-undetected.md): A slowly updated sensor that freezes is never detected
 - [sparse-optional-input](bugs/fixed/import/bug-sparse-optional-input.md): A sparse optional input was read as 0
+- [sparse-tar-ignores-expansion-limit](bugs/fixed/import/bug-sparse-tar-ignores-expansion-limit.md): A sparse member of a tar archive filled the temporary directory
 - [spreadsheet-swapped-dates](bugs/fixed/import/bug-spreadsheet-swapped-dates.md): Dates whose day and month a spreadsheet had swapped were imported
 - [standby-boiler-stops-advice](bugs/fixed/import/bug-standby-boiler-stops-advice.md): A standby boiler's meter stops all advice
 - [standby-extends-frozen-timeout](bugs/fixed/import/bug-standby-extends-frozen-timeout.md): Alternating boilers lengthen the timeout of a frozen meter
+- [status-column-in-tag-file](bugs/fixed/import/bug-status-column-in-tag-file.md): `init` ignored the status column of a file with one tag
 - [stream-starts-in-second-autumn-hour](bugs/fixed/import/bug-stream-starts-in-second-autumn-hour.md): A stream that started in the second autumn hour was dated an hour early
 - [swapped-dates-in-daily-workbooks](bugs/fixed/import/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day
+- [tag-file-name-day-first-date](bugs/fixed/import/bug-tag-file-name-day-first-date.md): Files with one tag were refused if the date in their name ends in the year
+- [tags-differ-in-separator-position](bugs/fixed/import/bug-tags-differ-in-separator-position.md): `TT-11-1` was imported as `TT-1-11`
+- [thousands-suffix](bugs/fixed/import/bug-thousands-suffix.md): `1.167 K` was read as 1.167
 - [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)
 - [trial-continues-on-zero-reward](bugs/fixed/import/bug-trial-continues-on-zero-reward.md): A trial continued while its cost's tag had failed to 0
 - [truncated-line-read-as-header](bugs/fixed/import/bug-truncated-line-read-as-header.md): A line that was cut after its tag made all later lines unreadable
 - [two-meters-merge-under-unknown-column](bugs/fixed/import/bug-two-meters-merge-under-unknown-column.md): Two meters were merged if their column had an unknown name
 - [two-minute-feed-hides-metered-loss](bugs/fixed/import/bug-two-minute-feed-hides-metered-loss.md): A meter in a feed whose interval does not divide the step was never measured
+- [unit-in-json-column](bugs/fixed/import/bug-unit-in-json-column.md): A unit in a JSON column was ignored
 - [unit-row-above-header](bugs/fixed/import/bug-unit-row-above-header.md): A row of units above the header counted only if it was adjacent
+- [unit-suffix-without-slash](bugs/fixed/import/bug-unit-suffix-without-slash.md): The suffix `_mjh` was ignored
 - [unused-column-refuses-log](bugs/fixed/import/bug-unused-column-refuses-log.md): A column that the task does not use refused a log
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
 - [wrong-column](bugs/fixed/import/bug-wrong-column.md): A value came from another tag's column, or from a cut row

@@ -5,7 +5,6 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use crate::expression::Expression;
 use crate::format::{ColumnFormat, DecimalMark, Marker};
 use crate::read::layout::{ColumnName, normalize_name};
-use crate::read::tag_spellings::is_certain_match;
 use crate::read::text::TextEncoding;
 use crate::schema::{Field, INVALID, MISSING, OUT_OF_RANGE, Schema, Slot};
 use crate::units::{Conversion, find_conversion, find_difference_unit};
@@ -267,10 +266,7 @@ impl Settings {
         let find_entry = |name: &str| {
             let rank_entry = |entry| Some((ColumnName::new(entry).rank_match(name, &normalize_name(name))?, entry));
             let matches = shared_columns.iter().map(String::as_str).filter_map(rank_entry);
-            matches
-                .filter(|&(rank, entry)| rank < 2 && is_certain_match(entry, name, rank))
-                .min()
-                .map(|(_, entry)| entry)
+            matches.filter(|&(rank, _)| rank < 2).min().map(|(_, entry)| entry)
         };
         let is_listed = |name: &str| find_entry(name).is_some();
         for tag in self.tags.iter_mut().filter(|tag| tag.tag == self.schema.fields[tag.field_index].name) {

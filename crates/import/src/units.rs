@@ -115,6 +115,12 @@ fn find_unit(symbol: &str) -> Option<&'static Unit> {
     UNITS_BY_SYMBOL.get(symbol).or_else(|| UNITS_BY_SYMBOL.get(&normalize_symbol(symbol))).copied()
 }
 
+/// Returns the symbol that `word` spells without its slash, as `mjh` does. It may be any other abbreviation too.
+fn find_unit_without_slash(word: &str) -> Option<&'static str> {
+    let symbols = UNITS.iter().flat_map(|unit| unit.0).filter(|symbol| symbol.contains('/'));
+    symbols.copied().find(|symbol| symbol.replace('/', "").eq_ignore_ascii_case(word))
+}
+
 /// Returns a symbol for each distinct conversion to `task_symbol`.
 pub(crate) fn list_conversions(task_symbol: &str) -> Vec<(&'static str, Conversion)> {
     let mut conversions: Vec<(_, Conversion)> = Vec::new();
@@ -263,10 +269,15 @@ impl<'a> StatedUnit<'a> {
                 |&index: &usize| (words[index].len() > 1 || index > 0 && is_last(index)) && is_known_unit(words[index]);
             (0..words.len()).find(is_unit_word).map(|index| Self { symbol: words[index], is_certain: false })
         };
+        let find_word_without_slash = || {
+            let symbol = name.split(is_separator).skip(1).find_map(find_unit_without_slash)?;
+            task_symbol.filter(|task| find_conversion(symbol, task).is_ok()).map(|_| Self { symbol, is_certain: false })
+        };
         (bracketed.clone().find(|unit| is_unit(unit.symbol)))
             .or_else(find_field)
             .or_else(|| split_suffix(name, is_unit).map(|(_, unit)| unit))
             .or_else(|| bracketed.last().filter(|_| name.ends_with([']', ')', '}'])))
             .or_else(find_inner_word)
+            .or_else(find_word_without_slash)
     }
 }

@@ -4,7 +4,7 @@ use super::matching::split_words;
 use crate::read::csv::MAX_DATED_LINE_COUNT;
 use crate::read::layout::{TREND_TIME_SUFFIXES, TREND_VALUE_SUFFIXES, UNIT_COLUMN_NAMES, normalize_name};
 use crate::read::legend::{
-    find_file_unit, find_legend_units, read_legend_tags, rename_value_column, strip_date_suffix,
+    find_file_unit, find_legend_units, rank_tag_label, read_numbered_tags, rename_value_column, strip_date_suffix,
 };
 use crate::read::neighbors::{Neighbors, add_renamed_copies};
 use crate::read::number::is_number;
@@ -15,7 +15,6 @@ use crate::units::is_unit_cell;
 
 const TIME_NAMES: &str = "timestamp time datetime timestring timems tstamp ts date zeit zeitstempel uhrzeit datum tid \
                           tidspunkt dato aika timeutc timestamputc lastchanged";
-const TAG_NAMES: &str = "tag tagname varname tagpath pipoint point pointname name path variable item signal entityid";
 const VALUE_NAMES: &str = "value varvalue floatvalue val wert værdi reading state";
 const SERIES_NAMES: &str = "series episode loop";
 const QUALITY_NAMES: &str =
@@ -24,6 +23,9 @@ const QUALITY_NAMES: &str =
 /// The last word in the name of a column whose sources the draft asks about. Import finds those of any other column.
 const IDENTITY_WORDS: &str = "id name serial identification address device meter sensor entity tag point station host \
                               topic field location building site source channel zähler seriennummer måler";
+
+/// The most years between a file's first row and the date in its name, which may be that of the export.
+const MAX_EXPORT_YEAR_COUNT: u32 = 5;
 
 /// A wide layout can name a tag's quality column by the tag and one of these.
 const QUALITY_SUFFIXES: [&str; 2] = ["quality", "dataquality"];
@@ -58,6 +60,32 @@ pub(super) struct ExportHeader {
     /// The value for `format.quality_column`.
     pub quality_name: Option<String>,
     pub values: Vec<TagColumns>,
+    /// The file has one tag, which its name gives.
+    has_one_tag: bool,
+}
+
+fn is_quality_text(cell: &str) -> bool {
+    let text = cell.trim_start_matches('{').to_lowercase();
+    QUALITY_PREFIXES.iter().any(|prefix| text.starts_with(prefix))
+}
+
+fn is_unix_time(cell: &str) -> bool {
+    is_number(cell) && cell.bytes().take_while(u8::is_ascii_digit).count() >= 9
+}
+
+/// Returns the tag in the name of a file with one tag. In `AI_2001_01`, digits that are not of the rows' year stay.
+fn find_file_tag<'a>(stem: &'a str, data: &[String]) -> &'a str {
+    let list_years = |text: &str| {
+        let numbers =
+            text.split(|character: char| !character.is_ascii_digit()).filter_map(|part| part.get(..4)?.parse().ok());
+        Vec::from_iter(numbers.filter(|year: &u32| (1990..2100).contains(year)))
+    };
+    let tag = strip_date_suffix(stem);
+    let row_year = data.iter().filter(|cell| has_clock_time(cell)).flat_map(|cell| list_years(cell)).next();
+    let is_near = |row_year: u32| {
+        list_years(&stem[tag.len()..]).iter().any(|year| year.abs_diff(row_year) <= MAX_EXPORT_YEAR_COUNT)
+    };
+    if row_year.is_none_or(is_near) { tag } else { stem }
 }
 
 fn is_identity_name(name: &str) -> bool {
@@ -100,18 +128,20 @@ impl ExportHeader {
         {
             legend_units.into_iter().filter(|unit| unit.is_certain).take(1).for_each(|unit| *cell = unit.symbol);
         }
-        for (name, tag) in names.iter_mut().zip(read_legend_tags(&rows[..row_index], &rows[row_index])) {
+        for (name, tag) in names.iter_mut().zip(read_numbered_tags(&rows[..row_index], &rows[row_index])) {
             legend_names.extend(tag.map(|tag| (tag.clone(), std::mem::replace(name, tag))));
-        }
-        let has_tag_column =
-            names.iter().any(|name| TAG_NAMES.split_whitespace().any(|tag| tag == normalize_column_name(name)));
-        if !has_tag_column && let Some(column) = rename_value_column(&mut names, "value", strip_date_suffix(stem)) {
-            find_file_unit(&rows[..row_index]).into_iter().for_each(|unit| units[column] = unit);
         }
         // Some exports omit the time at midnight.
         let data = rows[data_index..].iter().find(|row| row.iter().any(|cell| has_clock_time(cell)));
-        Self { row_index, names, units, legend_names, ..Self::default() }
-            .assign_roles(data.unwrap_or(&rows[data_index]))
+        let data = data.unwrap_or(&rows[data_index]);
+        let has_tag_column = names.iter().any(|name| rank_tag_label(&normalize_column_name(name)).is_some());
+        let value_column =
+            (!has_tag_column).then(|| rename_value_column(&mut names, "value", find_file_tag(stem, data))).flatten();
+        if let Some((column, unit)) = value_column.zip(find_file_unit(&rows[..row_index])) {
+            units[column] = unit;
+        }
+        Self { row_index, names, units, legend_names, has_one_tag: value_column.is_some(), ..Self::default() }
+            .assign_roles(data)
     }
 
     fn assign_roles(mut self, data: &[String]) -> Option<Self> {
@@ -126,10 +156,16 @@ impl ExportHeader {
             add_renamed_copies(&self.names, columns().filter(is_namesake).collect())
         };
         self.series = list_named(SERIES_NAMES).next();
-        let long_columns = list_named(TAG_NAMES).next().zip(list_named(VALUE_NAMES).next());
-        // In a wide layout, a single "status" is as likely to be a tag.
-        let is_quality =
-            |&column: &usize| long_columns.is_some() || names[column] != "status" || list_named("status").count() > 1;
+        let tag_column = columns().filter_map(|column| Some((rank_tag_label(&names[column])?, column))).min();
+        let long_columns = tag_column.map(|(_, column)| column).zip(list_named(VALUE_NAMES).next());
+        // Beside several values, a single "status" is as likely to be a tag, unless its cells are qualities.
+        let is_quality = |&column: &usize| {
+            long_columns.is_some()
+                || self.has_one_tag
+                || names[column] != "status"
+                || list_named("status").count() > 1
+                || is_quality_text(get_cell(data, column))
+        };
         let qualities = list_namesakes(list_named(QUALITY_NAMES).find(is_quality));
         let key_columns: Vec<_> = list_named(TIME_NAMES).chain(qualities.iter().copied()).collect();
         let quality_neighbors = Neighbors::new(&self.names, &qualities, (&[], &key_columns), true);
@@ -137,9 +173,7 @@ impl ExportHeader {
             let tag = normalize_column_name(tag);
             let find_column =
                 |suffix| Some((names.iter().position(|name| name.strip_prefix(&tag) == Some(suffix))?, suffix));
-            let has_quality = |&(column, _): &(usize, &str)| {
-                QUALITY_PREFIXES.iter().any(|prefix| get_cell(data, column).to_lowercase().starts_with(prefix))
-            };
+            let has_quality = |&(column, _): &(usize, &str)| is_quality_text(get_cell(data, column));
             QUALITY_SUFFIXES.into_iter().find_map(find_column).filter(|_| !tag.is_empty()).filter(has_quality)
         };
         let own_qualities: Vec<_> = self.names.iter().filter_map(|name| find_own_quality(name)).collect();
@@ -169,7 +203,16 @@ impl ExportHeader {
         let is_date =
             |&column: &usize| resembles_timestamp(get_cell(data, column)) && !is_number(get_cell(data, column));
         let list_dates = || list_named(TIME_NAMES).chain(columns().filter(is_date));
-        let timestamp = list_named(TIME_NAMES).chain(columns()).find(has_time).or(list_dates().next())?;
+        let has_unix_time = |&column: &usize| is_unix_time(get_cell(data, column));
+        let has_time_word = |&column: &usize| {
+            split_words(&self.names[column]).iter().any(|word| TIME_NAMES.split_whitespace().any(|name| name == word))
+        };
+        // A column with another name, such as `created_at`, may be the time of the row's insertion.
+        let timestamp = (list_named(TIME_NAMES).find(has_time))
+            .or(list_named(TIME_NAMES).find(has_unix_time))
+            .or(columns().find(has_time))
+            .or(list_dates().next())
+            .or(columns().filter(has_time_word).find(has_unix_time))?;
         self.timestamp = Some(timestamp);
         // Databases give a time of day the date of their epoch.
         let time = get_cell(data, timestamp);

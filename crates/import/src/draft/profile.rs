@@ -67,7 +67,12 @@ fn list_good_qualities(survey: &Survey) -> Vec<&str> {
         }
         _ => &["good", "ok", "192"],
     };
-    survey.qualities.iter().map(String::as_str).filter(|quality| known.contains(&&*quality.to_lowercase())).collect()
+    survey
+        .qualities
+        .iter()
+        .map(String::as_str)
+        .filter(|quality| known.contains(&quality.to_lowercase().trim_matches(['{', '}'])))
+        .collect()
 }
 
 impl<'a> ExportProfile<'a> {

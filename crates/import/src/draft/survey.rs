@@ -120,6 +120,15 @@ impl Survey {
         let split_line = |line: &String| if record.split_text(line) { record.list_names() } else { Vec::new() };
         let rows: Vec<_> = first_lines.iter().map(split_line).collect();
         let header = self.find_header(&rows, name, stem)?;
+        let count_fields =
+            |row: &Vec<String>| row.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1);
+        let data_rows = rows[header.row_index + 1..].iter().filter(|row| row.iter().any(|cell| has_clock_time(cell)));
+        // Import refuses such rows, whose columns may all be shifted.
+        if let Some(count) = data_rows.map(count_fields).min().filter(|count| *count > header.names.len()) {
+            let cause =
+                format!("the rows have {count} fields, but the header has {}; name each column", header.names.len());
+            return Err(ImportError::from_unreadable_file(name, cause));
+        }
         for row in &rows[header.row_index + 1..] {
             self.add_row(&header, |column| get_cell(row, column), name)?;
         }

@@ -57,6 +57,9 @@ pub(crate) struct UnitUsage {
     pub unitless_mean: RunningMean,
     /// Whether a usable reading was neither 0 nor 1. Text such as `Off` is then a status, and not a boolean.
     pub is_analog: bool,
+    /// Where a cell ended in a `K` that no conversion applied to, and whether any cell was only a number.
+    pub unconverted_suffix_location: Option<String>,
+    pub has_plain_cell: bool,
 }
 
 impl UnitUsage {
@@ -128,6 +131,15 @@ fn check_recorded_header(rows: &mut RawRows, settings: &Settings) {
 pub(crate) fn check_ambiguities(rows: &mut RawRows, settings: &Settings, purpose: Purpose) {
     if purpose == Purpose::Control {
         check_recorded_header(rows, settings);
+    }
+    for (tag, usage) in settings.tags.iter().zip(&rows.unit_usages) {
+        let Some(location) = usage.unconverted_suffix_location.as_ref().filter(|_| usage.has_plain_cell) else {
+            continue;
+        };
+        let name = &settings.schema.fields[tag.field_index].name;
+        rows.report.add_error(ImportErrorKind::UnexpectedUnit, Some(name), || {
+            format!("{location}: only some cells of {name} end in K, which may mean thousands; export plain numbers")
+        });
     }
     for (spellings, tag) in rows.tag_spellings.iter().zip(&settings.tags) {
         let Some([first, second]) = spellings.find_rival_names().map(|names| names.map(quote_cell)) else { continue };

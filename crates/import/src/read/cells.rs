@@ -87,7 +87,10 @@ impl<'a> CellDecoder<'a> {
             Cells::Text(cells) => {
                 let cell = get_cell(cells, index);
                 match parse_plain_number(cell, self.dialect.decimal_mark) {
-                    Some(number) if !(self.dialect.is_point_ambiguous() && cell.contains('.')) => (number, None),
+                    Some(number) if !(self.dialect.is_point_ambiguous() && cell.contains('.')) => {
+                        rows.unit_usages[self.tag_index].has_plain_cell = true;
+                        (number, None)
+                    }
                     _ => self.decode_text(cell, line, rows),
                 }
             }
@@ -145,6 +148,11 @@ impl<'a> CellDecoder<'a> {
             });
             return invalid;
         };
+        let usage = &mut rows.unit_usages[self.tag_index];
+        usage.has_plain_cell |= readings.suffix.is_empty();
+        if readings.suffix.eq_ignore_ascii_case("K") && (self.field.unit.is_none() || self.tag.is_scaled) {
+            usage.unconverted_suffix_location.get_or_insert_with(|| self.label.describe_line(line));
+        }
         // Import never reads a withheld column, so nothing has required it to have the mark of the others.
         let own_mark = readings.find_decimal_mark().filter(|_| self.field.is_withheld);
         match readings.select_value(cell, own_mark.or(self.dialect.decimal_mark), self.dialect.is_point_ambiguous()) {

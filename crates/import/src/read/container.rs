@@ -224,7 +224,10 @@ impl<'a> Unpacker<'a> {
             let entry = entry?;
             if !entry.header().entry_type().is_dir() {
                 let member_name = entry.path_bytes().into_owned();
-                self.visit_member(&member_name, Ok(entry), name, visit);
+                match entry.header().entry_type().is_gnu_sparse() {
+                    true => self.visit_member(&member_name, Ok(self.limit_expansion(entry)), name, visit),
+                    false => self.visit_member(&member_name, Ok(entry), name, visit),
+                }
             }
         }
         Ok(())

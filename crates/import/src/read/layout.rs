@@ -379,12 +379,17 @@ impl<'a> ColumnName<'a> {
         }
     }
 
-    /// Returns 0 for an exact match, 1 if letter case or word separators differ, and 2 if the name adds a unit.
+    /// Returns 0 for an exact match, 1 if letter case or word separators differ, and 2 if the name adds a unit. A
+    /// separator between digits is part of a tag, since `TT-1-11` and `TT-11-1` are two sensors.
     pub fn rank_match(&self, tag: &str, normalized_tag: &str) -> Option<usize> {
         let without_unit = self.normalized_without_unit.as_deref();
         [self.exact == tag, self.normalized == normalized_tag, without_unit == Some(normalized_tag)]
             .into_iter()
             .position(|is_match| is_match)
+            .filter(|&rank| {
+                let name = strip_unit(self.exact).filter(|_| rank == 2).unwrap_or(self.exact);
+                rank == 0 || list_numbers(name) == list_numbers(tag)
+            })
     }
 }
 
@@ -440,6 +445,11 @@ impl<'a> Header<'a> {
     fn add_missing_column(&mut self, tag: &str, setting: &str) {
         self.problems.push(describe_missing_column(tag, setting));
     }
+}
+
+fn list_numbers(name: &str) -> Vec<String> {
+    let name = String::from_iter(name.nfkc().filter(|character| *character != '\0'));
+    name.split(|character: char| !character.is_ascii_digit()).filter(|part| !part.is_empty()).map(Into::into).collect()
 }
 
 fn is_separator(character: char) -> bool {

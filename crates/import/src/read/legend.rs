@@ -16,8 +16,61 @@ const PUNCTUATION: [char; 17] = [',', ';', ':', '=', '|', '\t', '#', '"', '\'', 
 /// The longest name that is found within a sentence.
 const MAX_NAME_WORD_COUNT: usize = 4;
 
-/// Returns for each of `names` the tag that a line such as `Point_1:,HX1.OUTDOOR` gives it, or nothing if none has one.
+/// Normalized names of a column or a line that holds a tag, in the order of preference.
+const TAG_LABELS: [&str; 12] = [
+    "tag",
+    "tagname",
+    "varname",
+    "tagpath",
+    "pipoint",
+    "point",
+    "pointname",
+    "name",
+    "path",
+    "variable",
+    "item",
+    "signal",
+];
+/// Above a table, these may be a report's.
+const VAGUE_LABELS: [&str; 2] = ["name", "path"];
+
+/// Returns the rank of a normalized name such as `tag` or `pointid`.
+pub(crate) fn rank_tag_label(name: &str) -> Option<usize> {
+    let find_label = |name: &str| TAG_LABELS.iter().position(|label| *label == name);
+    let find_id = || name.strip_suffix("id").and_then(|base| find_label(base).or((base == "entity").then_some(0)));
+    find_label(name).or_else(|| Some(TAG_LABELS.len() + find_id()?))
+}
+
+/// Returns for each of `names` the tag that a line above the table gives it, or nothing if none has one.
 pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Option<String>> {
+    Some(read_numbered_tags(rows, names))
+        .filter(|tags| !tags.is_empty())
+        .or_else(|| read_file_tag(rows, names))
+        .unwrap_or_default()
+}
+
+/// Reads the only line such as `Point name:,HX1.OUTDOOR` of a file with one tag. The tag keeps the column's unit.
+fn read_file_tag(rows: &[Vec<String>], names: &[String]) -> Option<Vec<Option<String>>> {
+    let find_tag = |row: &Vec<String>| {
+        let (label, tag) = split_labelled_line(row)?;
+        (rank_tag_label(&label).is_some() && !VAGUE_LABELS.contains(&label.as_str()) && !tag.is_empty()).then_some(tag)
+    };
+    let [tag] = &Vec::from_iter(rows.iter().filter_map(find_tag))[..] else { return None };
+    let mut names = Some(names.to_vec())
+        .filter(|names| names.iter().all(|name| rank_tag_label(&normalize_name(name)).is_none()))?;
+    let column = rename_value_column(&mut names, "value", tag)?;
+    Some(names.into_iter().enumerate().map(|(index, name)| (index == column).then_some(name)).collect())
+}
+
+/// Returns the normalized label and the text of a line such as `Unit: °F` or `Units,kW`.
+fn split_labelled_line(row: &[String]) -> Option<(String, String)> {
+    let line = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(":");
+    let (label, text) = line.split_once([':', '='])?;
+    Some((normalize_name(label.trim_start_matches('#')), text.trim_matches([':', '=', ' ']).into()))
+}
+
+/// Returns for each of `names` the tag that a line such as `Point_1:,HX1.OUTDOOR` gives it, or nothing if none has one.
+pub(crate) fn read_numbered_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Option<String>> {
     let mut tags = vec![None; names.len()];
     for row in rows.iter().filter(|row| row.len() > 1) {
         let (key, tag) = (trim_cell(&row[0]).trim_end_matches(':'), trim_cell(&row[1]));
@@ -241,11 +294,9 @@ fn may_apply_to_all(row: &[String], symbol: &str) -> bool {
 /// Returns the unit that the only line such as `Unit: °F` or `Units,kW` among `rows` gives a file with one tag.
 pub(crate) fn find_file_unit(rows: &[Vec<String>]) -> Option<String> {
     let find_unit = |row: &Vec<String>| {
-        let line = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(":");
-        let (label, unit) = line.split_once([':', '='])?;
-        let is_label = UNIT_COLUMN_NAMES.contains(&normalize_name(label.trim_start_matches('#')).as_str());
-        let unit = StatedUnit::from_cell(unit.trim_matches([':', '=', ' ']))?.symbol;
-        (is_label && is_known_unit(unit)).then(|| unit.to_string())
+        let (label, text) = split_labelled_line(row)?;
+        let unit = StatedUnit::from_cell(&text)?.symbol;
+        (UNIT_COLUMN_NAMES.contains(&label.as_str()) && is_known_unit(unit)).then(|| unit.to_string())
     };
     let mut units = rows.iter().filter_map(find_unit);
     units.next().filter(|_| units.next().is_none())
@@ -258,11 +309,18 @@ pub(crate) fn strip_date_suffix(stem: &str) -> &str {
         let rest = &stem[index + 1..];
         let digits = rest.replace(['_', '-', '.', ' ', 'T'], "");
         let parse_digits = |range| digits.get(range).and_then(|text: &str| text.parse::<u32>().ok());
+        let is_year_first =
+            matches!([0..4, 4..6, 6..8].map(parse_digits), [Some(1990..2100), Some(1..=12), None | Some(1..=31)]);
+        // Only separators tell `01.02.2024` from a serial number.
+        let numbers = Vec::from_iter(rest.split(['_', '-', '.', ' ', 'T']).map(|part| part.parse::<u32>().ok()));
+        let is_year_last = matches!(numbers[..], [Some(first @ 1..=31), Some(second @ 1..=31), Some(1990..2100), ..] if first.min(second) <= 12);
         digits.bytes().all(|byte| byte.is_ascii_digit())
-            && digits.len().is_multiple_of(2)
-            && matches!([0..4, 4..6, 6..8].map(parse_digits), [Some(1990..2100), Some(1..=12), None | Some(1..=31)])
+            && (is_year_first && digits.len().is_multiple_of(2) || is_year_last)
     };
-    stem.match_indices(['_', '-', ' ', '.']).find(is_date_start).map_or(stem, |(index, _)| &stem[..index])
+    let starts = Vec::from_iter(stem.match_indices(['_', '-', ' ', '.']).filter(is_date_start).map(|(index, _)| index));
+    // In `AI_1_2_2024-01-05`, the first numbers belong to the tag.
+    let has_year_first = |&index: &usize| stem[index + 1..].bytes().take_while(u8::is_ascii_digit).count() >= 4;
+    starts.iter().copied().find(has_year_first).or(starts.first().copied()).map_or(stem, |index| &stem[..index])
 }
 
 /// Renames the only column `value_name` to `tag`, and keeps its unit. Returns that column.

@@ -3,7 +3,7 @@
 use super::layout::normalize_name;
 use crate::draft::matching::is_setpoint_of_sensor;
 use crate::settings::{FieldSettings, Settings};
-use crate::units::{is_known_unit, strip_unit};
+use crate::units::is_known_unit;
 
 /// The names that have matched one configured tag.
 #[derive(Clone, Default)]
@@ -16,7 +16,7 @@ pub(crate) struct TagSpellings {
 #[derive(Clone)]
 struct Spelling {
     name: String,
-    /// False for a name such as `supply (SP)` or `TT11_1`, which may or may not stand for `supply` or `TT1_11`.
+    /// False for a name such as `supply (SP)`, which may or may not stand for `supply`.
     is_certain: bool,
     first_microseconds: i64,
     last_microseconds: i64,
@@ -96,16 +96,9 @@ pub(super) fn is_setpoint_of_tag(name: &str, tag: &FieldSettings, settings: &Set
         })
 }
 
-/// Returns true if `name` differs from `tag` only in case, word separators and a known unit. `rank` is that of
+/// Returns true if `name` differs from its tag only in case, word separators and a known unit. `rank` is that of
 /// `ColumnName::rank_match`.
-pub(crate) fn is_certain_match(name: &str, tag: &str, rank: usize) -> bool {
-    let list_numbers = |text: &str| -> Vec<String> {
-        text.split(|character: char| !character.is_ascii_digit())
-            .filter(|part| !part.is_empty())
-            .map(Into::into)
-            .collect()
-    };
-    let Some(base) = strip_unit(name).filter(|_| rank == 2) else { return list_numbers(name) == list_numbers(tag) };
+pub(super) fn is_certain_match(name: &str, rank: usize) -> bool {
     let bracketed = name.strip_suffix([']', ')', '}']).and_then(|rest| rest.rsplit_once(['[', '(', '{']));
-    bracketed.is_none_or(|(_, text)| is_known_unit(text.trim())) && list_numbers(base) == list_numbers(tag)
+    rank < 2 || bracketed.is_none_or(|(_, text)| is_known_unit(text.trim()))
 }

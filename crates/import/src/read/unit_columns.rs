@@ -1,8 +1,10 @@
 //! Finds the unused columns of text that state the units of value columns.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::LazyLock;
 
 use arrow_array::StringArray;
+use regex::Regex;
 
 use super::layout::{Layout, MAX_EXTRA_COLUMN_COUNT, UNIT_COLUMN_NAMES, normalize_name};
 use super::source::{Batch, get_cell};
@@ -10,6 +12,16 @@ use crate::units::{StatedUnit, find_conversion, is_known_unit};
 
 /// The most distinct cells that a column of units has in one batch.
 const MAX_DISTINCT_COUNT: usize = 256;
+
+/// Returns the unit in a JSON object such as `{"unit_of_measurement": "°F"}`. An escaped degree sign is left out.
+fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let keys = UNIT_COLUMN_NAMES.join("|");
+        Regex::new(&format!(r#"(?i)^\{{.*"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))
+            .expect("it is valid")
+    });
+    StatedUnit::from_cell(PATTERN.captures(cell)?.get(1)?.as_str())
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct UnitCandidate {
@@ -89,7 +101,8 @@ impl UncertainUnits {
             let Some(cells) = batch.find_text(column) else { continue };
             let (mut distinct_cells, mut previous) = (HashSet::new(), "");
             for cell in (0..batch.lines.len()).map(|index| get_cell(cells, index)) {
-                if std::mem::replace(&mut previous, cell) != cell && distinct_cells.len() < MAX_DISTINCT_COUNT {
+                let has_room = distinct_cells.len() < MAX_DISTINCT_COUNT || cell.starts_with('{');
+                if std::mem::replace(&mut previous, cell) != cell && has_room {
                     distinct_cells.insert(cell);
                 }
             }
@@ -107,11 +120,13 @@ impl UncertainUnits {
                 let is_known = |unit: &StatedUnit| unit.is_certain && is_known_unit(unit.symbol);
                 let in_brackets =
                     || StatedUnit::from_name(cell, None).filter(|_| is_long && cell.ends_with([']', ')']));
+                let json_unit = find_json_unit(cell);
                 let StatedUnit { symbol, .. } =
-                    StatedUnit::from_cell(cell).filter(is_known).or_else(in_brackets).filter(is_known)?;
+                    json_unit.or(StatedUnit::from_cell(cell).filter(is_known)).or_else(in_brackets).filter(is_known)?;
+                let is_flag = is_letter(symbol) && json_unit.is_none();
                 // Among several values, a unit of another quantity belongs to another one.
                 (is_alone || task_unit.is_some_and(|task_unit| find_conversion(symbol, task_unit).is_ok()))
-                    .then_some((cell, StatedUnit { symbol, is_certain: is_certain && !is_mixed && !is_letter(symbol) }))
+                    .then_some((cell, StatedUnit { symbol, is_certain: is_certain && !is_mixed && !is_flag }))
             };
             let units: HashMap<_, _> = distinct_cells.into_iter().filter_map(find_unit).collect();
             columns.extend((!units.is_empty()).then_some((candidate, UnitColumn { column, cells, units })));

@@ -63,8 +63,10 @@ impl FileReader<'_> {
         let (first_tag, first_location) =
             rows.legend_tags[tag_index].get_or_insert_with(|| (legend_tag.into(), location.clone()));
         let has_moved = || layout.legend_tags.contains(&Some(first_tag.clone()));
-        if normalize_name(first_tag) != normalize_name(legend_tag)
-            && (has_moved() || !is_reworded([first_tag, legend_tag], &layout.names))
+        // The name of a file with one tag may be reused, like the number of a column.
+        let names = if layout.list_value_columns().len() > 1 { &layout.names[..] } else { &[] };
+        if ColumnName::new(legend_tag).rank_match(first_tag, &normalize_name(first_tag)).is_none()
+            && (has_moved() || !is_reworded([first_tag, legend_tag], names))
         {
             let name = &self.settings.schema.fields[tag.field_index].name;
             let [legend_tag, first_tag] = [legend_tag, first_tag].map(quote_cell);
@@ -190,7 +192,7 @@ impl FileReader<'_> {
         {
             return None;
         }
-        let is_certain = is_certain_match(name, &tags[tag_index].tag, rank);
+        let is_certain = is_certain_match(name, rank);
         Some(TagMatch {
             tag_index,
             spelling_index: rows.tag_spellings[tag_index].add_name(name, is_certain),
