@@ -16,7 +16,7 @@ use crate::accounts::Event;
 use crate::advisor::NO_POLICY_REASON;
 use crate::calibration::get_supplement_path;
 use crate::decision::Fallback;
-use crate::journal::{FileVersion, Journal, read_file_version};
+use crate::journal::{FileVersion, Journal, create_lock_file, read_file_version};
 use crate::monitors::Monitors;
 use crate::{AdvicePolicy, Advisor, Decision, SupervisorConfig, SupervisorState, TrialConfig, TrialState};
 
@@ -333,7 +333,7 @@ impl JournaledAdvisor {
 fn lock_trial(policy_path: &Path) -> anyhow::Result<File> {
     let lock_path = policy_path.with_extension("trial.lock");
     let try_lock = || {
-        let file = File::create(&lock_path)?;
+        let file = create_lock_file(&lock_path)?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another process advises with this policy"),
             result => Ok(result.map(|()| file)?),

@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use jiff::Timestamp;
-use pessimist_files::{read_versioned, write_versioned};
+use pessimist_files::{inherit_owner, read_versioned, write_versioned};
 use pessimist_import::SensorHistory;
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +74,9 @@ impl Monitors {
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
-        Ok(write_versioned(&Self::get_path(policy_path), FORMAT_VERSION, self)?)
+        let path = Self::get_path(policy_path);
+        write_versioned(&path, FORMAT_VERSION, self)?;
+        inherit_owner(&path).with_context(|| format!("cannot change the owner of {}", path.display()))
     }
 }
 

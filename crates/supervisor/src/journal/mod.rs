@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pessimist_files::{PRIVATE_MODE, decode_versioned, encode_versioned, write_atomically};
+use pessimist_files::{PRIVATE_MODE, decode_versioned, encode_versioned, inherit_owner, write_atomically};
 use serde::Deserialize;
 
 use crate::SupervisorState;
@@ -83,7 +83,14 @@ pub(crate) fn read_journal(path: &Path) -> anyhow::Result<Option<Contents>> {
 }
 
 pub(crate) fn write_opening(path: &Path, state: &SupervisorState) -> std::io::Result<()> {
-    write_atomically(path, (encode_versioned(FORMAT_VERSION, state) + "\n").as_bytes(), PRIVATE_MODE)
+    write_atomically(path, (encode_versioned(FORMAT_VERSION, state) + "\n").as_bytes(), PRIVATE_MODE)?;
+    // Root may try advice, and the service account must still read and lock each file beside the policy.
+    inherit_owner(path)
+}
+
+pub(crate) fn create_lock_file(lock_path: &Path) -> std::io::Result<File> {
+    let file = File::create(lock_path)?;
+    inherit_owner(lock_path).map(|()| file)
 }
 
 /// One process's access to the journal. All reads and writes need the lock.
@@ -100,7 +107,7 @@ pub(crate) struct Journal {
 
 fn open_lock_file(path: &Path) -> anyhow::Result<File> {
     let lock_path = path.with_extension("lock");
-    File::create(&lock_path).with_context(|| format!("cannot lock {}", lock_path.display()))
+    create_lock_file(&lock_path).with_context(|| format!("cannot lock {}", lock_path.display()))
 }
 
 impl Journal {

@@ -424,3 +424,33 @@ fn rows_of_a_slow_or_fast_logger_stay_in_their_blocks() {
         assert!((savings.percent.mean - 10.0).abs() < 1.0, "a row every {row_seconds} s: {savings:?}");
     }
 }
+
+/// Returns how many of 30 trials get no figure. The policy saves 0.6 per step, and fouls the plant by up to
+/// `fouling_cost` with a time constant of two days.
+fn count_withheld_trials(fouling_cost: f32) -> usize {
+    let is_withheld = |seed: &u64| {
+        let (mut trial, mut fouling) = (Trial::simulate_days(*seed, -20..70), 0.0);
+        let schedule = Schedule::new(&CONFIG, &trial.site_id, TASK.step_seconds);
+        for (reward, &time) in trial.log.rewards.iter_mut().zip(&trial.log.timestamps) {
+            let is_policy = time >= 0 && schedule.assign_block("", schedule.find_block_index(time), 5).0;
+            fouling += (f32::from(is_policy) - fouling) / (2 * STEPS_PER_DAY) as f32;
+            *reward -= fouling_cost * fouling;
+        }
+        find_objection(&trial) == Some(MeasurementError::UnsettledBaseline)
+    };
+    (100..130).filter(is_withheld).count()
+}
+
+#[test]
+fn a_saving_that_clearly_fades_within_its_blocks_gets_no_figure() {
+    let counts = [0.0, 3.6].map(count_withheld_trials);
+    assert!(counts[0] <= 1 && counts[1] >= 15, "{counts:?}");
+}
+
+/// See `journal/bugs/open/bug-harm-outlasts-settling-time.md`.
+#[test]
+#[should_panic(expected = "trials that lose get a figure")]
+fn fouling_that_outweighs_the_saving_gets_no_figure() {
+    let count = 30 - count_withheld_trials(1.8);
+    assert!(count <= 3, "{count} of 30 trials that lose get a figure");
+}

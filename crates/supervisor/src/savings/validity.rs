@@ -210,10 +210,16 @@ impl ScheduleFit<'_> {
         const MAX_TREND_FRACTION: f64 = 0.2;
         /// The trend, in standard errors, from which it is significant.
         const MIN_TREND_SCORE: f64 = 2.5;
+        /// The largest acceptable fading, as a fraction of the saving per step. A cost that builds up with a time
+        /// constant of five blocks, as fouling does, cancels the whole saving at this rate.
+        const MAX_FADING_FRACTION: f64 = 0.04;
+        /// The fading, in standard errors, from which it is significant.
+        const MIN_FADING_SCORE: f64 = 3.0;
         let policy_windows = self.windows.iter().filter(|(predicted, _)| predicted.assignment.is_policy);
         let saving = compute_mean(policy_windows.map(|(predicted, _)| compute_residual(predicted) - self.bias));
         let is_unsettled = self.late_trend.is_some_and(|[trend, error]| {
             trend * saving.signum() > (MIN_TREND_SCORE * error).max(MAX_TREND_FRACTION * saving.abs())
+                || saving > 0.0 && -trend > (MIN_FADING_SCORE * error).max(MAX_FADING_FRACTION * saving)
         });
         if is_unsettled { Err(MeasurementError::UnsettledBaseline) } else { Ok(()) }
     }

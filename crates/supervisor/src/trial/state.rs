@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pessimist_files::{decode_versioned, read_versioned, write_versioned};
+use pessimist_files::{decode_versioned, inherit_owner, read_versioned, write_versioned};
 use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
@@ -217,6 +217,8 @@ impl TrialState {
     }
 
     pub fn save_file(&self, policy_path: &Path) -> anyhow::Result<()> {
-        Ok(write_versioned(&Self::get_path(policy_path), FORMAT_VERSION, self)?)
+        let path = Self::get_path(policy_path);
+        write_versioned(&path, FORMAT_VERSION, self)?;
+        inherit_owner(&path).with_context(|| format!("cannot change the owner of {}", path.display()))
     }
 }

@@ -308,3 +308,77 @@ fn a_start_without_a_lease_keeps_the_trust_region() {
     });
     assert_eq!(actual, expected);
 }
+
+/// Returns the fraction of 100 days in which the loss budget is spent, and the largest relative loss of 14 days. An
+/// unlogged load moves the cost by a sixth with a time constant of 12 hours, also in the log.
+fn run_with_unlogged_load(seed: u64, advice_cost: f64) -> [f64; 2] {
+    let (mut rng, mut load, retention) = (StdRng::seed_from_u64(seed), 0.0_f32, (-1.0_f32 / 144.0).exp());
+    let mut draw_load = move || {
+        load = retention * load + (3.0 * (1.0 - retention * retention)).sqrt() * rng.random_range(-1.0..1.0);
+        load
+    };
+    let mut plant = Plant::new("");
+    let mut log = plant.import_log();
+    log.rewards.iter_mut().for_each(|reward| *reward -= draw_load());
+    let mut advisor = Advisor::new(&TASK, &plant.reader, None).unwrap();
+    advisor.set_policy(create_adopted_policy(&TASK, &log));
+    plant.advice_cost = advice_cost;
+    let (mut paused_count, mut savings) = (0, vec![0.0]);
+    for _ in 0..100 {
+        let decisions = plant.run_steps(STEPS_PER_DAY, |row| {
+            advisor.decide_row(&replace_reward(row, row.previous_reward - draw_load()))
+        });
+        paused_count +=
+            decisions.iter().filter(|decision| decision.reason.as_deref() == Some("the loss budget is spent")).count();
+        savings.push(plant.true_saving);
+    }
+    let max_loss = savings.windows(15).map(|days| days[0] - days[14]).fold(0.0, f64::max);
+    [paused_count as f64 / (100 * STEPS_PER_DAY) as f64, max_loss / (14.0 * MEAN_DAILY_COST)]
+}
+
+/// See `journal/bugs/open/bug-reference-error-pauses-harmless-advice.md`.
+#[test]
+#[should_panic(expected = "harmless advice was paused")]
+fn an_unlogged_load_pauses_little_harmless_advice() {
+    let fraction = (0..3).map(|seed| run_with_unlogged_load(seed, 0.0)[0]).sum::<f64>() / 3.0;
+    assert!(fraction < 0.05, "harmless advice was paused in a fraction {fraction} of the steps");
+}
+
+#[test]
+fn an_unlogged_load_hides_no_loss() {
+    for seed in 0..4 {
+        let [_, loss] = run_with_unlogged_load(seed, 0.6);
+        assert!(loss < 0.07, "seed {seed}: {loss}");
+    }
+}
+
+/// See `journal/bugs/open/bug-harm-outlasts-settling-time.md`.
+#[test]
+#[should_panic(expected = "fouling has lost")]
+fn fouling_stays_within_the_budgets() {
+    let ((mut plant, mut advisor), mut fouling, mut loss) = (start_with_price(1.0), [0.0; 2], 0.0);
+    plant.run_steps(42 * STEPS_PER_DAY, |row| {
+        // Advice saves 2% at once, and fouls the plant by up to 14% with a time constant of two days.
+        let decision = advisor.decide_row(&replace_reward(row, row.previous_reward - fouling[1]));
+        let share = f32::from(decision.reason.is_none());
+        fouling[0] += (share - fouling[0]) / (2 * STEPS_PER_DAY) as f32;
+        fouling[1] = 6.0 * (0.14 * fouling[0] - 0.02 * share);
+        loss += f64::from(fouling[1]) / (42.0 * MEAN_DAILY_COST);
+        decision
+    });
+    assert!(loss < 0.05, "fouling has lost a fraction {loss} of the cost");
+}
+
+#[test]
+fn the_files_that_root_writes_belong_to_the_directorys_owner() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    // Only root can give a file away, and any other user owns the directory already.
+    let expected = if fs::metadata(&path).unwrap().uid() == 0 { 65534 } else { fs::metadata(&path).unwrap().uid() };
+    [directory.path(), &path].into_iter().for_each(|path| chown(path, Some(expected), None).unwrap());
+    let mut process = open_advisor(&plant.reader, Some(&create_trial_config()), &path).unwrap();
+    plant.run_steps(2, |row| process.decide_row(row));
+    let owners = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().uid());
+    assert_eq!(owners.collect::<Vec<_>>(), [expected; 6]);
+}
