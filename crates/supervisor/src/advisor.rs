@@ -298,7 +298,7 @@ impl Advisor {
     fn begin_step(&mut self, row: &Row, delay: Option<i64>) -> StepOrder {
         if !std::mem::replace(&mut self.are_parameters_current, true) {
             let calibration = self.policy.as_ref().ok().and_then(|policy| policy.get_calibration().ok());
-            let parameters = self.state.parameters.derive_parameters(&self.settings, calibration);
+            let parameters = self.state.parameters.derive_parameters(&self.settings, calibration, row.timestamp);
             if parameters != self.state.parameters {
                 self.apply_event(Event::Parameters(parameters.into()));
             }

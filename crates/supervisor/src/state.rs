@@ -42,6 +42,7 @@ impl SupervisorState {
         match event {
             Event::Parameters(parameters) => {
                 self.series.values_mut().for_each(|accounts| accounts.apply_event(&self.parameters, step_index, event));
+                // An opening state of release 0.4.0 lacks the flag.
                 for (name, accounts) in &mut self.series {
                     accounts.needs_successor |= self.parameters.loops.contains(name);
                 }
@@ -59,18 +60,15 @@ impl SupervisorState {
     }
 
     /// Gives each of `names` that is not running the largest usage among the loops that it may be under a new name:
-    /// the running series, the latest undeclared one, and the declared loops, however long they have been idle.
+    /// the running series, and each idle one that no name has continued yet.
     fn inherit_usage(&mut self, names: &[impl AsRef<str>]) {
         let latest_index = self.series.values().filter_map(|other| other.step_index).max();
         let is_running =
             |other: &Accounts| other.step_index.map(|index| index + other.count_covered_steps() as i64) >= latest_index;
         let names = names.iter().map(AsRef::as_ref).filter(|&name| !self.series.get(name).is_some_and(is_running));
         let (names, mut usage): (Vec<_>, _) = (names.collect(), Accounts::default());
-        for (name, other) in self.series.iter_mut().filter(|_| !names.is_empty()) {
-            if std::mem::take(&mut other.needs_successor)
-                || is_running(other)
-                || self.latest_series.as_ref() == Some(name)
-            {
+        for other in self.series.values_mut().filter(|_| !names.is_empty()) {
+            if std::mem::take(&mut other.needs_successor) || is_running(other) {
                 usage.merge_usage(other);
             }
         }
@@ -105,12 +103,12 @@ impl SupervisorState {
                 self.complete_advice(&oldest_name);
                 self.series.remove(&oldest_name);
             }
-            if !is_declared {
-                self.inherit_usage(&[series]);
-            }
+        }
+        if !is_declared && (predecessor.is_some() || !self.series.contains_key(series)) {
+            self.inherit_usage(&[series]);
         }
         let accounts = self.series.entry(series.into()).or_default();
-        accounts.needs_successor = is_declared;
+        accounts.needs_successor = true;
         if let Some(predecessor) = predecessor {
             accounts.continue_series(&predecessor);
         }

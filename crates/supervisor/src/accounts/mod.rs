@@ -132,7 +132,7 @@ pub(crate) struct Accounts {
     /// The most steps without a row before any recent row. It halves with each row.
     #[serde(default)]
     recent_gap_step_count: usize,
-    /// Whether this is a declared loop whose usage no other name has taken over since its latest step.
+    /// Whether no other name has taken over this usage since the latest step.
     #[serde(default)]
     pub needs_successor: bool,
 }

@@ -37,14 +37,15 @@ impl AccountParameters {
         Self { equipment_changed, limits: list_limits(&Default::default(), &Default::default()), ..Self::default() }
     }
 
-    /// Without `calibration`, the values from the log stay those of `self`.
-    pub fn derive_parameters(&self, settings: &Settings, calibration: Option<&Calibration>) -> Self {
+    /// Without `calibration`, the values from the log stay those of `self`. So does a later `equipment_changed` that
+    /// has passed by `now`, since a config that is restored and replaced again must not reset the accounts twice.
+    pub fn derive_parameters(&self, settings: &Settings, calibration: Option<&Calibration>, now: Timestamp) -> Self {
         let reference = calibration.and_then(|calibration| calibration.reference.as_ref());
         Self {
             step_microseconds: settings.step_microseconds,
             steps_per_hour: settings.steps_per_hour,
             settling_step_count: settings.settling_step_count,
-            equipment_changed: settings.equipment_changed.or(self.equipment_changed),
+            equipment_changed: settings.equipment_changed.max(self.equipment_changed.filter(|&time| time <= now)),
             loops: settings.config.loops.clone(),
             limits: match calibration {
                 None if self.step_microseconds > 0 => self.limits,

@@ -244,6 +244,7 @@ fn only_a_later_equipment_change_resets_the_accounts() {
         (first_text, false, false),
         ("equipment_changed = 1970-01-05\nformat.time_zone = 'America/Chicago'", false, false),
         ("equipment_changed = 1970-01-02", false, false),
+        (first_text, false, false),
         ("equipment_changed = 1970-01-10", true, false),
         ("equipment_changed = 1970-01-10", false, true),
     ] {
@@ -285,6 +286,20 @@ fn a_loop_that_is_renamed_after_a_pause_keeps_its_usage() {
         let reason = run_loops(&mut plant, &mut open_loops(paused_loops), &["south"], false);
         assert_ne!(reason.as_deref(), Some(VIOLATION_REASON));
         let reason = run_loops(&mut plant, &mut open_loops(loops), &["south", name], false);
+        assert_eq!(reason.as_deref(), Some(VIOLATION_REASON), "{name}");
+    }
+}
+
+#[test]
+fn an_undeclared_loop_that_is_renamed_beside_another_keeps_its_usage() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut plant, path) = install_adopted_policy("", directory.path());
+    let mut process = open_process(&path, "", "", false);
+    run_loops(&mut plant, &mut process, &["south", "old"], false);
+    run_loops(&mut plant, &mut process, &["south", "north"], true);
+    for name in ["north-1", "old"] {
+        assert_ne!(run_loops(&mut plant, &mut process, &["south"], false).as_deref(), Some(VIOLATION_REASON));
+        let reason = run_loops(&mut plant, &mut process, &["south", name], false);
         assert_eq!(reason.as_deref(), Some(VIOLATION_REASON), "{name}");
     }
 }
