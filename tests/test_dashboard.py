@@ -320,6 +320,9 @@ def test_report_and_plant_pages_agree_with_the_summary(binary, page, tmp_path):
         check_answer(page, "night", "success", "A new policy was released")
         expect(page.locator("#outage")).to_have_count(0)
         follow_link(page, "#sites", LONG_SITE, f"Plant {LONG_SITE}")
+        # The report does not describe another task.
+        page.goto(f"{url}tasks/{b'other'.hex()}/")
+        expect(page.locator("#outage")).to_contain_text("has stopped its cluster")
     sites = night.read_json("summary.json")["sites"]
     adopters = [site for site in sites if site["adopted"]]
 

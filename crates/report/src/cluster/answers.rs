@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use maud::{Markup, html};
 use pessimist_ledger::{ChangeKind, HoldReason};
+use pessimist_protocol::wire::SiteReport;
 
 use super::history::render_change;
 use super::links::Links;
@@ -59,6 +60,12 @@ pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Marku
     let answer = match snapshot.status.release {
         _ if unrecorded_release.is_some() => {
             format!("{adopted_count} of {plant_count} adopted release {last_release}, which is later than the backup")
+        }
+        Some(release) if snapshot.status.candidate.is_some() => {
+            let is_adopter =
+                |report: &&SiteReport| PolicyState::from_report(report, release.release).has_adopted_last_release();
+            let count = snapshot.iterate_plants().filter(is_adopter).count();
+            format!("{count} of {plant_count} adopted release {}, and the pilots have a candidate", release.release)
         }
         Some(_) => format!("{adopted_count} of {plant_count} adopted the release"),
         None if snapshot.status.candidate.is_some() => "Their own controllers, except at the pilots".into(),

@@ -47,6 +47,8 @@ pub struct Dashboard {
     renderer: PageRenderer,
     navigation: Markup,
     local_output: Option<LocalOutput>,
+    /// The report of `local` describes only that task.
+    is_default_task: bool,
     cache: Mutex<BTreeMap<Page, CacheEntry>>,
 }
 
@@ -61,6 +63,7 @@ impl Dashboard {
                 }
             },
             local_output: client.get_credentials().get_directory().and_then(LocalOutput::from_credentials),
+            is_default_task: client.get_selected_task().is_none(),
             renderer: PageRenderer::new(client, Links::Dashboard(root)),
             cache: Mutex::default(),
         }
@@ -73,7 +76,8 @@ impl Dashboard {
         }
         let render_missing = || self.render_missing_page(&format!("this cluster has no `{path}`"));
         let Some(page) = Page::parse_path(path, from, listing) else { return render_missing() };
-        let report = self.local_output.as_ref().filter(|_| page == Page::Overview).and_then(LocalOutput::read_report);
+        let has_report = page == Page::Overview && self.is_default_task;
+        let report = self.local_output.as_ref().filter(|_| has_report).and_then(LocalOutput::read_report);
         let (status, content) = match report {
             Some(report) => (StatusCode::OK, report),
             None => match self.fetch_page(&page).await {

@@ -33,6 +33,7 @@ pub fn render_releases(releases: &[Release], changes: &[Change], links: &Links) 
                 (_, Some(run)) => (links.link_record("run", run)),
                 _ => "manual",
             }
+            @if release.is_staged { ", to the pilots" }
         };
         let version = match release.get_named_version() {
             None => html! { "withdrawal" },

@@ -87,6 +87,10 @@ fn describe_tensor(name: &str) -> &'static str {
         }
         "statistics" => "Absent sensors, responses to the setpoints, and changes of the meters",
         "evaluator" => "The usual setpoints in each operating condition, and their ranges and relative effects",
+        "origin" | "origin_inputs" | "origin_limits" => {
+            "The setpoints at which a constraint would be violated, and the operators' curves, in each condition"
+        }
+        "constraint_effects" => "How each setpoint moves each constraint",
         _ => "A part that this version does not know",
     }
 }
@@ -143,4 +147,16 @@ fn render_heartbeat(health: &SiteHealth) -> Markup {
         ),
     ];
     render_table(["Field", "Value"], rows.map(|(name, value)| render_cells![name, render_optional(value)]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tensors_of_a_task_with_constraints_are_described() {
+        for name in ["origin", "origin_inputs", "origin_limits", "constraint_effects"] {
+            assert_ne!(describe_tensor(name), describe_tensor(""), "{name}");
+        }
+    }
 }
