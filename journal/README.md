@@ -167,12 +167,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
+- [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
+- [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
@@ -776,6 +778,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [opc-ua-empty-certificate](bugs/fixed/supervisor/bug-opc-ua-empty-certificate.md): A failed write of the trusted certificate blocks OPC UA for good
 - [operator-overridden](bugs/fixed/supervisor/bug-operator-overridden.md): Without a trial, advice overrode an operator
 - [overlapping-feed-hides-frozen-meter](bugs/fixed/supervisor/bug-overlapping-feed-hides-frozen-meter.md): A feed that repeats the last hour hid a frozen meter
+- [pages-misdescribe-tasks-pilots-and-uploads](bugs/fixed/supervisor/bug-pages-misdescribe-tasks-pilots-and-uploads.md): Pages misdescribed a second task, the pilots and an upload
 - [pinned-action-overrides-operator](bugs/fixed/supervisor/bug-pinned-action-overrides-operator.md): A pinned action overrode the operator
 - [piped-history-spends-budgets](bugs/fixed/supervisor/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets
 - [policy-of-a-site-without-a-log](bugs/fixed/supervisor/bug-policy-of-a-site-without-a-log.md): `local` kept the policy of a site whose log was removed
@@ -792,6 +795,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [report-interval-differs](bugs/fixed/supervisor/bug-report-interval-differs.md): `savings --output` gave another interval
 - [resent-rows-move-setpoint](bugs/fixed/supervisor/bug-resent-rows-move-setpoint.md): Rows that a feed repeats to a running process count as new steps
 - [restart-history-moves-setpoint](bugs/fixed/supervisor/bug-restart-history-moves-setpoint.md): History after a restart moved the setpoint beyond the trust region
+- [root-advice-removes-policy](bugs/fixed/supervisor/bug-root-advice-removes-policy.md): Advice that root tried cost the site its policy
 - [savings-omits-violation-before-trip](bugs/fixed/supervisor/bug-savings-omits-violation-before-trip.md): `savings` reported 0% violations if each violation tripped the plant (savings-omits-violation-before-trip)
 - [savings-pools-revoked-site](bugs/fixed/supervisor/bug-savings-pools-revoked-site.md): `savings` pooled a revoked site's last figure
 - [savings-understates-missing-days](bugs/fixed/supervisor/bug-savings-understates-missing-days.md): `missing_days` omitted gaps that covered no whole block (savings-understates-missing-days)

@@ -96,13 +96,11 @@ impl SupervisorState {
         });
         self.complete_advice(series);
         let is_declared = self.parameters.loops.iter().any(|name| name == series);
-        if !self.series.contains_key(series) {
-            if self.series.len() >= MAX_SERIES_COUNT {
-                let oldest = self.series.iter().min_by_key(|(_, accounts)| accounts.step_index);
-                let oldest_name = oldest.expect("there are series").0.clone();
-                self.complete_advice(&oldest_name);
-                self.series.remove(&oldest_name);
-            }
+        if !self.series.contains_key(series) && self.series.len() >= MAX_SERIES_COUNT {
+            let oldest = self.series.iter().min_by_key(|(_, accounts)| accounts.step_index);
+            let oldest_name = oldest.expect("there are series").0.clone();
+            self.complete_advice(&oldest_name);
+            self.series.remove(&oldest_name);
         }
         if !is_declared && (predecessor.is_some() || !self.series.contains_key(series)) {
             self.inherit_usage(&[series]);

@@ -174,14 +174,17 @@ impl TrialState {
         assignments.max_by_key(|&(is_policy, _)| is_policy)
     }
 
-    /// Returns whether the state beside `policy_path` has every block that `copy`, an earlier file, has.
+    /// Returns whether the state beside `policy_path`, or an archived one, has every block that `copy`, an earlier file, has.
     pub fn continues_copy(policy_path: &Path, copy: &[u8]) -> bool {
         let Ok(earlier) = decode_versioned::<Self>(copy, 1..=FORMAT_VERSION) else { return true };
         let Ok(Some(current)) = Self::load_file(policy_path) else { return false };
-        earlier.series.iter().all(|(name, record)| {
-            // The writer of an earlier format could still remove a series' newest block.
-            let mut indices = record.blocks.keys().rev().skip(1);
-            indices.all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
+        let mut states = [current].into_iter().chain(Self::load_archived_files(policy_path).unwrap_or_default());
+        states.any(|current| {
+            earlier.series.iter().all(|(name, record)| {
+                // The writer of an earlier format could still remove a series' newest block.
+                let mut indices = record.blocks.keys().rev().skip(1);
+                indices.all(|index| current.series.get(name).is_some_and(|series| series.blocks.contains_key(index)))
+            })
         })
     }
 
