@@ -143,6 +143,8 @@ def test_recovery_from_a_backup_uses_a_new_archive_key_and_the_files_of_the_earl
     next((fleet.root / "backup/blobs/encrypted").glob(f"{min(models)}-*")).unlink()
 
     assert restore_cluster(fleet)["missing_models"] == []
+    # Until its end, the earlier epoch can have later changes than the backup.
+    wait_for_recovery_end(fleet)
     wait_for_archive(fleet, True)
     assert not (earlier_attachment / "epoch-1").exists()
     assert fleet.run_command("recover", url, "--verify")["epoch"] == 1
