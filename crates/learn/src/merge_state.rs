@@ -79,7 +79,9 @@ impl MergeState {
         let state = Self { distribution, records, run, constraints, is_relative, ..Self::default() };
         let usable_sites = state.records.iter().filter_map(|(site, record)| {
             let moments = &record.statistics.moments;
-            Some(WeightedSite { site, action_weights: vec![record.support?; moments.action.mean.len()], moments })
+            let [action_weights, gradient_signs] =
+                [record.support?, 0.0].map(|value| vec![value; moments.action.mean.len()]);
+            Some(WeightedSite { site, action_weights, gradient_signs, moments })
         });
         Ok(Self { history: usable_sites.collect(), ..state })
     }

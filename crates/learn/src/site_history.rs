@@ -17,6 +17,8 @@ const MAX_ABSENT_RUN_COUNT: u32 = 30;
 /// The least change of a column's mean between two runs, in the site's standard deviations, that shows a revised log.
 /// Appended rows change it less.
 const MIN_REVISION: f32 = 0.5;
+/// The least change of a gradient's mean sign between two runs that shows revised rewards. The sign has then reversed.
+const MIN_SIGN_REVISION: f32 = 1.0;
 /// The fraction of an action's weight from which the correction of those sites' logs invalidates the policy.
 const MIN_CORRECTED_FRACTION: f32 = 0.25;
 
@@ -46,6 +48,7 @@ struct SiteEntry {
     /// The number of runs that have started since the contribution.
     run_count: u32,
     action_weights: Vec<f32>,
+    gradient_signs: Vec<f32>,
     /// The logged mean of each observation, and then of each action.
     means: Vec<f32>,
 }
@@ -55,13 +58,16 @@ pub(crate) struct WeightedSite<'a> {
     pub site: &'a str,
     /// For each action, the site's mean weight before normalization.
     pub action_weights: Vec<f32>,
+    /// For each action, the mean sign of its gradient at the site's own logged actions, weighted by the magnitude.
+    pub gradient_signs: Vec<f32>,
     pub moments: &'a Normalizations,
 }
 
 impl WeightedSite<'_> {
     fn create_entry(self) -> (String, SiteEntry) {
         let means = [&self.moments.observation.mean[..], &self.moments.action.mean].concat();
-        (self.site.into(), SiteEntry { run_count: 0, action_weights: self.action_weights, means })
+        let Self { site, action_weights, gradient_signs, .. } = self;
+        (site.into(), SiteEntry { run_count: 0, action_weights, gradient_signs, means })
     }
 
     /// Returns the mean and the standard deviation of a column of [`SiteEntry::means`].
@@ -82,8 +88,9 @@ impl<'a> FromIterator<WeightedSite<'a>> for SiteHistory {
 
 impl SiteHistory {
     pub fn has_shape(&self, observation_count: usize, action_count: usize) -> bool {
-        let expected = (action_count, observation_count + action_count);
-        self.entries.values().all(|entry| (entry.action_weights.len(), entry.means.len()) == expected)
+        let expected = [action_count, action_count, observation_count + action_count];
+        let get_shape = |entry: &SiteEntry| [&entry.action_weights, &entry.gradient_signs, &entry.means].map(Vec::len);
+        self.entries.values().all(|entry| get_shape(entry) == expected)
     }
 
     pub fn start_run(&mut self, is_policy_trained: bool) {
@@ -144,6 +151,7 @@ impl SiteHistory {
 
     /// Returns, for each of `sites`, how much nearer to the fleet's medians its revised columns are than in an earlier
     /// run, in its standard deviations. Only the columns that an operator moves count, and no change that most sites share.
+    /// Rewards are not uploaded, so a gradient that has turned toward or away from a distant median counts for them.
     fn measure_revisions(&self, sites: &[WeightedSite], roles: &[Role]) -> Vec<f32> {
         let find_entry = |site: &WeightedSite| self.entries.get(site.site).filter(|entry| entry.run_count > 0);
         let returned: Vec<_> =
@@ -160,6 +168,11 @@ impl SiteHistory {
                 let own_change = (mean - earlier_mean).abs().min((mean - shared_change - earlier_mean).abs());
                 if scale > 0.0 && own_change > MIN_REVISION * scale {
                     revisions[index] += ((earlier_mean - median).abs() - (mean - shared_change - median).abs()) / scale;
+                }
+                let Some(action) = column.checked_sub(roles.len()) else { continue };
+                let sign_change = site.gradient_signs[action] - entry.gradient_signs[action];
+                if sign_change.abs() > MIN_SIGN_REVISION && (median - earlier_mean).abs() > scale {
+                    revisions[index] += sign_change * (median - earlier_mean).signum();
                 }
             }
         }

@@ -42,7 +42,8 @@ With the last row, the check alone would keep every ruinous release, and so the 
 - **The loss that the nearest evaluators predict,** weighted 4 to 16 times. At best 9 of 12 ruinous releases were replaced, but then 3 of 9 absences released a worse policy. Gain models cannot tell a good
   release beside shifted logs from a ruinous one beside corrected logs: the two are mirror images. Only the direction of the logs' change differs.
 - **A change of the critics' votes as the sign of a correction.** A run's first critics are unconverged, and the votes moved by 0.5 on logs that had only grown. A shift of 5 K moves a column's mean
-  by 1.1 to 2.4 standard deviations, and 40% fewer rows by at most 0.22.
+  by 1.1 to 2.4 standard deviations, and 40% fewer rows by at most 0.22. The critic of the logged behavior does converge, and reveals revised rewards: in four fleets,
+  adding the cost of unmet demand moved its mean sign by 1.1 to 1.7 at three sites, and 30% fewer rows by at most 0.55. At five other such sites it moved by under 0.1, so that correction is often missed.
 - **A wrong guess.** After a correction, nights scored 7 to 28, and I blamed the policy's history. The agents' stored signal contracts had dropped half of the corrected rows as frozen.
   The figure of 56 is with `signals.json` deleted, and 7 without.
 

@@ -163,7 +163,7 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     }
     // A relative policy counts from each site's own log, so no other site's revision concerns it.
     let roles = model.get_roles().filter(|_| !model.is_relative());
-    let basis = state.history.record_sites(states.round, ensemble.list_weighted_sites().collect(), roles);
+    let basis = state.history.record_sites(states.round, ensemble.list_weighted_sites(), roles);
     // Updates recover only a part of the loss from wrong logs. An external check sees that loss, and refuses a restart.
     let must_restart = basis == PolicyBasis::Corrected && input.check.is_none();
 

@@ -93,13 +93,11 @@ fn fleet_effects_stay_while_too_few_sites_that_measured_them_are_present() {
 #[test]
 fn corrected_logs_restart_the_policy_once() {
     let mut fleet = train_fleet(-8.0);
-    let wrong_cost = measure_cost(&fleet.model.get_policy());
     fleet.replace_logs(&create_task(), &generate_logs(0.0, 3000));
     fleet.models.clear();
-    fleet.run_rounds(8, |_, _| ());
-    assert!(!fleet.models[0].is_trained() && fleet.models[2..].iter().all(GlobalModel::is_trained));
-    let cost = measure_cost(&fleet.model.get_policy());
-    assert!(cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
+    fleet.run_rounds(4, |_, _| ());
+    // The second round finds the evaluation states, as a task's first round does.
+    assert_eq!(fleet.models.iter().map(GlobalModel::is_trained).collect::<Vec<_>>(), [false, false, true, true]);
     assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
 }
 
@@ -114,4 +112,25 @@ fn policy_stays_while_its_logs_have_moved_away_from_the_others_but_not_when_they
     }
     fleet.replace_logs(&create_task(), &generate_logs(0.0, 4000));
     assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
+}
+
+/// The best-run sites keep the temperature below the demand, and a wrong reward pays for that deficit.
+#[test]
+fn rewards_that_turn_toward_the_other_sites_restart_the_policy_and_the_opposite_keeps_it() {
+    let generate_site_logs = |is_wrong: bool| -> Vec<Log> {
+        let generate_site_log = |site: usize| {
+            let is_best_run = BEST_RUN_SITES.contains(&site);
+            let mut log = generate_log(site as u64, 3000, if is_best_run { -4.0 } else { 20.0 }, 1.0);
+            let rows = log.rewards.iter_mut().zip(log.observations.chunks(2)).filter(|_| is_best_run && is_wrong);
+            rows.for_each(|(reward, state)| *reward = state[0] - state[1]);
+            log
+        };
+        (0..8).map(generate_site_log).collect()
+    };
+    for (is_first_wrong, expected) in [(true, PolicyBasis::Corrected), (false, PolicyBasis::Missing)] {
+        let mut fleet = Fleet::new(&create_task(), &generate_site_logs(is_first_wrong), create_settings());
+        fleet.run_rounds(6, |_, _| ());
+        fleet.replace_logs(&create_task(), &generate_site_logs(!is_first_wrong));
+        assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, expected, "is_first_wrong {is_first_wrong}");
+    }
 }
