@@ -7,7 +7,7 @@ use jiff::tz::TimeZone;
 use pessimist_import::Row;
 use pessimist_supervisor::{
     AdviceHistory, AdvisorOptions, JournaledAdvisor, SavingsEstimator, SavingsSum, SupervisorState, TrialAssignments,
-    TrialSource, ViolationRates,
+    TrialSource, TrialState, ViolationRates,
 };
 
 use crate::support::*;
@@ -59,10 +59,11 @@ fn months_outlast_changes_of_the_block_length() {
         let months = measure_log(plant, &path, |estimator, _| estimator.measure_months(estimator.get_period()));
         months.into_iter().find(|month| month.month == "1970-02").unwrap().savings
     };
-    let expected = measure_february(&plant);
+    let (expected, backup) = (measure_february(&plant), std::fs::read(TrialState::get_path(&path)).unwrap());
     // The first change leaves too few blocks of the new length for a figure.
     for (settling_hours, day_count, measured_days) in [(6.0, 4, 45.0), (6.0, 30, 79.0), (5.0, 20, 99.0)] {
         run_process(&mut plant, &path, Some(settling_hours), day_count);
+        assert!(TrialState::continues_copy(&path, &backup));
         let february = measure_february(&plant);
         assert!(february.trial_days == 28.0 && (february.total.mean / expected.total.mean - 1.0).abs() < 0.05);
         let savings = measure_log(&plant, &path, |estimator, _| estimator.measure_trial().unwrap());
