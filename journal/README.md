@@ -65,6 +65,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
 - [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
 - [site-lease](decisions/site/site-lease.md): A policy acts only under a lease
+- [state-support](decisions/site/state-support.md): Which states a site policy accepts
 
 ## Decisions: import
 
@@ -510,6 +511,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
 - [fast-clock-loses-fetched-rows](bugs/fixed/site/bug-fast-clock-loses-fetched-rows.md): One fetch with a fast clock lost the rest of the month
 - [first-fetch-ignores-wait-seconds](bugs/fixed/site/bug-first-fetch-ignores-wait-seconds.md): A run waited for a whole first fetch beside a usable log
+- [flagged-site-keeps-acting](bugs/fixed/site/bug-flagged-site-keeps-acting.md): A site flagged for a step change kept acting with `meter_verified`
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [full-disk-blocks-withdrawal-after-recovery](bugs/fixed/site/bug-full-disk-blocks-withdrawal-after-recovery.md): After a recovery, no withdrawal reached a site with a full disk
 - [full-disk-loses-replica-addresses](bugs/fixed/site/bug-full-disk-loses-replica-addresses.md): Addresses that arrived on a full disk were never stored
@@ -593,12 +595,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
+- [steady-sensor-declines-every-row](bugs/fixed/site/bug-steady-sensor-declines-every-row.md): A plant whose sensor rarely changes got no advice
 - [task-change-redates-earlier-rows](bugs/fixed/site/bug-task-change-redates-earlier-rows.md): A task change gave earlier JSON rows the current time
 - [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
 - [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
+- [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
 - [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
@@ -862,6 +866,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [flagged-sites-shape-the-merge](bugs/fixed/learner/bug-flagged-sites-shape-the-merge.md): Flagged sites shaped the merge
 - [fleet-score-drop](bugs/fixed/learner/bug-fleet-score-drop.md): The fleet check published a version whose score was 10% lower
 - [held-site-keeps-version-released-twice](bugs/fixed/learner/bug-held-site-keeps-version-released-twice.md): A held site kept a version that was released again and rolled back
+- [honest-upload-flagged-inconsistent](bugs/fixed/learner/bug-honest-upload-flagged-inconsistent.md): An honest plant in a mild climate was flagged as `inconsistent_upload`
+- [longer-log-flagged-wrong-unit](bugs/fixed/learner/bug-longer-log-flagged-wrong-unit.md): Correct logs were flagged as `wrong_unit` for covering more seasons
 - [memorized-row](bugs/fixed/learner/bug-memorized-row.md): An uploaded network memorizes an unusual row (J26)
 - [merged-count-underflows](bugs/fixed/learner/bug-merged-count-underflows.md): A flagged site's count of merged uploads underflowed
 - [narrow-majority-outvotes-dithering-sites](bugs/fixed/learner/bug-narrow-majority-outvotes-dithering-sites.md): A majority with little variation outvoted the dithering sites, and got them flagged

@@ -25,13 +25,8 @@ pub enum Diagnosis {
 }
 
 impl Diagnosis {
-    /// Returns whether the log is also excluded from the site's own policy. A change of the reward's gain moves the
-    /// best action little.
-    pub fn is_excluded(self) -> bool {
-        matches!(self, Self::ReversedEffect | Self::WrongUnit | Self::InconsistentUpload)
-    }
-
-    /// Returns whether the site's log or upload needs a correction. It then has no weight in the merge.
+    /// Returns whether the site's log or upload needs a correction. It then has no weight in the merge, and its policy
+    /// stops.
     pub fn is_fault(self) -> bool {
         !matches!(self, Self::LowVariation | Self::UnusualPlant)
     }

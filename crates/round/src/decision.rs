@@ -158,7 +158,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         UsedUpload {
             site: receipt.site.clone(),
             evidence: Evidence { weight: site.weight, disagreement: site.disagreement, flagged: site.flagged },
-            diagnosis: match is_opposed && !site.diagnosis.is_some_and(Diagnosis::is_excluded) {
+            diagnosis: match is_opposed && !site.diagnosis.is_some_and(Diagnosis::is_fault) {
                 true => Some(Verdict::OPPOSITE_EFFECT.into()),
                 false => site.diagnosis.map(|diagnosis| diagnosis.to_string()),
             },

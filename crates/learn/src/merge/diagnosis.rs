@@ -29,6 +29,11 @@ const MIN_UNIT_FACTOR: f32 = 4.0;
 const MIN_ACTION_SHIFT: f32 = 0.5;
 /// The least factor that several columns must share to indicate a plant of another size instead of a wrong unit.
 const MIN_SIZE_FACTOR: f32 = 2.8;
+/// The largest factor by which other conditions, such as another season, widen a disturbance.
+const MAX_SEASONAL_FACTOR: f32 = 30.0;
+/// The root mean square distance from the fleet's mean, in the fleet's standard deviations, from which a site's
+/// disturbance shows that its log has other conditions.
+const MIN_SEASONAL_DISTANCE: f32 = 1.3;
 /// The gradient magnitude above which an upload is inconsistent, as a multiple of the typical site's.
 const MAX_GRADIENT_RATIO: f32 = 30.0;
 /// The floor of the typical site's gradient magnitude, in reward scales, so that a site that alone dithers is not
@@ -115,7 +120,16 @@ fn diagnose_units(
             site[column].1 > 0.0
                 && is_outlier(site[column], fleet[column], typical_scales[column], is_disturbance(column))
         };
-        let outliers: Vec<usize> = comparable.iter().copied().filter(is_outlying).collect();
+        let (mut outliers, others): (Vec<usize>, Vec<usize>) = comparable.iter().copied().partition(is_outlying);
+        let has_other_conditions = others.iter().any(|&column| {
+            let ((mean, scale), (fleet_mean, fleet_scale)) = (site[column], fleet[column]);
+            is_disturbance(column)
+                && scale > 0.0
+                && (mean - fleet_mean).hypot(scale) > MIN_SEASONAL_DISTANCE * fleet_scale
+        });
+        outliers.retain(|&column| {
+            !is_disturbance(column) || !is_explained_by_conditions(site[column], fleet[column], has_other_conditions)
+        });
         let size = outliers.first().map(|&column| site[column].0 / fleet[column].0)?;
         // A plant of another size has several columns with one factor, among them a disturbance such as its load.
         let mut factors =
@@ -165,6 +179,27 @@ fn is_outlier(
     is_far && is_larger && is_shifted || is_smaller
 }
 
+/// Returns whether a site's conditions explain an outlying disturbance better than a unit does. The pairs are as in
+/// [`is_outlier`]. `has_other_conditions` tells whether another of the site's disturbances differs from the fleet's.
+fn is_explained_by_conditions(
+    (mean, scale): (f32, f32),
+    (fleet_mean, fleet_scale): (f32, f32),
+    has_other_conditions: bool,
+) -> bool {
+    let (distance, factor) = ((mean - fleet_mean).abs(), scale / fleet_scale);
+    // A unit also multiplies a mean that is clearly not 0, whereas an hourly price varies around the level of a tariff.
+    let is_only_wider = fleet_mean.abs() > 2.0 * fleet_scale
+        && distance < 2.0 * scale
+        && (0.5..2.0).contains(&(mean / fleet_mean))
+        && factor > 2.0 * mean / fleet_mean;
+    // The log of more seasons includes the fleet's values.
+    let is_superset = distance < scale && factor < MAX_SEASONAL_FACTOR;
+    // Another season shifts a column far less than kelvins do.
+    let is_only_shifted = (MIN_UNIT_FACTOR.recip()..MIN_UNIT_SCALE_RATIO).contains(&factor)
+        && distance < 2.0 * MAX_UNIT_DISTANCE * fleet_scale;
+    is_only_wider || is_only_shifted || has_other_conditions && is_superset
+}
+
 /// Finds uploads whose state distribution contradicts their own moments, or whose gradients far exceed the other
 /// sites'.
 fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option<Diagnosis>> {
@@ -173,9 +208,11 @@ fn diagnose_uploads(sites: &[Contribution], voters: &[Vec<usize>]) -> Vec<Option
         let distances =
             scores.diagnosis_distances.iter().flat_map(|distance| repeat_n(distance.max(1.0).sqrt(), voters.len()));
         let estimates = scores.behavior_estimates.iterate_estimates().zip(distances);
-        compute_median(
-            estimates.map(|(estimate, distance)| (estimate.gradient * estimate.standard_deviation).abs() / distance),
-        )
+        compute_median(estimates.map(|(estimate, distance)| {
+            // Beyond its log, a behavior model extrapolates the deviation exponentially, so the fleet's, 1, bounds it.
+            let max_deviation = if distance > 1.0 { 1.0 } else { f32::MAX };
+            estimate.gradient.abs() * estimate.standard_deviation.min(max_deviation) / distance
+        }))
     };
     let magnitudes: Vec<f32> = sites.par_iter().map(measure_magnitude).collect();
     let typical_magnitude = compute_median(voters.iter().flatten().map(|&site| magnitudes[site]));
@@ -204,6 +241,23 @@ mod tests {
     fn another_unit_is_an_outlier_and_a_trial_is_not() {
         let sites = [(113.0, 0.18), (318.0, 0.1), (4.5, 0.01), (44.0, 2.0)];
         assert_eq!(sites.map(|site| is_outlier(site, (45.0, 0.1), 0.1, false)), [true, true, true, false]);
+    }
+
+    #[test]
+    fn other_conditions_explain_a_disturbance_only_where_no_unit_fits() {
+        // The site's and the fleet's moments, and the results without and with other conditions.
+        for (name, site, fleet, expected) in [
+            ("irradiance of a whole year", (120.0, 177.0), (15.0, 30.0), [false, true]),
+            ("irradiance in milliwatts", (15e3, 30e3), (15.0, 30.0), [false, false]),
+            ("hourly price", (75.0, 25.0), (60.0, 1.0), [true, true]),
+            ("price in another currency", (450.0, 7.5), (60.0, 1.0), [false, false]),
+            ("temperature in summer", (19.0, 4.0), (2.0, 4.0), [true, true]),
+            ("temperature in Fahrenheit", (35.6, 7.2), (2.0, 4.0), [false, false]),
+            ("temperature in kelvins", (275.0, 4.0), (2.0, 4.0), [false, false]),
+        ] {
+            assert!(is_outlier(site, fleet, fleet.1, true), "{name}");
+            assert_eq!([false, true].map(|flag| is_explained_by_conditions(site, fleet, flag)), expected, "{name}");
+        }
     }
 
     #[test]

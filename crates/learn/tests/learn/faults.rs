@@ -377,3 +377,26 @@ fn a_quarter_beside_noisy_honest_rewards_leaves_the_policy_above_the_honest_oper
     let cost = measure_cost(&model.get_policy());
     assert!(cost < 16.0, "the policy loses to the honest operators: cost {cost}");
 }
+
+/// See `journal/bugs/fixed/learner/bug-honest-upload-flagged-inconsistent.md`.
+#[test]
+fn a_deviation_that_grows_beyond_the_log_is_not_inconsistent() {
+    // Each operator varies the setpoint more when the demand is high for that plant.
+    let generate_log = |seed: u64| {
+        let (mean, amplitude) = if seed == 0 { (70.0, 2.0) } else { (82.0, 8.0) };
+        let (mut builder, mut rng) = (LogBuilder::new(&create_task()), ChaCha8Rng::seed_from_u64(seed));
+        builder.start_segment("loop", 0);
+        let mut temperature = mean;
+        for row in 0..6000 {
+            let phase = (row as f32 / 70.0).sin();
+            let demand = mean + amplitude * phase;
+            let setpoint = demand + 5.0 + (2.0 * phase).exp() * rng.random_range(-1.0..1.0);
+            builder.push_row(&[demand, temperature], &[setpoint], demand - temperature, false);
+            temperature += 0.3 * (setpoint - temperature);
+        }
+        builder.build_log()
+    };
+    let candidate =
+        Fleet::new(&create_task(), &[0, 1, 2, 3, 4].map(generate_log), create_settings()).run_rounds(3, |_, _| ());
+    assert_eq!(list_faults(&candidate), []);
+}

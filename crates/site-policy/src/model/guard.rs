@@ -2,12 +2,13 @@
 
 use pessimist_constraint::{ConstraintCritic, FleetEffects, Side, SiteEffects, sample_log};
 use pessimist_nn::Matrix;
-use pessimist_stats::compute_mean;
+use pessimist_stats::{compute_mean, compute_quantile};
 use pessimist_task::{Log, Task};
 
 use super::sample::Sample;
 use super::state_support::ConstraintRange;
 use crate::policy::{Parameters, SitePolicy};
+use crate::statistics::copy_column;
 
 /// The tolerance, in standard deviations, that keeps a reading at an end of the task's range valid despite rounding.
 const RANGE_TOLERANCE: f32 = 0.01;
@@ -15,6 +16,12 @@ const RANGE_TOLERANCE: f32 = 0.01;
 /// The distance, in standard deviations, by which a sensor that feeds back into a limit may leave its logged range on
 /// the safe side.
 const FEEDBACK_EXTENSION: f32 = 2.0;
+
+/// The distance by which a disturbance may leave its logged range under strong feedback, as a multiple of the median
+/// change of its extreme between consecutive days.
+const DISTURBANCE_EXTENSION: f32 = 12.0;
+/// The least number of rows that count as a day for [`DISTURBANCE_EXTENSION`].
+const MIN_DAY_ROW_COUNT: usize = 8;
 
 /// What is needed to fit and apply a critic once a release brings the fleet's effects.
 pub struct Guard {
@@ -24,6 +31,8 @@ pub struct Guard {
     /// The constraints' bounds on each observation.
     ranges: Vec<ConstraintRange>,
     is_integrator: Vec<bool>,
+    /// [`measure_extensions`] of each observation.
+    disturbance_extensions: Vec<[f32; 2]>,
 }
 
 impl Guard {
@@ -33,6 +42,7 @@ impl Guard {
             task: task.clone(),
             log: if task.constraints.is_empty() { log.copy_segments(&[]) } else { sample_log(log) },
             is_integrator: (0..ranges.len()).map(|index| sample.is_integrator(index)).collect(),
+            disturbance_extensions: (0..ranges.len()).map(|index| measure_extensions(sample, index)).collect(),
             ranges,
         }
     }
@@ -71,6 +81,9 @@ impl Guard {
                 let sign = side.get_sign();
                 let mut bound =
                     (sign * (end - mean) / scale + RANGE_TOLERANCE).min(sign * self.ranges[index].exact[side as usize]);
+                if is_disturbance {
+                    bound = bound.min(sign * bounds[index] + self.disturbance_extensions[index][side as usize]);
+                }
                 // A failed sensor must not widen a limit, but a limit may ask for more than the own controller ever did.
                 if !is_disturbance && critic.is_loosened_by(&tests.means, index, sign * scale) {
                     let extension =
@@ -88,6 +101,20 @@ impl Guard {
         let get_value = |row: usize| self.log.get_observation(row)[index];
         (1..self.log.count_rows()).any(|row| get_value(row) != get_value(0))
     }
+}
+
+/// Returns how far below and above its logged range the fits to a disturbance hold, in its standard deviations.
+///
+/// Only an extreme that changes from day to day identifies a slope there. One that changes rarely, as a tariff's does, is
+/// confounded with the season, so its slope is arbitrary.
+fn measure_extensions(sample: &Sample, observation: usize) -> [f32; 2] {
+    let day_row_count = ((86_400.0 / sample.task.step_seconds) as usize).max(MIN_DAY_ROW_COUNT);
+    let values = copy_column(&sample.states, observation);
+    Side::ALL.map(|side| {
+        let find_extreme = |day: &[f32]| day.iter().map(|value| side.get_sign() * value).fold(f32::MIN, f32::max);
+        let extremes: Vec<f32> = values.chunks_exact(day_row_count).map(find_extreme).collect();
+        DISTURBANCE_EXTENSION * compute_quantile(extremes.windows(2).map(|pair| (pair[1] - pair[0]).abs()), 0.5)
+    })
 }
 
 /// Returns the gain per step of the actions that have an open side, at logged `observations` whose rewards have the

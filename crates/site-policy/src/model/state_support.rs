@@ -33,6 +33,9 @@ const BUFFER_TAIL: f32 = 0.01;
 const ROUNDING_TOLERANCE: f32 = 16.0 * f32::EPSILON;
 /// The quantiles of a sensor that show saturation if they are within [`MIN_MARGIN`] of each other.
 const SATURATION_LEVELS: [f32; 2] = [0.95, 0.998];
+/// The least ratio between the row counts at a saturated end of a sensor's range and at the next reading. A sensor with a
+/// coarse resolution has many rows at every reading.
+const MIN_SATURATION_RATIO: usize = 2;
 
 /// The bounds that the constraints put on one standardized observation.
 #[derive(Clone, Copy)]
@@ -58,16 +61,25 @@ pub fn create_state_tests(sample: &Sample, changes: &Matrix, ranges: &[Constrain
 }
 
 /// A sensor that stays at an end of its range shows a limit, such as a fully open valve. Unless constraints measure the
-/// harm beyond it, even the baseline's error can be costly there.
-fn find_saturation_bounds(sample: &Sample, observation: usize) -> (f32, f32) {
-    let is_exempt = sample.measures_constraints() || sample.is_integrator(observation);
-    let find_bound = |sign: f32| {
-        let values = sample.spread_rows(4000).into_iter().map(|row| sign * sample.states[(row, observation)]);
+/// harm beyond it, even the baseline's error can be costly there. Ends that hold most rows are the usual readings instead.
+fn find_saturation_bounds(sample: &Sample, observation: usize) -> [f32; 2] {
+    const UNBOUNDED: [f32; 2] = [f32::MIN, f32::MAX];
+    if sample.measures_constraints() || sample.is_integrator(observation) || !sample.controlled.contains(&observation) {
+        return UNBOUNDED;
+    }
+    let readings: Vec<f32> =
+        sample.spread_rows(4000).into_iter().map(|row| sample.states[(row, observation)]).collect();
+    let [min, max] = [-1.0, 1.0].map(|sign: f32| {
+        let values = readings.iter().map(|reading| sign * reading);
         let [inner, outer] = SATURATION_LEVELS.map(|level| compute_quantile(values.clone(), level));
-        let is_saturated = outer - inner < MIN_MARGIN && sample.controlled.contains(&observation) && !is_exempt;
+        let count_rows = |end: f32| values.clone().filter(|value| (end - MIN_MARGIN..=end).contains(value)).count();
+        let next_reading = values.clone().filter(|&value| value < outer - MIN_MARGIN).fold(f32::MIN, f32::max);
+        let is_saturated =
+            outer - inner < MIN_MARGIN && count_rows(outer) > MIN_SATURATION_RATIO * count_rows(next_reading);
         sign * if is_saturated { inner - 2.0 * MIN_MARGIN } else { f32::MAX }
-    };
-    (find_bound(-1.0), find_bound(1.0))
+    });
+    let accepted_count = readings.iter().filter(|reading| (min..=max).contains(reading)).count();
+    if 2 * accepted_count > readings.len() { [min, max] } else { UNBOUNDED }
 }
 
 /// Returns the standardized bounds of `constraint` if `observation` mirrors it, even if it reads other columns.
@@ -109,7 +121,7 @@ pub fn convert_constraints(sample: &Sample, observation: usize) -> ConstraintRan
     let mirrored_bounds =
         sample.log.constraints.iter().filter_map(|logged| fit_mirrored_bounds(sample, observation, logged));
     let mut range =
-        ConstraintRange { exact: [f32::MIN, f32::MAX], buffered: find_saturation_bounds(sample, observation).into() };
+        ConstraintRange { exact: [f32::MIN, f32::MAX], buffered: find_saturation_bounds(sample, observation) };
     for [min, max] in exact_bounds.chain(mirrored_bounds) {
         let states = rows.iter().map(|&row| sample.states[(row, observation)]);
         let distances = states.map(|state| (state - min).min(max - state).min(f32::MAX));

@@ -68,7 +68,7 @@ impl Verdict {
         self.apply_diagnosis(crate::opposes_effect_signs(signs, mean_effects).then_some(Self::OPPOSITE_EFFECT));
     }
 
-    /// `diagnosis` is the latest round's finding about this site. A wrong meter, unit or upload vetoes.
+    /// `diagnosis` is the latest round's finding about this site. Every flag vetoes.
     pub fn apply_diagnosis(&mut self, diagnosis: Option<&str>) {
         if diagnosis == Some(Self::OPPOSITE_EFFECT) && self.allows_trial() {
             // The plant may really be beyond its optimum, which a trial's dither lets the merge decide.
@@ -76,7 +76,7 @@ impl Verdict {
             self.reason = Self::OPPOSITE_EFFECT_REASON.into();
         }
         let diagnosis = serde_json::from_value::<Diagnosis>(diagnosis.into()).ok();
-        if let Some(diagnosis) = diagnosis.filter(|diagnosis| diagnosis.is_excluded()) {
+        if let Some(diagnosis) = diagnosis.filter(|diagnosis| diagnosis.is_fault()) {
             (self.kind, self.estimated_gain) = (VerdictKind::Vetoed, None);
             self.reason = format!("the merge flagged this plant's log as {diagnosis}; check its meters and units");
         }

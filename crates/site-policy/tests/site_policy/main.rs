@@ -6,3 +6,4 @@ mod formats;
 mod limits;
 mod lookahead;
 mod site_policy;
+mod state_support;

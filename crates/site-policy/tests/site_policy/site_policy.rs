@@ -58,7 +58,11 @@ fn reversed_meter_is_not_adopted_and_only_a_wrong_log_vetoes() {
     let policy = derive_policy(&model, 2.0);
     for (diagnosis, expected) in [
         (None, VerdictKind::Adopted),
-        (Some("step_change"), VerdictKind::Adopted),
+        (Some("low_variation"), VerdictKind::Adopted),
+        (Some("unusual_plant"), VerdictKind::Adopted),
+        (Some("step_change"), VerdictKind::Vetoed),
+        (Some("drift"), VerdictKind::Vetoed),
+        (Some("inconsistent_upload"), VerdictKind::Vetoed),
         (Some(Verdict::OPPOSITE_EFFECT), VerdictKind::Uncleared),
         (Some("reversed_effect"), VerdictKind::Vetoed),
         (Some("wrong_unit"), VerdictKind::Vetoed),
