@@ -63,6 +63,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [history-sources](decisions/site/history-sources.md): Fetching history from the plant's systems
 - [hosted-sites](decisions/site/hosted-sites.md): Many sites in one process
 - [plant-connection](decisions/site/plant-connection.md): The connection to a plant
+- [row-disclosure](decisions/site/row-disclosure.md): What a task may make an upload reveal
 - [site-agent](decisions/site/site-agent.md): What the agent stores, and how it stays light
 - [site-lease](decisions/site/site-lease.md): A policy acts only under a lease
 - [state-support](decisions/site/state-support.md): Which states a site policy accepts
@@ -171,6 +172,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
+- [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
@@ -504,6 +506,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [decline-reason-contradicts-table](bugs/fixed/site/bug-decline-reason-contradicts-table.md): The reason for declining contradicted the table of violations
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
+- [ended-consent-keeps-monthly-totals](bugs/fixed/site/bug-ended-consent-keeps-monthly-totals.md): The cluster kept a plant's monthly totals after its consent ended
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
 - [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
 - [expired-values-replace-fetched-rows](bugs/fixed/site/bug-expired-values-replace-fetched-rows.md): Empty cells replaced stored values
@@ -511,6 +514,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [failed-write-stalls-round](bugs/fixed/site/bug-failed-write-stalls-round.md): One failed write at a site stalls a round until its timeout
 - [fast-clock-loses-fetched-rows](bugs/fixed/site/bug-fast-clock-loses-fetched-rows.md): One fetch with a fast clock lost the rest of the month
 - [first-fetch-ignores-wait-seconds](bugs/fixed/site/bug-first-fetch-ignores-wait-seconds.md): A run waited for a whole first fetch beside a usable log
+- [first-run-uploads-cost-column](bugs/fixed/site/bug-first-run-uploads-cost-column.md): A site's first run uploaded a cost column
 - [flagged-site-keeps-acting](bugs/fixed/site/bug-flagged-site-keeps-acting.md): A site flagged for a step change kept acting with `meter_verified`
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [full-disk-blocks-withdrawal-after-recovery](bugs/fixed/site/bug-full-disk-blocks-withdrawal-after-recovery.md): After a recovery, no withdrawal reached a site with a full disk
@@ -524,6 +528,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
+- [later-cost-column-is-uploaded](bugs/fixed/site/bug-later-cost-column-is-uploaded.md): A cost column that a later task introduced was uploaded
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
 - [live-advice-keeps-moved-directory](bugs/fixed/site/bug-live-advice-keeps-moved-directory.md): No withdrawal reached a live process after a move of `data_directory`
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
@@ -596,8 +601,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
 - [steady-sensor-declines-every-row](bugs/fixed/site/bug-steady-sensor-declines-every-row.md): A plant whose sensor rarely changes got no advice
+- [stolen-pending-key-survives-enrolment](bugs/fixed/site/bug-stolen-pending-key-survives-enrolment.md): A stolen copy of a site had the key of its next enrolment
 - [task-change-redates-earlier-rows](bugs/fixed/site/bug-task-change-redates-earlier-rows.md): A task change gave earlier JSON rows the current time
 - [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value
+- [task-extracts-single-rows](bugs/fixed/site/bug-task-extracts-single-rows.md): A task's expressions made a site upload exact rows
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
@@ -648,6 +655,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
 - [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
+- [like-copies-plant-facts](bugs/fixed/import/bug-like-copies-plant-facts.md): `init --like` copied one plant's statements to all others
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
 - [live-feed-holds-value-across-gap](bugs/fixed/import/bug-live-feed-holds-value-across-gap.md): A live feed held values across an outage

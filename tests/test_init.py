@@ -3,6 +3,7 @@
 import datetime
 import gzip
 import json
+import re
 import subprocess
 import tomllib
 from zoneinfo import ZoneInfo
@@ -340,14 +341,25 @@ def test_opaque_tags_are_answered_once_for_all_sites_with_that_export(run_comman
     run_command("check-log", "task.toml", "--config", "sites/b1.toml", "--write-constants", "--write-signals")
     assert tomllib.loads((sites / "b1.toml").read_text())["signals"]["columns"]["fuel_meter"]["kind"] == "counter"
 
+    statements = "meter_verified = true\nshare_costs = true\nproxy = 'http://b1:secret@proxy:3128'\n"
+    (sites / "b1.toml").write_text(statements + (sites / "b1.toml").read_text())
     arguments = ["init", *map(str, sites.iterdir()), "--task", "task.toml", "--like", "sites/b1.toml"]
     assert "other.csv: it lacks the tags" in run_command(*arguments, expected_status=1)
     assert not (sites / "other.toml").exists()
     for site, efficiency in [("b2", 0.9), ("b17", 0.8)]:
+        config = tomllib.loads((sites / f"{site}.toml").read_text())
+        assert set(config) == {"credentials_directory", "data_directory", "logs", "format", "constants", "limits"}
+        assert (config["constants"]["fuel_price"], config["limits"]) == ("?", {"network_flow": {"max": "?"}})
+        assert "fuel_price" in run_command(
+            "check-log", "task.toml", "--config", f"sites/{site}.toml", expected_status=1
+        )
+        text = (sites / f"{site}.toml").read_text().replace('max = "?"', "max = 5000")
+        (sites / f"{site}.toml").write_text(
+            re.sub(r'(\w+) = "\?"', lambda key: f"{key[1]} = {PLANT_ANSWERS[key[1]]}", text)
+        )
         report = json.loads(run_command("check-log", "task.toml", "--config", f"sites/{site}.toml", "--json"))
         config = tomllib.loads((sites / f"{site}.toml").read_text())
         assert (report["transition_count"], config["constants"]["usual_efficiency"]) == (TRANSITION_COUNT, efficiency)
-        assert "signals" not in config
 
 
 def test_draft_finds_the_tags_and_units_of_an_influxdb_export(binary, tmp_path):

@@ -181,7 +181,7 @@ def test_waiting_upload_is_sent_only_while_its_columns_are_shared(cluster, colum
         config_path.write_text(SITE_CONFIG + f'replica_addresses = ["{relay.address}"]\n')
         cluster.start_agent("north")
         first_round = cluster.start_run(2)["first_round"]
-        relay.wait_for_request("PUT")
+        relay.wait_for_request("PUT /v1/sites/north/uploads")
         cluster.stop_process("north")
     config_path.write_text(SITE_CONFIG.replace('"level", ', columns))
     if not has_record:
@@ -201,7 +201,11 @@ def test_late_receipt_of_a_replaced_upload_is_recorded_and_keeps_the_policy(clus
     """Each restart narrows the consent, so the agent replaces an upload that is still in transit."""
 
     def list_uploads():
-        return list({head.split()[1]: body for head, body in relay.requests if head.startswith("PUT")}.items())
+        return list(
+            {
+                head.split()[1]: body for head, body in relay.requests if head.startswith("PUT /v1/sites/north/uploads")
+            }.items()
+        )
 
     def send_next_upload(config):
         upload_count = len(list_uploads())

@@ -66,7 +66,11 @@ def test_canary_rows_do_not_leave_the_site_and_a_leak_would_be_caught(cluster):
         # The relay sees everything: the agent has no other connection and no listening socket.
         connections = psutil.Process(cluster.processes["north"].pid).net_connections("inet")
         assert {connection.raddr and connection.raddr.port for connection in connections} == {relay.server_address[1]}
-        uploads = [body for head, body in relay.requests if head.startswith("PUT") and "base_round=" not in head]
+        uploads = [
+            body
+            for head, body in relay.requests
+            if head.startswith("PUT /v1/sites/north/uploads") and "base_round=" not in head
+        ]
         assert len(uploads) >= 3 and any(b"check-log" in body for _, body in relay.requests)
         assert find_canaries(relay.requests) == set()
 
@@ -99,7 +103,7 @@ def test_uploads_and_heartbeats_do_not_depend_on_the_cost_level(cluster):
             rows = [row | {"reward": reward_factor * row["reward"]} for row in create_rows("north")]
             write_log(directory / "logs/log.csv", rows)
             cluster.start_agent("north")
-            uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT", b"")))
+            uploads.append(safetensors.numpy.load(relay.wait_for_request("PUT /v1/sites/north/uploads", b"")))
             cluster.run_command("policy", "resume", machine="north")
             # The command installs the release before it ends the hold, and a heartbeat can fall in between.
             # The poll has a `release` and an `is_held` outside its health too.

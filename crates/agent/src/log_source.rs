@@ -8,6 +8,7 @@ use pessimist_files::PRIVATE_MODE;
 use pessimist_import::{WarningKind, import_log, list_log_files};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, write_record};
+use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
 
@@ -135,8 +136,9 @@ impl LogSource {
         if let Err(error) = write_record(&self.config.data_directory.join(IMPORT_FILE), &record, PRIVATE_MODE) {
             tracing::warn!("{error:#}");
         }
-        let (log, report) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
+        let (mut log, report) = result.map_err(|error| Problem::new(error.get_safe_summary(), error))?;
         report.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.message));
+        clip_selective_columns(task, &mut log);
         Ok(log)
     }
 

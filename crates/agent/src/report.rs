@@ -52,10 +52,13 @@ impl Report {
         self.log_problem = result.err().map(|problem| problem.summary.clone());
     }
 
-    /// Returns the monthly totals that the cluster may keep, or `None` while the site has measured no saving.
+    /// Returns the monthly totals that the cluster may keep, or `None` while a site that shares them has measured no
+    /// saving. Without consent, the empty list deletes what any earlier config has shared.
     pub(crate) fn get_shared_quantities(&self) -> Option<&[QuantityTotals]> {
-        let savings = self.policy.as_ref()?.latest.as_ref()?.measured_savings.as_ref()?;
-        Some(if self.share_costs { &savings.quantities } else { &[] })
+        if !self.share_costs {
+            return Some(&[]);
+        }
+        Some(&self.policy.as_ref()?.latest.as_ref()?.measured_savings.as_ref()?.quantities)
     }
 
     pub(crate) fn create_health(&self) -> SiteHealth {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pessimist_files::PUBLIC_MODE;
 use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
-use pessimist_round::UploadFile;
+use pessimist_round::{UploadFile, UploadNoise};
 use pessimist_site_store::{SENT_UPLOAD_FILE, Slot, Storage, UploadRecord, record_upload_columns, write_record};
 use pessimist_task::Task;
 use tokio::task::JoinHandle;
@@ -30,6 +30,7 @@ pub(crate) struct Trainer {
     has_uploaded: bool,
     storage: Storage,
     learner: Arc<Mutex<SiteLearner>>,
+    noise: UploadNoise,
     unsaved_training_time: Duration,
     last_save_time: Duration,
 }
@@ -79,6 +80,7 @@ impl Trainer {
                 }
             }
         }
+        let noise = UploadNoise::new(&log, learner.get_sample());
         drop(log);
         let learner = Arc::new(Mutex::new(learner));
         // The site's policy is derived from the whole log.
@@ -91,6 +93,7 @@ impl Trainer {
             has_uploaded: false,
             storage,
             learner,
+            noise,
             unsaved_training_time: Duration::ZERO,
             last_save_time: Duration::ZERO,
         })
@@ -123,13 +126,14 @@ impl Trainer {
         let tensors = lock_mutex(&self.learner)
             .train_round(&model, position, &|| should_stop() || start.elapsed() >= timeout)
             .map_err(Problem::from_training_error)?;
-        let file = UploadFile::new(tensors, &self.analysis.gain_model).with_header(&UploadHeader {
+        let mut file = UploadFile::new(tensors, &self.analysis.gain_model).with_header(&UploadHeader {
             site: self.source.site.clone(),
             round: round.round,
             base_version: round.base_version,
             base_hash: round.base_hash,
             task_hash: self.spec.task_hash,
         });
+        self.noise.perturb_statistics(&mut file.tensors);
         self.unsaved_training_time += start.elapsed();
         let (upload, tensors) = (file.to_bytes(), &file.tensors);
         let directory = &self.source.config.data_directory;

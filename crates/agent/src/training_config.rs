@@ -1,4 +1,5 @@
-//! The import settings for training: only the shared columns, and a cost only in the reward.
+//! The import settings for training: only the shared columns, a cost only in the reward, and no expression that could
+//! reveal a row.
 
 use std::collections::BTreeSet;
 
@@ -6,6 +7,7 @@ use anyhow::anyhow;
 use pessimist_import::{PlantConfig, RowReader, normalize_column_name, normalize_name};
 use pessimist_site_store::{COST_COLUMNS_FILE, SiteConfig, list_cost_names, list_shared_columns, read_cost_columns};
 use pessimist_task::Task;
+use pessimist_task::disclosure::{compute_approval_id, find_disclosure_risk};
 
 use crate::background::Problem;
 
@@ -14,7 +16,19 @@ pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Resul
     restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
 }
 
+fn check_approval(config: &SiteConfig, task: &Task) -> Result<(), Problem> {
+    let approval_id = compute_approval_id(task);
+    let Some(risk) = find_disclosure_risk(task).filter(|_| !config.approved_tasks.contains(&approval_id)) else {
+        return Ok(());
+    };
+    Err(Problem::new(
+        format!("the task could reveal single rows, so the site's engineer must approve it: {risk}"),
+        anyhow!("to allow that, add {approval_id:?} to approved_tasks in site.toml"),
+    ))
+}
+
 pub(crate) fn restrict_plant_config(config: &SiteConfig, task: &Task) -> Result<PlantConfig, Problem> {
+    check_approval(config, task)?;
     let plant = PlantConfig { shared_columns: Some(list_shared_columns(config)), ..config.get_plant() };
     let record = read_cost_columns(config).map_err(Problem::from_storage_error)?;
     let Some(record) = record else { return Ok(plant) };

@@ -6,7 +6,7 @@ use pessimist_heating_sim::Fault;
 use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
 use pessimist_ledger::{Round, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
-use pessimist_round::UploadFile;
+use pessimist_round::{UploadFile, UploadNoise};
 use pessimist_site_policy::{SiteModel, SitePolicy};
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
@@ -25,6 +25,7 @@ pub(crate) struct SimulatedSite {
     pub is_always_reporting: bool,
     pub learner: SiteLearner,
     model: SiteModel,
+    noise: UploadNoise,
     /// Uploads in transit, each with the round in which it arrives.
     outbox: Vec<(u64, (UploadHeader, Bytes))>,
 }
@@ -54,11 +55,13 @@ impl SimulatedSite {
     }
 
     pub fn with_model(task: &Task, log: &Log, settings: &Settings, id: &str, model: SiteModel) -> Result<Self> {
+        let learner = SiteLearner::new(task, log, settings, id).with_context(|| format!("site {id}"))?;
         Ok(Self {
             id: id.parse()?,
             fault: None,
             is_always_reporting: true,
-            learner: SiteLearner::new(task, log, settings, id).with_context(|| format!("site {id}"))?,
+            noise: UploadNoise::new(log, learner.get_sample()),
+            learner,
             model,
             outbox: Vec::new(),
         })
@@ -84,6 +87,7 @@ impl SimulatedSite {
         let &TrainingRound { task, options, round, position, model, .. } = training;
         let mut upload =
             UploadFile::new(self.learner.train_round(model, position, &|| false)?, self.model.get_gain_model());
+        self.noise.perturb_statistics(&mut upload.tensors);
         if matches!(self.fault, Some(Fault::Byzantine { .. })) {
             falsify_upload(&mut upload.tensors, task)?;
         }

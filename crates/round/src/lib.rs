@@ -12,6 +12,7 @@ mod fleet;
 mod scoring;
 mod spec;
 mod upload;
+mod upload_noise;
 
 pub use check::Check;
 pub use decision::{Decision, RoundInput, decide_round, merge_round};
@@ -22,6 +23,7 @@ pub use spec::{
     is_policy_comparable,
 };
 pub use upload::{UploadFile, UploadLayout};
+pub use upload_noise::UploadNoise;
 
 /// A panic on a round's inputs would recur on every node and in every retry, so it becomes that step's error.
 fn catch_panic<T>(run_step: impl FnOnce() -> T) -> Option<T> {

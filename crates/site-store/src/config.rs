@@ -47,6 +47,9 @@ pub struct SiteConfig {
     /// The columns that a task may train on. Without the key, the agent shares none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shared_columns: Option<Vec<String>>,
+    /// The tasks that the site trains on although their expressions could reveal single rows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub approved_tasks: Vec<String>,
     /// Observations or inputs that are the same on every row.
     #[serde(deserialize_with = "pessimist_import::deserialize_constants")]
     pub constants: BTreeMap<String, f64>,

@@ -40,7 +40,8 @@ pub use records::{
 };
 pub use sharing::{
     is_consent_narrowed, list_cost_names, list_shared_columns, list_task_columns, read_cost_columns,
-    record_cost_columns, record_outbox_consent, record_upload_columns, upgrade_shared_columns, write_shared_columns,
+    record_checked_columns, record_cost_columns, record_outbox_consent, record_upload_columns, upgrade_shared_columns,
+    write_shared_columns,
 };
 pub use site_state::{PollContext, STATE_FILE, StateStore};
 pub use storage::{DECISIONS_FILE, Slot, Storage, read_outbox};

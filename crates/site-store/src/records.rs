@@ -76,7 +76,7 @@ pub struct UploadRecord {
     pub metadata: BTreeMap<String, String>,
 }
 
-/// What the first task that the site trained on used as a cost.
+/// The role of each column in the first task that read it at this site.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct CostColumns {
@@ -84,6 +84,10 @@ pub struct CostColumns {
     pub cost_columns: Vec<String>,
     /// The exact tags that the site has consented to use outside the reward, even if a cost has the same name.
     pub exposed_tags: std::collections::BTreeSet<String>,
+    /// The columns and constants whose role is decided. A cost that the engineer removes therefore stays removed.
+    pub classified_columns: std::collections::BTreeSet<String>,
+    /// Whether the site has only checked tasks since this file was created, which a lost data directory also causes.
+    pub is_provisional: bool,
 }
 
 /// Returns `None` if there is no file at `path`.

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
 use pessimist_files::{PUBLIC_MODE, write_atomically};
-use pessimist_import::{PlantConfig, RowReader};
+use pessimist_import::{PlantConfig, RowReader, normalize_column_name};
 use pessimist_task::{Task, read_text_file};
 use serde::{Deserialize, Serialize};
 
@@ -105,42 +106,61 @@ pub(crate) fn write_cost_columns(config: &SiteConfig, record: &CostColumns) -> a
 
 /// Records the cost columns of `task`, in place of any earlier record.
 pub fn record_cost_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    let reader = create_reader(config, task)?;
-    let tags = reader.list_tags_including(|name| config.constants.contains_key(name));
-    let cost_columns = tags.into_iter().filter(|tag| tag.is_reward_only).map(|tag| tag.column).collect();
-    let mut record = CostColumns { cost_columns, ..CostColumns::default() };
-    add_exposed_tags(&mut record, config, &reader);
-    add_cost_defaults(&mut record, task, &reader);
-    record.cost_columns = list_cost_names(config, &record);
-    write_cost_columns(config, &record)
+    update_cost_columns(config, task, || Ok(CostColumns::default()))
 }
 
-/// Records the first task's cost columns, or adds the tags that they have gained since. A later site.toml no longer
-/// maps a column that its task has dropped.
+/// Adds the roles of the columns of a task that the site has enrolled with or checked. The site may share a column from
+/// then on, so its role must be known before any run.
+pub fn record_checked_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
+    // The upgrade of an earlier directory creates its record.
+    if config.shared_columns.is_none() {
+        return Ok(());
+    }
+    let provisional = CostColumns { is_provisional: true, ..CostColumns::default() };
+    update_cost_columns(config, task, || Ok(read_cost_columns(config)?.unwrap_or(provisional)))
+}
+
+/// Adds the roles of the columns of a task that the site trains on.
 pub fn record_upload_columns(config: &SiteConfig, task: &Task) -> anyhow::Result<()> {
-    let Some(mut record) = read_cost_columns(config)? else { return record_cost_columns(config, task) };
-    // The records of version 0.2 lack them.
-    let reader = RowReader::new(task, &config.get_plant())?;
-    add_cost_defaults(&mut record, task, &reader);
-    // Without `share_costs`, the import has checked that these tags hold no cost.
-    if !config.share_costs {
-        add_exposed_tags(&mut record, config, &reader);
-    }
+    let read_earlier = || Ok(CostColumns { is_provisional: false, ..read_cost_columns(config)?.unwrap_or_default() });
+    update_cost_columns(config, task, read_earlier)
+}
+
+fn update_cost_columns(
+    config: &SiteConfig,
+    task: &Task,
+    read_earlier: impl FnOnce() -> anyhow::Result<CostColumns>,
+) -> anyhow::Result<()> {
+    // An agent checks a proposed task while it prepares a run.
+    static UPDATE_LOCK: Mutex<()> = Mutex::new(());
+    let reader = create_reader(config, task)?;
+    let _guard = UPDATE_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut record = read_earlier()?;
+    add_exposed_tags(&mut record, config, &reader);
+    add_cost_columns(&mut record, config, task, &reader);
+    // A later site.toml no longer maps a column that its task has dropped, so the record keeps the tags.
     record.cost_columns = list_cost_names(config, &record);
     write_cost_columns(config, &record)
 }
 
+/// A known cost stays one, also if `share_costs` lets a task observe it for a time.
 fn add_exposed_tags(record: &mut CostColumns, config: &SiteConfig, reader: &RowReader) {
+    let costs: BTreeSet<_> = list_cost_names(config, record).iter().map(|name| normalize_column_name(name)).collect();
     for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_reward_only) {
-        record.exposed_tags.extend(config.format.list_tag_names(&tag.column));
+        let names = config.format.list_tag_names(&tag.column);
+        if !names.iter().chain([&tag.column]).any(|name| costs.contains(&normalize_column_name(name))) {
+            record.exposed_tags.extend(names);
+        }
     }
 }
 
-/// Adds the inputs with a default that only the reward uses, since the plant may enter its own values at any time.
-fn add_cost_defaults(record: &mut CostColumns, task: &Task, reader: &RowReader) {
+/// Adds the new columns that only the reward uses. An input with a default counts, since the plant may enter its own
+/// values at any time.
+fn add_cost_columns(record: &mut CostColumns, config: &SiteConfig, task: &Task, reader: &RowReader) {
     let has_default = |name: &str| task.inputs.iter().any(|input| input.name == name && input.expression.is_some());
-    for tag in reader.list_tags_including(has_default) {
-        if tag.is_reward_only && has_default(&tag.column) && !record.exposed_tags.contains(&tag.column) {
+    for tag in reader.list_tags_including(|name| config.constants.contains_key(name) || has_default(name)) {
+        let is_new = record.classified_columns.insert(tag.column.clone());
+        if is_new && tag.is_reward_only && !record.exposed_tags.contains(&tag.column) {
             record.cost_columns.push(tag.column);
         }
     }

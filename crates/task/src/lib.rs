@@ -5,6 +5,7 @@
 
 mod action_limits;
 mod coverage;
+pub mod disclosure;
 pub mod expression;
 pub mod formula;
 mod log;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pessimist_protocol::Client;
 use pessimist_protocol::wire::SiteView;
-use pessimist_site_store::record_task;
+use pessimist_site_store::{record_checked_columns, record_task};
 use pessimist_task::Task;
 use pessimist_types::Hash;
 use tokio::sync::watch;
@@ -131,11 +131,14 @@ fn check_log(source: &LogSource, task_text: &str, is_active: bool) -> Result<u64
     let task = Task::parse_toml(task_text)
         .map_err(|error| Problem::new("the agent cannot read the task; upgrade it", error))?;
     record_task(&source.config.data_directory, task_text, None);
-    if !is_active {
-        return source.check_task(&task);
-    }
-    let analysis = source.analyze_log(&task)?;
-    analysis.check_upload_size().map(|()| analysis.transition_count)
+    let transition_count = if is_active {
+        let analysis = source.analyze_log(&task)?;
+        analysis.check_upload_size().map(|()| analysis.transition_count)?
+    } else {
+        source.check_task(&task)?
+    };
+    record_checked_columns(&source.config, &task).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    Ok(transition_count)
 }
 
 #[cfg(test)]

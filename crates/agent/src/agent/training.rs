@@ -84,7 +84,8 @@ impl Agent<'_> {
     async fn recover_cost_columns(&self) -> anyhow::Result<()> {
         let base_version =
             self.views.borrow().as_ref().and_then(|view| Some(view.last_upload.as_ref()?.receipt.base_version));
-        let (None, Some(base_version)) = (read_cost_columns(&self.source.config)?, base_version) else { return Ok(()) };
+        let may_be_lost = read_cost_columns(&self.source.config)?.is_none_or(|record| record.is_provisional);
+        let Some(base_version) = base_version.filter(|_| may_be_lost) else { return Ok(()) };
         let version = match self.client.get_version(base_version).await {
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => return Ok(()),
             result => result?,

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use toml::Value;
+use toml::{Table, Value};
 
 use super::survey::Survey;
 use crate::read::text::TextEncoding;
-use crate::{LogFormat, Task};
+use crate::settings::UNANSWERED;
+use crate::{LogFormat, Task, Variable};
 
-/// These describe one plant's equipment, or state its consent.
-const UNCOPIED_KEYS: [&str; 5] = ["control", "source", "trial", "equipment_changed", "signals"];
+/// These describe no plant and state no consent.
+const COPIED_KEYS: [&str; 3] = ["format", "credentials_directory", "data_directory"];
 
 fn rename_tags(value: &mut Value, names: &BTreeMap<&str, String>) {
     match value {
@@ -52,10 +53,30 @@ fn map_tags<'a>(missing: &[&'a str], unused: &BTreeSet<&str>) -> Result<BTreeMap
     }
 }
 
+/// Returns the tables `constants` and `limits`, with a question for each value that `task` needs from a site like that
+/// of `config`, unless a log gives it.
+fn create_questions(task: &Task, config: &Table, format: &LogFormat) -> [(&'static str, Table); 2] {
+    let has_constant = |name: &str| config.get("constants").is_some_and(|constants| constants.get(name).is_some());
+    let is_needed = |variable: &&Variable| {
+        let is_declared = variable.per_site && !format.has_tag(&variable.name);
+        let has_default = variable.expression.is_some() && task.inputs.contains(variable);
+        variable.estimate.is_none() && (is_declared || has_constant(&variable.name) && !has_default)
+    };
+    let constants = task.inputs.iter().chain(&task.observations).filter(is_needed);
+    let limits = task.constraints.iter().filter(|constraint| constraint.per_site).map(|constraint| {
+        let keys = [constraint.min.map(|_| "min"), constraint.max.map(|_| "max")].into_iter().flatten();
+        (constraint.name.clone(), Value::Table(keys.map(|key| (key.into(), UNANSWERED.into())).collect()))
+    });
+    [
+        ("constants", constants.map(|variable| (variable.name.clone(), UNANSWERED.into())).collect()),
+        ("limits", limits.collect()),
+    ]
+}
+
 /// Returns `config_text` for the site with `export`, whose tags may differ in the site's name. `log` is the export's
-/// path in the config. The constants that a log gives are removed.
+/// path in the config. Only the format is copied, and the values that each site must give are questions.
 pub fn copy_site_config(task: &Task, config_text: &str, export: &Path, log: &str) -> Result<String, String> {
-    let mut config = config_text.parse::<toml::Table>().map_err(|error| error.to_string())?;
+    let mut config = config_text.parse::<Table>().map_err(|error| error.to_string())?;
     let format = config.get("format").map_or(Ok(LogFormat::default()), |format| format.clone().try_into());
     let format = format.map_err(|error| error.to_string())?;
     let survey =
@@ -70,13 +91,12 @@ pub fn copy_site_config(task: &Task, config_text: &str, export: &Path, log: &str
     let tags: BTreeSet<_> = tags.collect();
     let missing: Vec<_> = tags.iter().map(String::as_str).filter(|tag| !unused.remove(tag)).collect();
     let names = map_tags(&missing, &unused)?;
-    config.retain(|key, _| !UNCOPIED_KEYS.contains(&key));
+    let questions = create_questions(task, &config, &format);
+    config.retain(|key, _| COPIED_KEYS.contains(&key));
     config.iter_mut().for_each(|(_, value)| rename_tags(value, &names));
     config.insert("logs".into(), vec![log].into());
-    if let Some(constants) = config.get_mut("constants").and_then(Value::as_table_mut) {
-        let estimated = task.inputs.iter().filter(|input| input.estimate.is_some()).map(|input| &input.name);
-        let sensors = task.constraints.iter().flat_map(|constraint| &constraint.soft_sensor);
-        estimated.chain(sensors.map(|sensor| &sensor.constant)).for_each(|name| drop(constants.remove(name)));
-    }
+    config.extend(
+        questions.into_iter().filter(|(_, table)| !table.is_empty()).map(|(key, table)| (key.into(), table.into())),
+    );
     Ok(config.to_string())
 }

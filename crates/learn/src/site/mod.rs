@@ -25,6 +25,7 @@ mod transitions;
 pub use sample::MIN_TRANSITION_COUNT;
 
 use pessimist_nn::{Policy, TensorMap};
+use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{ActionLimits, Log, Segment, Task};
 
 use self::log_extent::LogExtent;
@@ -84,7 +85,11 @@ impl SiteLearner {
         validate_log(log, task.observations.len(), task.actions.len())?;
         let create_stream = |purpose| create_generator(settings.seed, &format!("{purpose}/{site_id}"), 0);
         let sample_segments = |segments: &[Segment]| {
-            sample::sample_log(log, segments, task.step_seconds, settings.max_row_count, &mut create_stream("sample"))
+            let generator = &mut create_stream("sample");
+            let mut sample = sample::sample_log(log, segments, task.step_seconds, settings.max_row_count, generator);
+            // The run's settings choose the sample, so a column that is common in the log can be rare in it.
+            clip_selective_columns(task, &mut sample);
+            sample
         };
         let sample = sample_segments(&log.segments);
         let pretraining_sample = pretraining::choose_period(log, task.step_seconds, &mut create_stream("period"))
@@ -126,6 +131,11 @@ impl SiteLearner {
         learner.restore_pretraining(saved_state);
         _ = learner.restore_state(saved_state);
         Ok(learner)
+    }
+
+    /// Returns the rows that the uploads are computed from.
+    pub fn get_sample(&self) -> &Log {
+        &self.site.log
     }
 
     /// Does the first round's preprocessing in advance.

@@ -14,8 +14,11 @@ use pessimist_agent::{
 };
 use pessimist_protocol::pki::{Credentials, EnrolmentToken, SigningRequest, load_or_create_key, store_key};
 use pessimist_protocol::{Client, ClientOptions};
-use pessimist_site_store::{SiteConfig, list_task_columns, upgrade_shared_columns, write_shared_columns};
+use pessimist_site_store::{
+    SiteConfig, list_task_columns, record_checked_columns, upgrade_shared_columns, write_shared_columns,
+};
 use pessimist_task::Task;
+use pessimist_types::Hash;
 use serde_json::json;
 
 use crate::administration::run_to_completion;
@@ -129,21 +132,23 @@ fn read_token(path: Option<PathBuf>) -> anyhow::Result<EnrolmentToken> {
     Ok(EnrolmentToken::decode_text(&text)?)
 }
 
-/// Lists the columns of the `task.toml` beside the config, or else of the cluster's task, unless the site has a list.
+/// Records the costs of the `task.toml` beside the config, or else of the cluster's task, and lists its columns unless
+/// the site has a list.
 async fn write_first_columns(config_path: &Path, config: &mut SiteConfig) -> anyhow::Result<()> {
     upgrade_shared_columns(config_path, config)?;
-    if config.shared_columns.is_some() {
-        return Ok(());
-    }
     let task_path = config_path.with_file_name("task.toml");
-    let task = match task_path.exists() {
-        true => Task::load_file(task_path)?,
-        false => Task::parse_toml(&create_client(config)?.get_next_task().await?)?,
+    let task = match (task_path.exists(), &config.shared_columns) {
+        (true, _) => Task::load_file(task_path)?,
+        (false, None) => Task::parse_toml(&create_client(config)?.get_next_task().await?)?,
+        (false, Some(_)) => return Ok(()),
     };
-    let columns = list_task_columns(config, &task)?;
-    write_shared_columns(config_path, &columns)?;
-    eprintln!("Added shared_columns to {}: {}", config_path.display(), columns.join(", "));
-    Ok(())
+    if config.shared_columns.is_none() {
+        let columns = list_task_columns(config, &task)?;
+        write_shared_columns(config_path, &columns)?;
+        eprintln!("Added shared_columns to {}: {}", config_path.display(), columns.join(", "));
+        config.shared_columns = Some(columns);
+    }
+    record_checked_columns(config, &task)
 }
 
 async fn enrol_site(
@@ -168,9 +173,11 @@ async fn enrol_site(
         token_credentials.override_replica_addresses(addresses);
     }
     // The key is new, since an old one may have been stolen. It is stored first, so that a retry after a lost reply
-    // presents it again, and apart, so that a refused token leaves working credentials intact.
+    // presents it again, and apart, so that a refused token leaves working credentials intact. It belongs to one
+    // token, since a copy of the site also has the key of any earlier attempt.
     let pending_directory = directory.join("pending");
-    let key_pem = load_or_create_key(&pending_directory)?;
+    let token_hash = Hash::digest_bytes(token.encode_text().as_bytes());
+    let key_pem = load_or_create_key(&pending_directory.join(format!("{token_hash:.16}")))?;
     let signing_request = SigningRequest::create_pem(&key_pem)?;
     let options = ClientOptions { proxy: config.proxy.clone(), ..ClientOptions::default() };
     let lock = lock_credentials(directory)?;
@@ -185,7 +192,10 @@ async fn enrol_site(
         eprintln!("warning: cannot create the site's state file: {error:#}");
     }
     if let Err(error) = write_first_columns(config_path, &mut config).await {
-        eprintln!("warning: the site shares no column until site.toml has shared_columns: {error:#}");
+        match config.shared_columns {
+            None => eprintln!("warning: the site shares no column until site.toml has shared_columns: {error:#}"),
+            Some(_) => eprintln!("warning: cannot record the task's cost columns: {error:#}"),
+        }
     }
     let expires_at = credentials.get_certificate_info().not_after;
     output.print_result(&json!({"site": site, "expires_at_ms": expires_at.as_millisecond()}), || {

@@ -16,6 +16,7 @@ use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomical
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, record_cost_columns};
+use pessimist_task::disclosure::compute_approval_id;
 use pessimist_types::SiteId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -224,6 +225,8 @@ impl LayoutWriter<'_> {
         let fits_task = task_columns.is_some();
         let config = SiteConfig {
             shared_columns: site_log.config.shared_columns.clone().or(task_columns),
+            approved_tasks: [&site_log.config.approved_tasks[..], &[compute_approval_id(&self.task_directory.task)]]
+                .concat(),
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
             data_directory: directory.join(DATA_DIRECTORY),
             logs: site_log.list_paths(),

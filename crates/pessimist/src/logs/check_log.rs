@@ -103,6 +103,11 @@ fn check_files(
     let mut result = import_log(task, &select_log_paths(logs, &site), &plant);
     if let Ok((_, report)) = &mut result {
         plant.report_ignored_entries(task, report);
+        if site.is_enrolled()
+            && let Err(error) = pessimist_site_store::record_checked_columns(&site, task)
+        {
+            eprintln!("warning: cannot record the task's cost columns: {error:#}");
+        }
     }
     let (report, variation) = match &result {
         Ok((log, report)) => (Some(report), measure_variation(task, log)),

@@ -116,7 +116,7 @@ fn copy_configuration(task: &Task, source_path: &Path, exports: &[PathBuf]) -> a
         }
     }
     print_text(&format!(
-        "Wrote {written_count} configs with the format, limits and constants of {}.",
+        "Wrote {written_count} configs with the format of {}. Replace each \"?\" in them, and add each plant's own limits.",
         source_path.display()
     ))?;
     ensure!(errors.is_empty(), "these exports need their own `pessimist init`:\n  {}", errors.join("\n  "));

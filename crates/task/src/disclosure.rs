@@ -1,0 +1,185 @@
+//! Bounds what a task's expressions can make an upload reveal about one row.
+//!
+//! A polynomial of low degree treats similar rows alike. Any other expression is *selective*: it can be nonzero in a
+//! single row. `journal/decisions/site/row-disclosure.md` has the attacks behind each rule.
+
+use std::collections::BTreeSet;
+
+use crate::expression::{ClockPart, Term};
+use crate::formula::{Formula, Instruction, Operation};
+use crate::schema::{Field, Schema, Slot};
+use crate::{Log, Task};
+
+/// The highest degree of a polynomial that is not selective.
+const MAX_DEGREE: u32 = 3;
+/// The degree of an expression that is no polynomial.
+const UNBOUNDED_DEGREE: u32 = u32::MAX;
+/// The most rows of a selective column that one logged row may determine.
+const MAX_AFFECTED_ROW_COUNT: usize = 8;
+/// The number of rows that must reach a value before it counts toward a column's range.
+const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
+
+/// Why the plant's engineer must approve a task before the site trains on it.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum DisclosureRisk {
+    #[error("the expression of {0:?} can select a logged value by day_of_year and hour_of_day")]
+    SelectsTime(String),
+    #[error("the expression of {0:?} can copy one row's value to more than {MAX_AFFECTED_ROW_COUNT} rows")]
+    CopiesRow(String),
+}
+
+/// What a column depends on, directly or through other columns.
+#[derive(Clone, Default, PartialEq)]
+struct Dependencies {
+    degree: u32,
+    reads_log: bool,
+    reads_hour_of_day: bool,
+    reads_day_of_year: bool,
+    /// The offset and the length, in steps, of each window that it reads. The set stops growing past
+    /// [`MAX_AFFECTED_ROW_COUNT`].
+    windows: BTreeSet<(isize, usize)>,
+}
+
+impl Dependencies {
+    fn is_selective(&self) -> bool {
+        self.degree > MAX_DEGREE
+    }
+
+    fn shift_windows(&self, offsets: impl Iterator<Item = isize>, added_length: usize) -> Self {
+        let shift_window =
+            |shift| self.windows.iter().map(move |(offset, length)| (offset + shift, length + added_length));
+        Self { windows: offsets.flat_map(shift_window).collect(), ..self.clone() }
+    }
+
+    fn from_term(term: Term, schema: &Schema, columns: &[Self]) -> Self {
+        let get_column = |slot| &columns[schema.find_field_index(slot)];
+        match term {
+            Term::Lag { slot, step_count } => get_column(slot).shift_windows([step_count as isize].into_iter(), 0),
+            Term::Next { slot } => get_column(slot).shift_windows([-1].into_iter(), 0),
+            // The mean of a selective column holds one row's value in each of its steps.
+            Term::Mean { slot, step_count } if get_column(slot).is_selective() => {
+                get_column(slot).shift_windows((0..).take(step_count.min(MAX_AFFECTED_ROW_COUNT + 1)), 0)
+            }
+            Term::Mean { slot, step_count } => get_column(slot).shift_windows(0..1, step_count - 1),
+            Term::Clock(part) => Self {
+                degree: 1,
+                reads_hour_of_day: matches!(part, ClockPart::HourOfDay),
+                reads_day_of_year: matches!(part, ClockPart::DayOfYear),
+                ..Self::default()
+            },
+        }
+    }
+
+    /// A constant counts as a logged column, since a site's config can replace it by a tag.
+    fn from_field(field: &Field, schema: &Schema, columns: &[Self]) -> Self {
+        let Some(expression) = field.expression.as_ref().filter(|expression| !expression.terms.is_empty()) else {
+            return Self { degree: 1, reads_log: true, windows: [(0, 1)].into(), ..Self::default() };
+        };
+        let terms: Vec<_> = expression.terms.iter().map(|&term| Self::from_term(term, schema, columns)).collect();
+        let variables: Vec<_> = (0..terms.len()).map(|index| Formula(vec![Instruction::Observation(index)])).collect();
+        let degree = expression.build_formula(&variables).and_then(|formula| compute_degree(&formula, &terms));
+        let windows: BTreeSet<_> = terms.iter().flat_map(|term| &term.windows).copied().collect();
+        Self {
+            degree: degree.filter(|&degree| degree <= MAX_DEGREE).unwrap_or(UNBOUNDED_DEGREE),
+            reads_log: terms.iter().any(|term| term.reads_log),
+            reads_hour_of_day: terms.iter().any(|term| term.reads_hour_of_day),
+            reads_day_of_year: terms.iter().any(|term| term.reads_day_of_year),
+            windows: windows.into_iter().take(MAX_AFFECTED_ROW_COUNT + 1).collect(),
+        }
+    }
+}
+
+fn compute_degree(formula: &Formula, terms: &[Dependencies]) -> Option<u32> {
+    // Each operand is a degree, and a constant's value.
+    let execute = |instruction, operands: &[(u32, Option<f32>)]| match (instruction, operands) {
+        (Instruction::Constant(value), _) => (0, Some(value)),
+        (Instruction::Observation(index), _) => (terms[index].degree, None),
+        (Instruction::Apply(Operation::Add | Operation::Sub), &[(left, _), (right, _)]) => (left.max(right), None),
+        (Instruction::Apply(Operation::Mul), &[(left, _), (right, _)]) => (left.saturating_add(right), None),
+        (Instruction::Apply(Operation::Div), &[(left, _), (_, Some(_))]) => (left, None),
+        (Instruction::Apply(Operation::Pow), &[(base, _), (_, Some(exponent))])
+            if exponent >= 1.0 && exponent.fract() == 0.0 =>
+        {
+            (base.saturating_mul(exponent as u32), None)
+        }
+        _ => (UNBOUNDED_DEGREE, None),
+    };
+    Some(formula.fold_instructions(execute)?.0)
+}
+
+/// Returns the dependencies of each field of `schema`.
+fn list_dependencies(schema: &Schema) -> Vec<Dependencies> {
+    let mut columns = vec![Dependencies::default(); schema.fields.len()];
+    // A lag may refer to a later field, so repeat until every dependency chain has been followed.
+    for _ in &schema.fields {
+        let previous_columns = columns.clone();
+        for (index, field) in schema.fields.iter().enumerate() {
+            columns[index] = Dependencies::from_field(field, schema, &columns);
+        }
+        if columns == previous_columns {
+            break;
+        }
+    }
+    columns
+}
+
+fn compile_schema(task: &Task) -> Schema {
+    Schema::new(task).expect("a parsed task has a schema")
+}
+
+/// Returns the first expression of `task` whose result neither [`clip_selective_columns`] nor an upload's noise hides.
+/// It reads no log, since a refusal that depends on a row would reveal that row.
+pub fn find_disclosure_risk(task: &Task) -> Option<DisclosureRisk> {
+    let find_risk = |task: &Task| {
+        let schema = compile_schema(task);
+        let columns = list_dependencies(&schema);
+        let operands = schema.soft_sensors.iter().flat_map(|sensor| &sensor.operands);
+        schema.fields.iter().chain(operands).find_map(|field| {
+            match Dependencies::from_field(field, &schema, &columns) {
+                column if !column.is_selective() || !column.reads_log => None,
+                column if column.reads_hour_of_day && column.reads_day_of_year => {
+                    Some(DisclosureRisk::SelectsTime(field.name.clone()))
+                }
+                column => (column.windows.len() > MAX_AFFECTED_ROW_COUNT)
+                    .then(|| DisclosureRisk::CopiesRow(field.name.clone())),
+            }
+        })
+    };
+    let select_metric = |metric| {
+        let mut metric_task = task.select_metric(metric);
+        metric_task.columns.reward = format!("metrics.{}", metric.name);
+        metric_task
+    };
+    find_risk(task).or_else(|| task.metrics.iter().find_map(|metric| find_risk(&select_metric(metric))))
+}
+
+/// Returns the entry of `approved_tasks` that approves `task`. Unlike the task's hash, it covers the metrics.
+pub fn compute_approval_id(task: &Task) -> String {
+    let metrics: Vec<_> = task.metrics.iter().map(|metric| &metric.expression).collect();
+    let bytes = serde_json::to_vec(&(task.compute_hash(), metrics)).expect("plain data serializes");
+    blake3::hash(&bytes).to_hex()[..32].into()
+}
+
+/// Returns the lowest and the highest value that 16 rows reach, in one column of the row-major `values`.
+pub fn find_common_range(values: &[f32], column_count: usize, column: usize) -> [f32; 2] {
+    let mut values: Vec<f32> = values.iter().skip(column).step_by(column_count).copied().collect();
+    let Some(last_rank) = values.len().checked_sub(1) else { return [0.0; 2] };
+    let rank = (RANGE_ROW_COUNT - 1).min(last_rank / 2);
+    [rank, last_rank - rank].map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1)
+}
+
+/// Clamps each selective observation and action to three times its [`find_common_range`], so that a column which
+/// singles out a few rows becomes constant. An ordinary column stays as it is.
+pub fn clip_selective_columns(task: &Task, log: &mut Log) {
+    let schema = compile_schema(task);
+    for (field, _) in schema.fields.iter().zip(list_dependencies(&schema)).filter(|(_, column)| column.is_selective()) {
+        let (values, column_count, column) = match field.slot {
+            Slot::Observation(column) => (&mut log.observations, log.observation_count, column),
+            Slot::Action(column) => (&mut log.actions, log.action_count, column),
+            _ => continue,
+        };
+        let [low, high] = find_common_range(values, column_count, column);
+        let (min, max) = (low - (high - low), high + (high - low));
+        values.iter_mut().skip(column).step_by(column_count).for_each(|value| *value = value.max(min).min(max));
+    }
+}

@@ -1,0 +1,11 @@
+# An administrator can narrow down a row's value with many tasks
+
+**Known issue (leaks and access).** A task can test a row that it selects by its values, and the heartbeat's exact count of transitions answers that test, so an administrator who proposes many tasks can narrow down the row's other values.
+
+**Cause.** `running = "1 - (level == 512.3) * (inflow > 480)"` omits one row or none. It has the form of the heating template's `(pump_meter == 0) * flow`, so [the site's rules](../../decisions/site/row-disclosure.md) accept it.
+A narrower `max` of a column needs no expression at all. The noise in an upload also has no budget: many columns or tasks average it out, a covariance shows a large difference between two columns in one row,
+and a selective reward can decide a gradient's sign.
+
+**Next step.** Round the count with a secret offset, and keep a budget of changed tasks, beyond which the site asks its engineer.
+
+**Expected failure.** `test_transition_count_does_not_answer_a_test_of_one_row`.

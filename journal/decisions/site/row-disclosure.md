@@ -1,0 +1,38 @@
+# What a task may make an upload reveal
+
+**Problem.** The administrator writes the task, and a site checked only which columns it reads. With 24 masked observations, one upload gave 24 of 24 setpoints exactly, with their times.
+Masks are only one way, since any two exact sums that differ by one row give that row:
+
+| Attack | What gives the row |
+|---|---|
+| A mask | `(mean² + deviation²) / mean` of `inflow * mask` |
+| A covered mask | The difference of the means of `level + inflow * mask` and `level` |
+| Plain lags | The difference of the means of `lag(inflow, k)` and `lag(inflow, k + 1)`, which have all but two rows in common |
+| Two uploads | A `running` or a range that omits one row, or a log that has grown by one |
+| A copy | `1000 * mean(masked, 1000)` is the row's value in a thousand rows, so no statistic looks unusual |
+
+On release 0.4.0, the first four decode values with a standard deviation of 33 to 82 to a median error of 0.00002, 0.07, 0.007 and 0.01 (`tests/operations/test_row_disclosure.py`). The last was only reasoned, as were the options that were not built.
+
+**Options.**
+
+1. *Refuse a column that few rows determine.* A covered mask and a copy pass. The refusal is itself an answer: `mask * (inflow > c)` is refused only if the row exceeds `c`, so ten proposals give the value. A spike in a log would also stop an ordinary task.
+2. *Ask the engineer about every nonlinear expression.* This is sound for masks, but the heating template has comparisons and divisions, and `max(0, 15 - outdoor)` would need 120 approvals. Lags and ranges would still leak.
+3. *Round the statistics.* A task can add a constant that moves a mean to a rounding boundary, and search from there.
+4. *Differential privacy.* It needs per-row gradients in the training kernels, and a budget over years of nights.
+5. *Three rules, each for what the others miss.* Chosen.
+
+**The rules.**
+
+- `find_disclosure_risk` reads only the task. It asks the engineer about a selective expression that names a time, or copies a row to more than 8 rows. The templates and examples have neither.
+  `local` approves its task, since one person owns it and the logs.
+- `clip_selective_columns` bounds a row's share of a selective observation or action, and refuses nothing. It applies to the log and again to the learner's sample, which the run's settings choose.
+- `UploadNoise` adds one width of the column to each sum over the log, a quarter of that to each cluster's sum, and `1 / sqrt(rows)` of itself to each regression coefficient.
+  The seed is a hash of the sample and of the tensor, so a repeated upload averages nothing out, and a night stays reproducible. The site's own models stay exact.
+
+**A wrong guess.** The first version covered the moments, the mixtures and the gain model's means, and passed its tests. A printout of the tensor `statistics` then showed that the profile holds each observation's exact
+root mean square, from which a covered mask decoded again. A test now searches all tensors for exact moments.
+
+**Cost.** With a width of 5 standard deviations, the noise in a mean is 2% of a standard deviation at 256 rows, and 0.003% at 160,000. Its effect on the saving was not measured, beyond the tests of whole nights.
+`compare` adds the same noise. The mean of a selective column over more than 8 steps, such as daily degree hours, needs approval.
+
+**What remains** is [open](../../bugs/open/bug-many-tasks-narrow-down-a-row.md).
