@@ -289,6 +289,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [leader-loses-large-packets](bugs/fixed/cluster/bug-leader-loses-large-packets.md): A leader whose large packets are lost keeps its term
 - [leader-without-archive-keeps-leadership](bugs/fixed/cluster/bug-leader-without-archive-keeps-leadership.md): A leader that could not use the archive kept the leadership
 - [leader-yields-to-older-check](bugs/fixed/cluster/bug-leader-yields-to-older-check.md): A leader with the new check yielded to a replica with the old one
+- [leadership-alternates-between-tasks](bugs/fixed/cluster/bug-leadership-alternates-between-tasks.md): Two tasks passed the leadership back and forth until a run failed
 - [local-summary-hides-failure](bugs/fixed/cluster/bug-local-summary-hides-failure.md): A failed night of `local` was recorded as cancelled
 - [local-summary-status-null](bugs/fixed/cluster/bug-local-summary-status-null.md): docs/local.md did not say that a night without a run has the status `null`
 - [lock-outlives-its-holder](bugs/fixed/cluster/bug-lock-outlives-its-holder.md): The lock of a data directory outlived the override that held it
@@ -422,10 +423,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [second-rollback-after-restore](bugs/fixed/cluster/bug-second-rollback-after-restore.md): After a restore, a second rollback released what the first had undone
 - [service-intervals](bugs/fixed/cluster/bug-service-intervals.md): Nodes misjudged whether a cluster had worked during a restore
 - [seven-rotations](bugs/fixed/cluster/bug-seven-rotations.md): Seven rotations of the authority lock sites out
+- [shared-uplink-collapses-uploads](bugs/fixed/cluster/bug-shared-uplink-collapses-uploads.md): Hosted sites that shared a slow uplink stalled their uploads
 - [signing-key-not-rotated](bugs/fixed/cluster/bug-signing-key-not-rotated.md): A removed node or a stolen backup could sign versions for good (J8)
 - [silence-mistaken-for-cause](bugs/fixed/cluster/bug-silence-mistaken-for-cause.md): A refusal and a pause were reported as other outages
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
+- [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
@@ -433,6 +436,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links
 - [slow-links-discard-copies](bugs/fixed/cluster/bug-slow-links-discard-copies.md): On slow links between the replicas, a burst of large uploads was never acknowledged
 - [slow-poll](bugs/fixed/cluster/bug-slow-poll.md): A slow connection lost recorded rows (slow-poll-loses-rows)
+- [slow-simulators-block-other-tasks](bugs/fixed/cluster/bug-slow-simulators-block-other-tasks.md): Slow reference commands of some tasks blocked the merges of all
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
 - [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
 - [sole-replica-waits-for-removed-replicas](bugs/fixed/cluster/bug-sole-replica-waits-for-removed-replicas.md): The last replica waited for the removed ones

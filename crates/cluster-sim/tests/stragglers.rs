@@ -14,9 +14,18 @@ fn measure_scenario(scenario: Scenario) -> Measurement {
 
 #[test]
 fn rounds_stay_within_the_bound_when_speeds_and_links_are_spread() {
-    for scenario in [Scenario::Spread, Scenario::MostlySlow, Scenario::FewSlow] {
+    for scenario in [Scenario::Spread, Scenario::MostlySlow] {
         assert_eq!(measure_scenario(scenario).long_round_count, 0);
     }
+}
+
+#[test]
+fn few_slow_sites_at_most_double_a_run_that_merges_each_of_them() {
+    let max_seconds = 2.0 * measure_scenario(Scenario::Alike).run_seconds;
+    let measurement = measure_run(Scenario::FewSlow, 0, RoundTiming::default()).unwrap();
+    assert!(measurement.published_count == 40 && measurement.run_seconds <= max_seconds, "{measurement:?}");
+    assert!(measurement.min_merged_share > 0.0 && measurement.wasted_share < 0.01, "{measurement:?}");
+    assert_eq!(measurement.long_round_count, 0);
 }
 
 #[test]

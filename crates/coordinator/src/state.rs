@@ -56,8 +56,8 @@ pub struct Coordinator {
     pub scorer: Arc<Scorer>,
     /// Present while this node is the leader.
     pub driver_phase: Mutex<Option<DriverPhase>>,
-    /// The last (run, round) in which this node passed the leadership on, and how often it did.
-    pub leadership_transfers: Mutex<((u64, u64), u32)>,
+    /// The last (run, round) in which this node passed the leadership on, and to which nodes.
+    pub leadership_transfers: Mutex<((u64, u64), Vec<String>)>,
     /// The numbers of the administrators' changes that this process has logged.
     pub logged_changes: Mutex<HashSet<u64>>,
 }

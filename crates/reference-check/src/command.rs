@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use pessimist_nn::Policy;
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::sandbox::BundleCopy;
@@ -17,6 +18,8 @@ use crate::{Sandbox, TaskBundle};
 
 /// How much of the end of each output stream is read.
 const OUTPUT_TAIL_BYTES: u64 = 1024;
+/// How much of the end of each output stream stays on the disk while the command runs.
+const RETAINED_OUTPUT_BYTES: u64 = 1 << 20;
 const SANDBOX_HINT: &str = " (a command can use only installed software, its task and sandbox.allowed_paths)";
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -48,7 +51,11 @@ impl ExternalCommand {
         ensure!(!is_cancelled(), "{description} was cancelled");
         let (files, _watchdog, child) =
             self.spawn_process(policy).with_context(|| format!("cannot start {description}"))?;
-        let Some(status) = wait_with_timeout(child, self.timeout, &is_cancelled)? else {
+        let Some(status) = wait_with_timeout(child, self.timeout, || {
+            [&files.stdout, &files.stderr].into_iter().for_each(discard_old_output);
+            is_cancelled()
+        })?
+        else {
             ensure!(!is_cancelled(), "{description} was cancelled");
             let seconds = self.timeout.as_secs_f64();
             let message = format!("{description} did not finish within reference.timeout_seconds = {seconds}");
@@ -128,6 +135,18 @@ fn wait_with_timeout(
         let _ = kill_process_group(process_group, Signal::KILL);
         status.transpose()
     })
+}
+
+/// Frees the disk space of all but the end of `file`. A file system without holes keeps it until the call ends.
+fn discard_old_output(file: &File) {
+    let length = file.metadata().map_or(0, |metadata| metadata.len());
+    fallocate(
+        file,
+        FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+        0,
+        length.saturating_sub(RETAINED_OUTPUT_BYTES),
+    )
+    .ok();
 }
 
 fn read_tail(mut file: &File) -> io::Result<String> {

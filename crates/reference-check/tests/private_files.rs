@@ -84,3 +84,9 @@ fn read_only_directory_of_a_call_is_removed() {
     assert_eq!(run_script(directory.path(), script, &[]), 1.0);
     assert_eq!(fs::read_dir(directory.path().join("data/checks")).unwrap().count(), 0);
 }
+
+#[test]
+fn output_of_a_running_command_does_not_fill_the_disk() {
+    let script = "head -c 20000000 /dev/zero; while [ $(du -k $TMPDIR/stdout | cut -f1) -gt 2000 ]; do sleep 0.1; done";
+    assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &format!("{script}; echo; echo 1"), &[]), 1.0);
+}

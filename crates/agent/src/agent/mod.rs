@@ -181,7 +181,8 @@ pub fn create_client(config: &SiteConfig) -> anyhow::Result<Client> {
     if let Some(addresses) = &config.replica_addresses {
         credentials.override_replica_addresses(addresses);
     }
-    Ok(Client::new(credentials, ClientOptions { proxy: config.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?)
+    Ok(Client::new(credentials, ClientOptions { proxy: config.proxy.clone(), retry_timeout: RETRY_TIMEOUT })?
+        .with_shared_link())
 }
 
 struct Agent<'a> {

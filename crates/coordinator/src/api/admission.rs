@@ -1,6 +1,7 @@
 //! Admission control: requests that a whole fleet can make at once wait in bounded memory.
 //! See journal/decisions/cluster/admission.md.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
+use pessimist_types::SiteId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -33,6 +35,10 @@ const MIN_UPLOAD_BYTES: u64 = 16 << 10;
 const DOWNLOADS_PER_CORE_SECOND: u32 = 500;
 /// The number of downloads that may start without pacing, so that a small fleet never waits.
 const DOWNLOAD_BURST_COUNT: u32 = 256;
+/// The long-term interval between two changes of one site's hold. Each is a decision that every site stores for good.
+const HOLD_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
+/// The changes of its hold that a site may make without that interval.
+const HOLD_CHANGE_BURST_COUNT: u32 = 60;
 /// The longest pause between two batches of the sites' read barriers.
 const MAX_BARRIER_PAUSE: Duration = Duration::from_millis(4);
 /// Memory for the replies of one `ReadQueue` that their connections have not taken yet.
@@ -45,6 +51,8 @@ pub struct Admission {
     download_interval: Duration,
     /// When the next download would start without the burst.
     next_download_at: Mutex<Instant>,
+    /// The same for each site's next change of its hold.
+    next_hold_change_at: Mutex<HashMap<SiteId, Instant>>,
     site_barriers: Batcher<(), (), ()>,
     pub site_reads: ReadQueue,
     /// Administrators do not wait behind the fleet.
@@ -63,6 +71,7 @@ impl Default for Admission {
             upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(),
             download_interval,
             next_download_at: Mutex::new(Instant::now()),
+            next_hold_change_at: Mutex::default(),
             site_barriers,
             site_reads,
             administrator_reads,
@@ -93,6 +102,16 @@ impl Admission {
             tokio::time::sleep(delay).await;
         }
         Ok(())
+    }
+
+    pub fn admit_hold_change(&self, site: &SiteId) -> bool {
+        let (mut times, now) = (self.next_hold_change_at.lock(), Instant::now());
+        let next_change_at = times.entry(site.clone()).or_insert(now);
+        let is_admitted = *next_change_at - now < HOLD_CHANGE_INTERVAL * HOLD_CHANGE_BURST_COUNT;
+        if is_admitted {
+            *next_change_at = now.max(*next_change_at) + HOLD_CHANGE_INTERVAL;
+        }
+        is_admitted
     }
 
     pub async fn admit_upload(&self, size_bytes: u64) -> Result<OwnedSemaphorePermit> {
@@ -181,6 +200,16 @@ mod tests {
         let measure_wait = async |_| admission.admit_download().await.map(|()| start.elapsed().as_secs()).ok();
         let waits = futures::future::join_all((0..DOWNLOAD_BURST_COUNT + 4).map(measure_wait)).await;
         assert_eq!(waits[DOWNLOAD_BURST_COUNT as usize..], [Some(0), Some(5), Some(10), None]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_site_has_its_own_rate_of_hold_changes() {
+        let admission = Admission::default();
+        let count_changes =
+            |site: &str| (0..1000).filter(|_| admission.admit_hold_change(&site.parse().unwrap())).count();
+        assert_eq!(["north", "south"].map(count_changes), [60, 60]);
+        tokio::time::sleep(2 * HOLD_CHANGE_INTERVAL).await;
+        assert_eq!(count_changes("north"), 2);
     }
 
     #[tokio::test(start_paused = true)]

@@ -160,10 +160,12 @@ async fn poll_cluster(
     }
 }
 
-/// Records the site's hold. A failed commit is ignored, so that the poll can still deliver a withdrawal: the lease
+/// Records the site's hold. A failed commit, like a change beyond the site's rate, is ignored, so that the poll can still deliver a withdrawal: the lease
 /// shows that the hold is missing, and the next poll repeats it.
 async fn store_hold(coordinator: &Coordinator, site: &SiteId, hold: SiteHold) -> Result<()> {
-    if hold.sequence > coordinator.read_ledger(|ledger| ledger.get_site_hold(site))?.sequence {
+    if hold.sequence > coordinator.read_ledger(|ledger| ledger.get_site_hold(site))?.sequence
+        && coordinator.admission.admit_hold_change(site)
+    {
         let command = Command::SiteLease(SiteLeaseCommand::SetHold { site: site.clone(), hold });
         if let Err(error) = coordinator.propose_command(command).await {
             tracing::debug!(%site, %error, "cannot store the site's hold");

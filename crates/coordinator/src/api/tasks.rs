@@ -193,7 +193,7 @@ async fn download_task(
     Path(bundle): Path<Hash>,
 ) -> Result<Bytes> {
     let bundle = coordinator.load_bundle(&coordinator.get_task_revision(bundle)?).await?;
-    run_blocking(move || Ok(bundle.to_archive())).await
+    coordinator.admission.administrator_reads.run_read(move || Ok(bundle.to_archive().into())).await
 }
 
 /// Discard a proposed task

@@ -71,6 +71,10 @@ struct RoundClock {
     sealed_at_ms: Option<u64>,
     /// The time from the previous round's seal to this round's opening.
     merge_ms: u64,
+    /// The time of the run's earlier rounds from each quorum to its seal.
+    waited_ms: u64,
+    /// The rest of the time of those rounds.
+    unpaced_ms: u64,
     /// The last computed seal time, and when it is computed again.
     seal_plan: (u64, u64),
 }
@@ -242,7 +246,14 @@ impl Planner {
             let merge_ms = sealed_at_ms.map_or(0, |sealed_at_ms| now_ms.saturating_sub(sealed_at_ms));
             let is_same_run = round.index_in_run > 0 && clock.round + 1 == round.round;
             let first_quorum_at_ms = clock.first_quorum_at_ms.filter(|_| is_same_run);
+            let wait_ms =
+                sealed_at_ms.zip(clock.quorum_at_ms).map_or(0, |(end_ms, start_ms)| end_ms.saturating_sub(start_ms));
+            let other_ms = now_ms.saturating_sub(clock.opened_at_ms).saturating_sub(wait_ms);
+            let (waited_ms, unpaced_ms) =
+                if is_same_run { (clock.waited_ms + wait_ms, clock.unpaced_ms + other_ms) } else { (0, 0) };
             *clock = RoundClock {
+                waited_ms,
+                unpaced_ms,
                 round: round.round,
                 first_quorum_at_ms,
                 opened_at_ms: now_ms,

@@ -31,6 +31,10 @@ const SITES_PER_OUTLIER: u32 = 200;
 /// A round's wait for stragglers may use `1 / SPARE_TIME_DIVISOR` of the time that the run can spare before its
 /// finish-by time.
 const SPARE_TIME_DIVISOR: u64 = 4;
+/// The least time that a run without a finish-by time can spare. A short run would otherwise wait for nobody.
+const MIN_SPARE_MS: u64 = 30_000;
+/// A run's first round includes the sites' preparation, which makes it about this many times as long as a later one.
+const FIRST_ROUND_FACTOR: u64 = 4;
 
 /// A site's report on its current work. It holds durations, so the site's clock does not matter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -106,21 +110,33 @@ pub(super) fn compute_seal_time(
 ) -> StoreResult<u64> {
     let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
     let quorum_ms = to_round_time(clock.quorum_at_ms.unwrap_or(input.now_ms));
+    let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
+    // A merge of fewer than `MIN_VOTER_COUNT` sites clears no site's policy for use, so a run's last round waits for a
+    // further site that is working.
+    let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
     // Waiting must not cost the run a round before its finish-by time. So a wait uses only a part of the time that the
     // run could spare at this round's speed, since later rounds can be slower.
     let grace_ms = quorum_ms.saturating_mul(timing.grace_percent.into()) / 100;
     let needed_ms = (quorum_ms + clock.merge_ms)
         .saturating_add(grace_ms)
         .saturating_mul(u64::from(round_count - round.index_in_run) + 1);
-    let spare_ms = finish_by_ms.map_or(u64::MAX, |time_ms| to_round_time(time_ms).saturating_sub(needed_ms));
-    let cap_ms = quorum_ms.saturating_add(
-        timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(spare_ms / SPARE_TIME_DIVISOR)),
-    );
+    // Without a finish-by time, the waits may together take as long as the run would take without them. An early round
+    // leaves half of that for the merges that become due.
+    let is_second_half = 2 * round.index_in_run >= *round_count;
+    let remaining_round_count = u64::from(round_count - round.index_in_run);
+    let remaining_ms = (quorum_ms + clock.merge_ms).saturating_mul(remaining_round_count);
+    let allowed_ms =
+        clock.unpaced_ms.saturating_add(remaining_ms / if round.index_in_run == 0 { FIRST_ROUND_FACTOR } else { 1 });
+    // Each round has its grace even when nothing is left, so that share is reserved.
+    let allowed_ms = allowed_ms.saturating_mul(100u64.saturating_sub(timing.grace_percent.into())) / 100;
+    let max_wait_ms = match finish_by_ms {
+        Some(time_ms) => to_round_time(time_ms).saturating_sub(needed_ms) / SPARE_TIME_DIVISOR,
+        None if needs_voter => u64::MAX,
+        None => allowed_ms.max(MIN_SPARE_MS).saturating_sub(clock.waited_ms) / if is_second_half { 1 } else { 2 },
+    };
+    let cap_ms =
+        quorum_ms.saturating_add(timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(max_wait_ms)));
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
-    let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
-    // A merge of fewer than `MIN_VOTER_COUNT` sites clears no site's policy for use, so a run's last round waits for a
-    // further site that is working.
-    let needs_voter = round.index_in_run + 1 == *round_count && reported.len() < Judgement::MIN_VOTER_COUNT;
 
     let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
     let first_base_version = round.base_version.saturating_sub((*published_count).into());
@@ -150,8 +166,7 @@ pub(super) fn compute_seal_time(
             seal_ms = seal_ms.max(if needs_voter && has_uploaded { expiry_ms } else { min_grace_end_ms });
             continue;
         };
-        let is_merge_due =
-            2 * round.index_in_run >= *round_count && site.statistics.last_merged_version <= Some(first_base_version);
+        let is_merge_due = is_second_half && site.statistics.last_merged_version <= Some(first_base_version);
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(heartbeat_age_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Work with so long a cycle would go stale even if every round lasted until `cap_ms`.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule};
+use pessimist_ledger::{RefusalReason, Round, RoundTiming, Run, Schedule, SiteStatus};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, RunParameters, ScheduleRequest};
 use pessimist_protocol::{Client, ClientError};
@@ -264,6 +264,7 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
     changes.retain(|change| change.run == Some(run.run));
     let (settings, comparison) =
         (fetch_settings(client, run.run).await?, Comparison::fetch_for_run(client, &run).await?);
+    let unmerged_sites = list_unmerged_sites(client, &status, &run, &rounds).await?;
     let rows = rounds.iter().map(|round| {
         let duration_ms = round.closed_at_ms.map(|closed_at_ms| closed_at_ms.saturating_sub(round.opened_at_ms));
         [
@@ -277,19 +278,44 @@ async fn print_run(client: &Client, run: Run, output: Output) -> anyhow::Result<
         ]
     });
     let header = ["round", "status", "sites", "seconds", "score", "version", "reason"];
-    let result =
-        json!({"run": run, "rounds": rounds, "changes": changes, "settings": settings, "comparison": comparison});
+    let result = json!({"run": run, "rounds": rounds, "changes": changes, "settings": settings, "comparison": comparison, "unmerged_sites": unmerged_sites});
     output.print_result(&result, || {
         let table = if rounds.is_empty() { String::new() } else { format_table(header, rows) };
         let changes: String = changes.iter().rev().map(format_change).collect();
         let summary = format_runs(std::slice::from_ref(&run));
         let comparison = comparison.as_ref().map(ToString::to_string).unwrap_or_default();
+        let unmerged = match unmerged_sites.as_deref() {
+            None | Some([]) => String::new(),
+            Some(sites) => format!("Not merged: {}\n", sites.iter().map(SiteId::as_str).collect::<Vec<_>>().join(", ")),
+        };
         let outcome = run.describe_outcome();
         add_task_name(
             &status,
-            &format!("{summary}\n{table}{changes}Settings: {settings}\n{comparison}Outcome: {outcome}."),
+            &format!("{summary}\n{table}{unmerged}{changes}Settings: {settings}\n{comparison}Outcome: {outcome}."),
         )
     })
+}
+
+/// Lists the active sites that no version of `run` has used. A site's record has only its last merge, so this is known
+/// only for the last run, once it has ended.
+async fn list_unmerged_sites(
+    client: &Client,
+    status: &ClusterStatus,
+    run: &Run,
+    rounds: &[Round],
+) -> anyhow::Result<Option<Vec<SiteId>>> {
+    let first_version = rounds.iter().filter_map(|round| round.version).min();
+    if first_version.is_none() || run.finished_at_ms.is_none() || status.state.last_run != run.run {
+        return Ok(None);
+    }
+    let last_round = rounds.iter().map(|round| round.round).max();
+    let mut sites: Vec<_> = client.list_sites().await?.into_iter().map(|report| report.site).collect();
+    sites.retain(|site| {
+        site.status == SiteStatus::Active
+            && Some(site.first_round) <= last_round
+            && site.statistics.last_merged_version < first_version
+    });
+    Ok(Some(sites.into_iter().map(|site| site.id).collect()))
 }
 
 fn format_round_reason(round: &Round) -> String {

@@ -29,3 +29,23 @@ It prepares for 120 s before its first upload. P2 lets an upload be merged once,
 That is 243 s with no training at all, against 206 s. Only the operator knows which matters more, and says so with the finish-by time.
 
 **Failed attempt.** With no pace for first cycles the night lasts 130 s, but the slowest site is merged in 5% of the rounds.
+
+## Without a finish-by time
+
+Until 0.4.0 the default still chose the share, so slow sites set the pace. Now a run's waits may together take as long as the rest of the run, less its graces, and at least 30 s.
+A round uses half of what remains, or all of it in the run's second half. `runs show` names each site that the run has not merged.
+
+| Three slow sites among 120; the worst seed | Night, s | Least-merged site's share |
+|---|---|---|
+| Without those sites | 103 | 100% |
+| No bound (seeds 0 and 1) | 265 | 35% |
+| A quarter a round, of an allowance that includes the grace (the same seeds) | 209 | 20% |
+| The allowance without the grace (seeds 400 to 405) | 199 | 15% |
+| And the last rounds share what remains (seeds 500 to 505). It gave up a site whose first merge was due | 203 | 10% |
+| Half a round, and all in the second half (seeds 600 to 605) | 208 | 8% |
+| **And the graces are reserved** (new seeds 700 to 705) | 193 | 5% |
+
+In the scenarios where many sites are slow, or six links are, every site is still merged in 35% of the rounds.
+`few_slow_sites_at_most_double_a_run_that_merges_each_of_them` replaces this scenario's test of a third, which still applies with a finish-by time.
+
+**Cost.** A very slow site is merged less often. The bound is relative to the run's own quorums, and a new leader starts it again.
