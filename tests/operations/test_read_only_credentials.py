@@ -25,6 +25,7 @@ def test_backup_uses_the_renewed_certificate_beside_read_only_credentials(cluste
     # The overlay is what a renewal writes if `directory` is read-only.
     directory, obsolete_text = cluster.root / "b/credentials", b"an expired certificate"
     overlay = cluster.root / f"b/data/credential-updates/certificate.pem-{blake3(obsolete_text).hexdigest()[:16]}"
-    shutil.copytree(directory, overlay)
+    # A running node renames its temporary files.
+    shutil.copytree(directory, overlay, ignore=shutil.ignore_patterns(".tmp*"))
     (directory / "certificate.pem").write_bytes(obsolete_text)
     create_backup(cluster)
