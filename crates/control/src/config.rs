@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pessimist_import::{PlantConfig, RowReader};
+use pessimist_import::{PlantConfig, RowReader, Tag};
 use pessimist_types::PlantMode;
 use serde::Deserialize;
 
@@ -49,6 +49,17 @@ fn replace_aliases<Point>(
     Ok(())
 }
 
+fn list_other_readers(plant: &PlantConfig) -> impl Iterator<Item = RowReader> {
+    plant.other_tasks.iter().filter_map(|task| RowReader::create_for_advice(task, plant).ok())
+}
+
+/// Returns the tags that only the site's other tasks read. They are recorded, since a plant without a historian has no
+/// other rows to train the next task on.
+pub fn list_other_tags(reader: &RowReader, plant: &PlantConfig) -> Vec<Tag> {
+    let (own_tags, tags) = (reader.list_tags(), list_other_readers(plant).flat_map(|other| other.list_tags()));
+    tags.filter(|tag| own_tags.iter().all(|own| own.tag != tag.tag)).collect()
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, bound = "")]
 pub struct ControlConfig<C: Connection> {
@@ -81,6 +92,10 @@ pub struct ControlConfig<C: Connection> {
     step_seconds: f64,
     advice: Option<Outputs<C::Point>>,
     write: Option<Outputs<C::Point>>,
+}
+
+fn has_other_logs(inputs: &ControlInputs) -> bool {
+    !inputs.site.logs.is_empty() || inputs.site.source.is_some()
 }
 
 fn get_default_poll_seconds() -> f64 {
@@ -119,10 +134,10 @@ impl<C: Connection> ControlConfig<C> {
         let reader = RowReader::create_for_advice(inputs.task, &plant)?;
         reader.check_log_conventions()?;
         config.check_recording(inputs, &reader)?;
-        config.resolve_names(&reader)?;
-        config.apply_read_template(&reader)?;
-        config.remove_points_of_other_tasks(&reader, &plant);
-        config.check_names(&reader)?;
+        let tags = [reader.list_tags(), list_other_tags(&reader, &plant)].concat();
+        config.resolve_names(&reader, &tags)?;
+        config.apply_read_template(if has_other_logs(inputs) { reader.list_tags() } else { tags.clone() })?;
+        config.check_names(&reader, &tags, &plant)?;
         config.check_constraints(inputs, &reader)?;
         config.check_overlaps()?;
         Ok(config)
@@ -167,8 +182,7 @@ impl<C: Connection> ControlConfig<C> {
         self.list_inputs().into_iter().chain(outputs).map(|(_, point)| point).collect()
     }
 
-    fn resolve_names(&mut self, reader: &RowReader) -> anyhow::Result<()> {
-        let tags = reader.list_tags();
+    fn resolve_names(&mut self, reader: &RowReader, tags: &[Tag]) -> anyhow::Result<()> {
         self.setpoint_tags = tags.iter().filter(|tag| tag.is_setpoint).map(|tag| tag.tag.clone()).collect();
         replace_aliases(&mut self.read, &tags.iter().map(|tag| (&tag.tag, &tag.column)).collect::<Vec<_>>())?;
         let actions = reader.get_actions().iter();
@@ -178,23 +192,14 @@ impl<C: Connection> ControlConfig<C> {
     }
 
     /// An optional column is read only if the config gives its tag, which makes it required.
-    fn apply_read_template(&mut self, reader: &RowReader) -> anyhow::Result<()> {
+    fn apply_read_template(&mut self, tags: Vec<Tag>) -> anyhow::Result<()> {
         let Some(template) = &self.read_template else { return Ok(()) };
         ensure!(template.contains("{tag}"), "control.read_template must contain {{tag}}, as in \"ns=2;s={{tag}}\"");
-        for tag in reader.list_tags().into_iter().filter(|tag| !tag.is_optional) {
+        for tag in tags.into_iter().filter(|tag| !tag.is_optional) {
             let point = toml::Value::from(template.replace("{tag}", &tag.tag)).try_into();
             self.read.entry(tag.tag).or_insert(point.context("invalid control.read_template")?);
         }
         Ok(())
-    }
-
-    fn remove_points_of_other_tasks(&mut self, reader: &RowReader, plant: &PlantConfig) {
-        let own_tags = reader.list_tags();
-        let other_readers = plant.other_tasks.iter().filter_map(|task| RowReader::create_for_advice(task, plant).ok());
-        let other_names = other_readers.flat_map(|reader| reader.list_tags()).flat_map(|tag| [tag.tag, tag.column]);
-        for name in other_names.filter(|name| own_tags.iter().all(|tag| tag.tag != *name)) {
-            self.read.remove(&name);
-        }
     }
 
     /// Refuses a site whose recorded rows would not mean the same as the rows of its other logs.
@@ -213,7 +218,7 @@ impl<C: Connection> ControlConfig<C> {
              part of it; log each whole step's reward instead"
         );
         ensure!(
-            self.series.is_some() || reader.get_series_tag().is_none() || inputs.site.logs.is_empty(),
+            self.series.is_some() || reader.get_series_tag().is_none() || !has_other_logs(inputs),
             "set control.series to this loop's name in the site's logs, or to \"\" if they have no series column; \
              otherwise each step would count twice"
         );
@@ -239,10 +244,11 @@ impl<C: Connection> ControlConfig<C> {
         Ok(())
     }
 
-    fn check_names(&self, reader: &RowReader) -> anyhow::Result<()> {
+    /// `known_tags` include those of other tasks.
+    fn check_names(&self, reader: &RowReader, known_tags: &[Tag], plant: &PlantConfig) -> anyhow::Result<()> {
         let tags = reader.list_tags();
         let names: Vec<_> = tags.iter().map(|tag| &tag.tag).collect();
-        let unknown: Vec<_> = self.read.keys().filter(|name| !names.contains(name)).collect();
+        let unknown: Vec<_> = self.read.keys().filter(|name| known_tags.iter().all(|tag| tag.tag != **name)).collect();
         ensure!(unknown.is_empty(), "control.read has {unknown:?}, but the task reads only {names:?}");
         let missing = tags.iter().filter(|tag| !tag.is_optional && !self.read.contains_key(&tag.tag));
         let missing: Vec<_> = missing.map(|tag| &tag.tag).collect();
@@ -255,8 +261,15 @@ impl<C: Connection> ControlConfig<C> {
             // An optional setpoint may only be recorded, since the policy sets it only once the log covers it.
             let required =
                 reader.list_present_actions(|tag| tags.iter().any(|other| other.tag == tag && !other.is_optional));
+            // The plant would apply another task's output too, so with one the service records but never sets `active`.
+            let is_other_setpoint = |name: &String| {
+                let has_name = |reader: &RowReader| {
+                    reader.get_actions().iter().any(|action| action.name == *name || action.tag.as_ref() == Some(name))
+                };
+                !has_name(reader) && list_other_readers(plant).any(|other| has_name(&other))
+            };
             let is_valid = !actual.is_empty()
-                && actual.iter().all(|name| expected.contains(name))
+                && actual.iter().all(|name| expected.contains(name) || is_other_setpoint(name))
                 && required.iter().all(|action| actual.contains(&&action.name));
             ensure!(is_valid, "the mode's setpoints are {actual:?}, but the plant's are {expected:?}");
         }
@@ -284,6 +297,7 @@ impl<C: Connection> ControlConfig<C> {
 mod tests {
     use std::path::Path;
 
+    use pessimist_site_store::SiteConfig;
     use pessimist_task::Task;
 
     use super::*;
@@ -332,7 +346,7 @@ mod tests {
     }
 
     #[test]
-    fn a_point_that_only_another_known_task_reads_is_ignored() {
+    fn a_point_that_only_another_known_task_reads_is_read_too() {
         let directory = tempfile::tempdir().unwrap();
         let mut site: pessimist_site_store::SiteConfig =
             toml::from_str(&SITE.replace("read = {", "read = { wind = 'i=9',")).unwrap();
@@ -344,7 +358,34 @@ mod tests {
         assert_eq!(count_points(), None);
         let next_text = TASK.replace("max = 40 }", "max = 40 }, { name = 'wind', min = 0, max = 40 }");
         pessimist_site_store::record_task(directory.path(), &next_text, None);
-        assert_eq!(count_points(), Some(4));
+        assert_eq!(count_points(), Some(5));
+    }
+
+    #[test]
+    fn an_output_of_another_known_task_is_accepted() {
+        let directory = tempfile::tempdir().unwrap();
+        let text = SITE.replace("write = {", "write = { setpoints.valve = 'i=8',");
+        let site = SiteConfig { data_directory: directory.path().into(), ..toml::from_str(&text).unwrap() };
+        let task = &Task::parse_toml(TASK).unwrap();
+        let inputs = ControlInputs { task, site: &site, config_path: Path::new(""), policy_path: Path::new("") };
+        assert!(ControlConfig::<OpcUaConnection>::from_inputs(&inputs).is_err());
+        let next_text = TASK.replace("actions = [", "actions = [{ name = 'valve', min = 0, max = 1 },");
+        pessimist_site_store::record_task(directory.path(), &next_text, None);
+        ControlConfig::<OpcUaConnection>::from_inputs(&inputs).unwrap();
+    }
+
+    #[test]
+    fn fetched_rows_need_the_name_of_the_series_too() {
+        let task = &Task::parse_toml(&format!("columns.series = 'loop'\n{TASK}")).unwrap();
+        let site =
+            &toml::from_str(&SITE.replace(
+                "logs = ['logs']",
+                "source = { url = 'postgresql://historian/plant', query = 'select $1, $2' }",
+            ))
+            .unwrap();
+        let inputs = ControlInputs { task, site, config_path: Path::new(""), policy_path: Path::new("") };
+        let error = ControlConfig::<OpcUaConnection>::from_inputs(&inputs).map(drop).unwrap_err();
+        assert!(error.to_string().contains("set control.series"), "{error}");
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pessimist_import::{LimitEntry, Limits};
-use pessimist_task::read_text_file;
+use pessimist_task::{Task, read_text_file};
 
 use pessimist_site_store::SiteConfig;
 
@@ -16,6 +16,7 @@ pub struct LimitsWatcher {
     path: Option<PathBuf>,
     /// The config of the process's start, with the limits in force.
     site: SiteConfig,
+    task: Task,
     /// The file's text at the latest check, unless that failed. An error can end without an edit, once a task is known.
     checked_text: Option<String>,
     /// The latest text that was accepted.
@@ -43,10 +44,17 @@ fn is_open_for_writing(path: &Path) -> bool {
 
 impl LimitsWatcher {
     /// `site` was loaded from `path`.
-    pub fn new(path: Option<&Path>, site: &SiteConfig) -> Self {
+    pub fn new(path: Option<&Path>, site: &SiteConfig, task: &Task) -> Self {
         let path = path.filter(|path| path.is_file());
         let complete_text = path.and_then(|path| read_text_file(path).ok()).unwrap_or_default();
-        Self { path: path.map(Into::into), site: site.clone(), checked_text: None, complete_text, error: None }
+        Self {
+            path: path.map(Into::into),
+            site: site.clone(),
+            task: task.clone(),
+            checked_text: None,
+            complete_text,
+            error: None,
+        }
     }
 
     /// If the file's limits have changed, returns what `apply_limits` gives for the initial config with those limits.
@@ -85,7 +93,9 @@ impl LimitsWatcher {
         }
         // A write in place starts by truncating the file, and can fail there.
         ensure!(!text.is_empty(), "the file is empty");
-        ensure!(format == self.site.format, "[format], which gives their units, has changed too; restart this process");
+        let edited_site = SiteConfig { format, ..self.site.clone() };
+        let [format, edited_format] = [&self.site, &edited_site].map(|site| site.get_plant().select_format(&self.task));
+        ensure!(format == edited_format, "[format], which gives their units, has changed too; restart this process");
         ensure!(
             !self.is_possibly_truncated(text, &limits),
             "the end of the file is missing: it lacks its final line break, or its last limit was deleted, which needs a restart; [limits] now has {:?}",
@@ -131,9 +141,29 @@ mod tests {
 
     const TEXT: &str = "share_costs = true\n# Agreed.\n[limits.supply]\nramp_per_hour = 10\nmax = 105\nmin = 92\n";
 
+    const TASK: &str = "name = 'test'
+        step_seconds = 300
+        discount = 0.9
+        observations = [{ name = 'outdoor', min = -40, max = 40 }]
+        actions = [{ name = 'supply', min = 50, max = 120 }]";
+
+    #[test]
+    fn only_a_format_that_the_task_uses_needs_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let next_task = format!("{TASK}\ninputs = [{{ name = 'pressure', min = 0, max = 9 }}]");
+        pessimist_site_store::record_task(directory.path(), &next_task, None);
+        for (column, is_accepted) in [("pressure", true), ("supply", false)] {
+            let path = directory.path().join("site.toml");
+            let mut watcher = start_watcher(&path);
+            watcher.site.data_directory = directory.path().into();
+            std::fs::write(&path, format!("format.columns.{column} = 'PT1'\n{}", TEXT.replace("105", "104"))).unwrap();
+            assert_eq!(watcher.reload_limits(|_| Ok(())).is_some(), is_accepted, "{:?}", watcher.get_error());
+        }
+    }
+
     fn start_watcher(path: &Path) -> LimitsWatcher {
         std::fs::write(path, TEXT).unwrap();
-        LimitsWatcher::new(Some(path), &SiteConfig::load_partial(path).unwrap())
+        LimitsWatcher::new(Some(path), &SiteConfig::load_partial(path).unwrap(), &Task::parse_toml(TASK).unwrap())
     }
 
     #[test]
@@ -168,7 +198,11 @@ mod tests {
         let mut file = tempfile::NamedTempFile::new().unwrap();
         let (start, end) = TEXT.split_at(TEXT.find("min").unwrap());
         file.write_all(start.as_bytes()).unwrap();
-        let mut watcher = LimitsWatcher::new(Some(file.path()), &SiteConfig::load_partial(file.path()).unwrap());
+        let mut watcher = LimitsWatcher::new(
+            Some(file.path()),
+            &SiteConfig::load_partial(file.path()).unwrap(),
+            &Task::parse_toml(TASK).unwrap(),
+        );
         watcher.reload_limits(|_| Ok(()));
         assert!(watcher.get_error().unwrap().contains("another program is writing it"));
         file.write_all(end.as_bytes()).unwrap();

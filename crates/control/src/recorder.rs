@@ -16,6 +16,8 @@ use pessimist_files::{
 use pessimist_import::{RECORDED_LOG_PREAMBLE, SensorHistory};
 use serde::{Deserialize, Serialize};
 
+use crate::inputs::SensorChange;
+
 const FORMAT_VERSION: u32 = 1;
 
 /// The cells of a row after its timestamp, by column name.
@@ -37,6 +39,11 @@ pub struct PendingRow {
     /// The reader's sensor history before this row.
     #[serde(default)]
     pub sensor_history: SensorHistory,
+    #[serde(default)]
+    pub sensor_change: Option<SensorChange>,
+    /// The setpoints in force at the step's start, by tag.
+    #[serde(default)]
+    pub initial_setpoints: BTreeMap<String, String>,
 }
 
 pub struct Recorder {

@@ -56,14 +56,15 @@ pub async fn run_service<C: Connection>(
     shutdown: &CancellationToken,
 ) -> anyhow::Result<()> {
     let config = &ControlConfig::<C>::from_inputs(inputs)?;
+    let controller = Controller::new(inputs, config.mode, config.series.as_deref(), config.read.keys())?;
     let mut service = Service {
         inputs,
         config,
         lock,
-        limits_watcher: LimitsWatcher::new(Some(inputs.config_path), inputs.site),
+        limits_watcher: LimitsWatcher::new(Some(inputs.config_path), inputs.site, inputs.task),
         shutdown,
-        reader: InputReader::new(config),
-        controller: Controller::new(inputs, config.mode, config.series.as_deref(), config.read.keys())?,
+        reader: InputReader::new(config, controller.get_sensor_change()),
+        controller,
         writer: OutputWriter::new(config),
         write_time: Instant::now(),
         logged_state: String::new(),
@@ -206,6 +207,7 @@ impl<'a, C: Connection> Service<'a, C> {
         let update = match self.check_delay().and(poll.now) {
             Ok(now) => {
                 let disable_cause = output_fault.or(poll.disable_cause).or(self.limits_watcher.get_error());
+                self.controller.set_sensor_change(poll.sensor_change);
                 let update = self.controller.handle_poll(now, poll.read_duration, &poll.readings, disable_cause)?;
                 self.check_delay().map(|()| update)
             }

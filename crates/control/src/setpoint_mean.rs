@@ -15,12 +15,19 @@ pub struct SetpointMean {
     mean: f64,
     /// The value at `end`. It is NaN if it must be assumed to differ from the next one.
     latest: Option<f64>,
+    /// Stands for `latest` until this process has polled.
+    restored_value: Option<f64>,
     has_gap: bool,
 }
 
 impl SetpointMean {
     pub fn new([step_start, start]: [Timestamp; 2], step: SignedDuration, value: Option<f64>) -> Self {
-        Self { step_start, start, end: start, step, mean: 0.0, latest: value, has_gap: false }
+        Self { step_start, start, end: start, step, mean: 0.0, latest: value, restored_value: None, has_gap: false }
+    }
+
+    /// Continues the step of an earlier process, of whose polls only the first `value` may be known.
+    pub fn restore(step_start: Timestamp, step: SignedDuration, value: Option<f64>) -> Self {
+        Self { restored_value: value.or(Some(f64::NAN)), ..Self::new([step_start; 2], step, None) }
     }
 
     /// Notes that polls are missing. `is_written` says that a written setpoint was in force, which the plant's watchdog
@@ -55,7 +62,7 @@ impl SetpointMean {
         if !interval.is_positive() {
             return;
         }
-        let has_changed = self.latest.replace(value).is_some_and(|latest| latest != value);
+        let has_changed = self.latest.replace(value).or(self.restored_value).is_some_and(|latest| latest != value);
         if std::mem::take(&mut self.has_gap) && has_changed && interval > self.step.mul_f64(MAX_GAP_SHARE) {
             self.mean = f64::NAN;
         }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_import::{READING_COLUMN_PREFIX, RowReader, SensorHistory};
+use pessimist_import::{READING_COLUMN_PREFIX, RowReader, SensorHistory, Tag};
 use pessimist_supervisor::{Decision, Status};
 use pessimist_types::PlantMode;
 
 use crate::ControlInputs;
 use crate::connection::Reading;
+use crate::inputs::SensorChange;
 use crate::recorder::{Cells, PendingRow, Recorder, Violation};
 use crate::setpoint_mean::SetpointMean;
 
@@ -63,7 +64,9 @@ pub struct StepRecord {
     setpoint_means: BTreeMap<String, SetpointMean>,
     /// The setpoints' tags that the task also reads as sensors.
     shared_tags: Vec<String>,
-    reward_tag: Option<String>,
+    reward_tags: Vec<String>,
+    /// From the latest poll.
+    pub sensor_change: Option<SensorChange>,
     /// The time from the start of the pending row's step until its first poll had read the sensors.
     poll_delay: SignedDuration,
     is_late: bool,
@@ -80,7 +83,13 @@ fn format_reason(prefix: &str, cause: &str) -> String {
 }
 
 impl StepRecord {
-    pub fn open_files(inputs: &ControlInputs, reader: &RowReader, mode: PlantMode) -> anyhow::Result<Self> {
+    /// `other_tags` are recorded for other tasks.
+    pub fn open_files(
+        inputs: &ControlInputs,
+        reader: &RowReader,
+        other_tags: &[Tag],
+        mode: PlantMode,
+    ) -> anyhow::Result<Self> {
         let (log_directory, state_directory) = (inputs.site.get_recorded_directory(), inputs.get_state_directory());
         let recorder = Recorder::open_directories(&log_directory, &state_directory, reader.get_timestamp_tag())?;
         let step = SignedDuration::from_secs_f64(inputs.task.step_seconds);
@@ -89,19 +98,21 @@ impl StepRecord {
         let has_cell =
             |column, expected| pending_row.and_then(|row| row.cells.get(column)).is_some_and(|cell| cell == expected);
         // The polls of the previous process are lost.
-        let create_mean = |tag| {
-            let mut mean = SetpointMean::new([start; 2], step, None);
+        let create_mean = |tag: String| {
+            let value = pending_row.and_then(|row| row.initial_setpoints.get(&tag)?.parse().ok());
+            let mut mean = SetpointMean::restore(start, step, value);
             mean.start_gap(has_cell(ACTIVE_COLUMN, "1"));
             (tag, mean)
         };
-        let tags = reader.list_tags();
+        let tags = [&reader.list_tags(), other_tags].concat();
         // A setpoint's cell holds the action. A reward's that is also a sensor holds the reading that the policy saw.
         let is_sensor = |name: &str| tags.iter().any(|tag| tag.tag == name && !tag.is_setpoint && !tag.is_reward);
         let outcome_tags = tags.iter().filter(|tag| tag.is_setpoint || !is_sensor(&tag.tag));
         let setpoint_tags = outcome_tags.clone().filter(|tag| tag.is_setpoint).map(|tag| tag.tag.clone());
         let shared_tags = setpoint_tags.clone().filter(|tag| is_sensor(tag)).collect();
         let setpoint_means = setpoint_tags.map(create_mean).collect();
-        let reward_tag = outcome_tags.filter(|tag| tag.is_reward).map(|tag| tag.tag.clone()).next();
+        let reward_tags = outcome_tags.filter(|tag| tag.is_reward).map(|tag| tag.tag.clone()).collect();
+        let sensor_change = pending_row.and_then(|row| row.sensor_change.clone());
         let phase = if has_cell(REASON_COLUMN, "") { Phase::Active } else { Phase::Inactive };
         let mut record = Self {
             recorder,
@@ -110,7 +121,8 @@ impl StepRecord {
             phase,
             setpoint_means,
             shared_tags,
-            reward_tag,
+            reward_tags,
+            sensor_change,
             poll_delay: SignedDuration::ZERO,
             is_late: false,
             initial_violation: None,
@@ -169,7 +181,7 @@ impl StepRecord {
     ) -> anyhow::Result<()> {
         let is_consecutive = self.get_pending_row().is_some_and(|row| row.timestamp == step_start - self.step);
         (self.is_late, self.poll_delay) = (self.is_poll_late(time), time.compute_reading_delay());
-        let (mut cells, mut outcome) = (Cells::new(), Cells::new());
+        let (mut cells, mut outcome, mut initial_setpoints) = (Cells::new(), Cells::new(), Cells::new());
         for &(tag, ref reading) in readings {
             let mut value = reading.clone().ok();
             if self.shared_tags.iter().any(|shared_tag| shared_tag == tag) {
@@ -178,6 +190,7 @@ impl StepRecord {
             // The setpoints and the reward that were just read belong to the previous step.
             let previous_value = if let Some(mean) = self.setpoint_means.get_mut(tag) {
                 let valid_value = value.filter(|&value| reader.check_reading(tag, value).is_ok());
+                initial_setpoints.extend(valid_value.map(|value| (tag.into(), value.to_string())));
                 let mut next_mean = SetpointMean::new([step_start, now], self.step, valid_value);
                 if self.is_late {
                     next_mean.mark_unknown();
@@ -186,7 +199,7 @@ impl StepRecord {
                 value.take().and_then(|value| if valid_value.is_some() { mean.get_mean() } else { Some(value) })
             } else {
                 value = value.filter(|_| !self.is_late);
-                value.take_if(|_| self.reward_tag.as_deref() == Some(tag))
+                value.take_if(|_| self.reward_tags.iter().any(|reward_tag| reward_tag == tag))
             };
             outcome.extend(previous_value.filter(|_| is_consecutive).map(|value| (tag.into(), value.to_string())));
             cells.insert(tag.into(), format_value(value));
@@ -201,7 +214,9 @@ impl StepRecord {
         cells.insert(REASON_COLUMN.into(), reason.unwrap_or_default());
         self.phase = if cause.is_some() { Phase::Inactive } else { Phase::Decided };
         cells.insert(ACTIVE_COLUMN.into(), u8::from(self.is_in_control()).to_string());
-        self.recorder.start_row(outcome, PendingRow { timestamp: step_start, cells, violation: None, sensor_history })
+        let (timestamp, sensor_change) = (step_start, self.sensor_change.clone());
+        let row = PendingRow { timestamp, cells, violation: None, sensor_history, sensor_change, initial_setpoints };
+        self.recorder.start_row(outcome, row)
     }
 
     /// Returns the first violation since the latest decision.

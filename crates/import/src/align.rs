@@ -11,7 +11,7 @@ use crate::read::ambiguity::{check_daylight_saving, check_year_order};
 use crate::read::sources::check_sources;
 use crate::read::{LostUpdate, MAX_ROW_COUNT, Origins, RawRows, SKIPPED_SERIES};
 use crate::report::convert_timestamp;
-use crate::resample::{Convention, Grid, HeldValues, Resampler, append_step};
+use crate::resample::{Convention, Grid, HeldValues, Resampler, SampleOrigin, append_step};
 use crate::settings::Settings;
 use crate::table::{SeriesRows, Table, check_working_memory};
 use crate::{ImportError, ImportErrorKind, ImportReport, Signals, WarningKind};
@@ -89,7 +89,7 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
     let coverages: Vec<_> = (all_series.iter().filter(|_| settings.holds_values()))
         .map(|series| Coverage::new(&table, series.rows.clone(), settings, get_export_index))
         .collect();
-    let is_exported = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
+    let sample_origins = merge_duplicates(&mut table, &mut all_series, settings, (&order, &origins), &mut report)
         .map_err(|_| {
             ImportError::from_size_limit(&log_name, format!("the memory is full after {} rows", order.len()))
         })?;
@@ -108,9 +108,9 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
         }
     }
     // A recorded row between two rows of an export is another sample of the same step, and no sign of a finer rate.
-    let row_interval_seconds = find_interval_seconds(&table, &all_series, 0, |row| is_exported[row])
+    let row_interval_seconds = find_interval_seconds(&table, &all_series, 0, |row| sample_origins[row].is_exported)
         .or_else(|| find_interval_seconds(&table, &all_series, 0, |_| true));
-    let has_reward = |row: usize| is_exported[row] && !table.rewards[row].is_nan();
+    let has_reward = |row: usize| sample_origins[row].is_exported && !table.rewards[row].is_nan();
     let reward_interval_seconds = fine_reward_interval_seconds
         .or_else(|| find_interval_seconds(&table, &all_series, settings.tolerance_microseconds, has_reward));
 
@@ -136,7 +136,7 @@ pub(crate) fn align_rows(rows: RawRows, stored: &Signals, settings: &Settings) -
     }
     ended_holds.report_periods(settings, &mut report);
     let row_count = table.count_rows();
-    let chains = resample_table(&mut table, &all_series, (&is_exported, lost_updates), &signals, settings)
+    let chains = resample_table(&mut table, &all_series, (&sample_origins, lost_updates), &signals, settings)
         .map_err(|cause| ImportError::from_size_limit(&log_name, cause))?;
     if settings.find_shortest_hold_microseconds() == 0 {
         report.skipped_rows.between_steps = row_count - table.count_rows();
@@ -196,16 +196,16 @@ fn sort_rows(table: &Table, series_indexes: Vec<u32>, series_names: &[String]) -
     (order, all_series)
 }
 
-/// Merges rows with the same timestamp, and rows within the tolerance that fill different columns. Returns for each
-/// remaining row whether a file has it that `control` did not record.
+/// Merges rows with the same timestamp, and rows within the tolerance that fill different columns. Returns the origin
+/// of each remaining row.
 fn merge_duplicates(
     table: &mut Table,
     all_series: &mut [SeriesRows],
     settings: &Settings,
     (order, origins): (&[u32], &Origins),
     report: &mut ImportReport,
-) -> Result<Vec<bool>, TryReserveError> {
-    let (mut kept_count, mut is_exported) = (0_usize, Vec::with_capacity(table.count_rows()));
+) -> Result<Vec<SampleOrigin>, TryReserveError> {
+    let (mut kept_count, mut sample_origins) = (0_usize, Vec::with_capacity(table.count_rows()));
     for series in all_series {
         let (start, mut kept_source) = (kept_count, 0);
         for row in series.rows.clone() {
@@ -234,15 +234,17 @@ fn merge_duplicates(
                     && origins.get_file_index(order[row]) != origins.get_file_index(order[kept_source])
                     && slots.all(|slot| !is_filled(row, slot) || !is_filled(kept_row, slot) || is_equal(slot))
             };
+            let is_recorded = origins.is_recorded(order[row]);
             if !is_close || overlaps && distance > 0 && !is_copy() {
                 table.copy_row(row, kept_count);
-                is_exported.push(!origins.is_recorded(order[row]));
+                sample_origins.push(SampleOrigin { is_recorded, is_exported: !is_recorded });
                 (kept_count, kept_source) = (kept_count + 1, row);
                 continue;
             }
             // A sparse table needs cells for the values that the kept row gains.
             table.reserve_rows(0, settings.schema.fields.len())?;
-            is_exported[kept_row] |= !origins.is_recorded(order[row]);
+            sample_origins[kept_row].is_recorded |= is_recorded;
+            sample_origins[kept_row].is_exported |= !is_recorded;
             report.skipped_rows.duplicate += usize::from(overlaps);
             for field in &settings.schema.fields {
                 let (kept, other) = (table.get_value(kept_row, field.slot), table.get_value(row, field.slot));
@@ -277,7 +279,7 @@ fn merge_duplicates(
     }
     table.set_row_count(kept_count);
     check_working_memory(kept_count)?;
-    Ok(is_exported)
+    Ok(sample_origins)
 }
 
 /// Returns the median distance between the rows that `is_selected` selects, among distances over `min_microseconds`.
@@ -356,13 +358,14 @@ fn reserve_held_steps(
 fn resample_table(
     table: &mut Table,
     all_series: &[SeriesRows],
-    (is_exported, lost_updates): (&[bool], Vec<Vec<LostUpdate>>),
+    (sample_origins, lost_updates): (&[SampleOrigin], Vec<Vec<LostUpdate>>),
     signals: &Signals,
     settings: &Settings,
 ) -> Result<Vec<SeriesRows>, String> {
     let grid = Grid::new(settings, signals.grid_offset_seconds);
     let mut resampler = Resampler::new(settings, grid, Convention::Leading, settings.find_shortest_hold_microseconds());
     resampler.set_amount_interval(signals);
+    resampler.origins = sample_origins;
     let mut held_steps =
         settings.holds_values().then(|| reserve_held_steps(table, all_series, grid, settings)).transpose()?;
     let (mut chains, mut step_count, mut lost_updates) = (Vec::new(), 0, lost_updates.into_iter());
@@ -370,7 +373,7 @@ fn resample_table(
     for &SeriesRows { series_index, ref rows } in all_series {
         let range = (i64::MIN..=i64::MAX, table.timestamps[rows.end - 1]);
         boundaries.clear();
-        resampler.visit_boundaries(table, rows.clone(), range, |row| !is_exported[row], |step| boundaries.push(step));
+        resampler.visit_boundaries(table, rows.clone(), range, |step| boundaries.push(step));
         let amounts = resampler.list_amounts(table, rows.clone());
         let mut held_values = HeldValues::new(settings, rows.start, lost_updates.next().unwrap_or_default());
         for (index, &boundary) in boundaries.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use crate::format::ColumnEntry;
 use crate::schema::{Schema, Slot};
-use crate::{ImportReport, PlantConfig, Task, WarningKind};
+use crate::{ImportReport, LogFormat, PlantConfig, Task, WarningKind};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Table {
@@ -120,6 +120,11 @@ impl PlantConfig {
                 });
             }
         }
+    }
+
+    /// Returns the part of `[format]` that applies under `task`.
+    pub fn select_format(&self, task: &Task) -> Result<LogFormat, String> {
+        Ok(self.select_entries(task)?.format)
     }
 
     /// Returns the config without the entries that only `other_tasks` use. Unknown names stay, and are refused later.

@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use jiff::{SignedDuration, Timestamp};
-use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, RowReader};
+use pessimist_import::{PlantAction, READING_COLUMN_PREFIX, RowReader, Tag};
 use pessimist_site_store::SiteConfig;
 use pessimist_supervisor::Decision;
 use pessimist_task::Task;
 use pessimist_types::PlantMode;
 
+use crate::config::list_other_tags;
 use crate::connection::Reading;
 use crate::in_force::InForceCheck;
+use crate::inputs::SensorChange;
 use crate::live::{LiveAdvisor, LiveStep, NOT_RUNNING_REASON, PreviousStep, StepTiming};
 use crate::number::BoundedValue;
 use crate::recorder::{PendingRow, Violation};
@@ -49,6 +51,8 @@ pub struct Controller {
     live: LiveAdvisor,
     record: StepRecord,
     series: String,
+    /// The tags that are only recorded, for other tasks.
+    other_tags: Vec<Tag>,
     step: SignedDuration,
     in_force_check: InForceCheck,
     /// Whether the limits were replaced after the latest poll.
@@ -90,7 +94,8 @@ impl Controller {
         let plant = inputs.site.get_plant();
         let mut reader = RowReader::create_for_advice(inputs.task, &plant)?;
         let series = reader.get_series_tag().map_or("", |_| series.unwrap_or("control"));
-        let record = StepRecord::open_files(inputs, &reader, mode)?;
+        let other_tags = list_other_tags(&reader, &plant);
+        let record = StepRecord::open_files(inputs, &reader, &other_tags, mode)?;
         let live = LiveAdvisor::open_files(inputs.site, inputs.task, &reader, inputs.policy_path, mode)?;
         if let Some(row) = record.get_pending_row() {
             restore_history(&mut reader, row, series, &tags.map(String::as_str).collect::<Vec<_>>());
@@ -99,11 +104,21 @@ impl Controller {
             live,
             record,
             series: series.into(),
+            other_tags,
             step: SignedDuration::from_secs_f64(inputs.task.step_seconds),
             in_force_check: InForceCheck::default(),
             has_new_limits: false,
             reader,
         })
+    }
+
+    pub fn get_sensor_change(&self) -> Option<SensorChange> {
+        self.record.sensor_change.clone()
+    }
+
+    /// The next step's row stores `sensor_change`.
+    pub fn set_sensor_change(&mut self, sensor_change: Option<SensorChange>) {
+        self.record.sensor_change = sensor_change;
     }
 
     /// The next poll ends a decision that was made under the old limits.
@@ -140,6 +155,7 @@ impl Controller {
                 .push((tag, reading.clone().and_then(|value| self.reader.check_reading(tag, value).map(|()| value))));
         }
         self.record.add_setpoints(now, &readings);
+        readings.retain(|(tag, _)| self.other_tags.iter().all(|other| other.tag != *tag));
         if self.record.get_pending_row().is_some_and(|row| row.timestamp == step_start) {
             // A failed reading is a more specific cause than what it does to the row.
             let row_fault =

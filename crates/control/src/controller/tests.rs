@@ -292,3 +292,47 @@ fn stalled_read_is_not_recorded_as_the_start_of_its_step_but_a_steadily_slow_one
         assert_eq!(controller.record.get_pending_row().unwrap().cells["flow"], expected, "{step}");
     }
 }
+
+/// Returns the cells of `column` in the recorded rows.
+fn list_recorded_cells(directory: &Path, column: &str) -> Vec<String> {
+    let path = std::fs::read_dir(directory.join("recorded")).unwrap().next().unwrap().unwrap().path();
+    let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_path(path).unwrap();
+    let rows: Vec<_> = reader.records().skip(1).map(Result::unwrap).collect();
+    let index = rows[0].iter().position(|name| name == column).unwrap();
+    rows[1..].iter().map(|row| row[index].into()).collect()
+}
+
+#[test]
+fn a_setpoint_that_changes_across_a_restart_has_no_mean() {
+    for (earlier_setpoint, expected) in [(90.0, "90"), (70.0, "unavailable")] {
+        let directory = tempfile::tempdir().unwrap();
+        let readings = [("flow", 1.0), ("burner", 1.0), ("setpoint", earlier_setpoint), ("reward", -1.0)];
+        let (now, readings) =
+            (Timestamp::from_second(1_700_006_400).unwrap(), readings.map(|(tag, value)| (tag, Ok(value))));
+        create_controller(TASK_TEXT, directory.path()).handle_poll(now, SignedDuration::ZERO, &readings, None).unwrap();
+        send_polls(directory.path(), &[(260, 1.0), (300, 1.0)]);
+        assert_eq!(list_recorded_cells(directory.path(), "setpoint"), [expected]);
+    }
+}
+
+#[test]
+fn the_tags_of_another_task_are_recorded_and_their_failures_end_no_decision() {
+    let directory = tempfile::tempdir().unwrap();
+    let next_text = TASK_TEXT
+        .replace("observations = [", "columns.reward = 'net'\nobservations = [{ name = 'wind', min = 0, max = 9 },")
+        .replace("actions = [", "actions = [{ name = 'valve', min = 0, max = 9 },");
+    pessimist_site_store::record_task(directory.path(), &next_text, None);
+    let mut controller = create_controller(TASK_TEXT, directory.path());
+    for index in 0..5 {
+        let (value, is_step_start) = (f64::from(index), index % 2 == 0);
+        let values = [("flow", 1.0), ("burner", 1.0), ("setpoint", 90.0), ("reward", -1.0), ("net", -value)];
+        let mut readings = values.map(|(tag, value)| (tag, Ok(value))).to_vec();
+        readings.push(("valve", Ok(f64::from((index + 1) / 2))));
+        readings.push(("wind", if is_step_start { Ok(value) } else { Err("the status is Bad".into()) }));
+        let now = Timestamp::from_second(1_700_006_400 + 150 * i64::from(index)).unwrap();
+        let update = controller.handle_poll(now, SignedDuration::ZERO, &readings, None).unwrap();
+        assert!(is_step_start || matches!(update, Update::Keep));
+    }
+    let cells = ["wind", "valve", "net"].map(|column| list_recorded_cells(directory.path(), column));
+    assert_eq!(cells, [["0", "2"], ["1", "2"], ["-2", "-4"]]);
+}

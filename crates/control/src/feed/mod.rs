@@ -148,7 +148,7 @@ impl<'a> FeedSession<'a> {
         sink: &mut impl DecisionSink,
     ) -> anyhow::Result<io::Result<Option<(PlantFiles, RowReader)>>> {
         let (plant, reader) = (&self.plant, &self.reader);
-        let watcher = RefCell::new(LimitsWatcher::new(self.options.config_path, &plant.site));
+        let watcher = RefCell::new(LimitsWatcher::new(self.options.config_path, &plant.site, &plant.task));
         let reload_limits = || {
             let replace_limits =
                 |site: &SiteConfig| self.advisor.use_advisor(|live| live.advisor.replace_limits(&site.get_plant()));

@@ -77,16 +77,9 @@ pub(crate) fn propose_grid_offset(samples: &Table, rows: Range<usize>, settings:
         let grid = Grid { offset, ..Grid::new(settings, None) };
         let (mut previous_time, mut count) = (None, 0);
         let (resampler, range) = (Resampler::new(settings, grid, Convention::Leading, 0), (i64::MIN..=i64::MAX, 0));
-        resampler.visit_boundaries(
-            samples,
-            rows.clone(),
-            range,
-            |_| false,
-            |step| {
-                count +=
-                    i64::from(previous_time.replace(step.time).is_some_and(|time| grid.is_one_step(time, step.time)));
-            },
-        );
+        resampler.visit_boundaries(samples, rows.clone(), range, |step| {
+            count += i64::from(previous_time.replace(step.time).is_some_and(|time| grid.is_one_step(time, step.time)));
+        });
         count
     };
     let default_count = count_transitions(0);

@@ -69,6 +69,42 @@ impl Grid {
     }
 }
 
+/// Numbers the steps of one series. Jitter around the edge of [`Grid::find_step_index`] skips and repeats no index.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StepCounter {
+    /// The start and the index of the latest step.
+    latest_step: Option<(i64, i64)>,
+}
+
+impl StepCounter {
+    /// Returns the index of the step that starts at `time`.
+    pub fn find_index(&self, time: i64, grid: Grid) -> i64 {
+        let Some((latest_time, latest_index)) = self.latest_step else { return grid.find_step_index(time) };
+        let (step_count, margin) = ((time - latest_time + grid.step / 2).div_euclid(grid.step), grid.step / 12);
+        (latest_index + step_count).clamp(grid.find_step_index(time - margin), grid.find_step_index(time + margin))
+    }
+
+    pub fn record_step(&mut self, time: i64, grid: Grid) -> i64 {
+        self.latest_step.insert((time, self.find_index(time, grid))).1
+    }
+}
+
+/// The kinds of file that a sample is merged from.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SampleOrigin {
+    /// A file that `control` recorded.
+    pub is_recorded: bool,
+    /// Any other file.
+    pub is_exported: bool,
+}
+
+/// The amounts of a summed reward.
+#[derive(Default)]
+pub(crate) struct Amounts {
+    all: Vec<Reading>,
+    recorded: Vec<Reading>,
+}
+
 /// Which interval the setpoints and the reward of a sample describe.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Convention {
@@ -86,13 +122,15 @@ pub(crate) struct Boundary {
     pub row: u32,
     pub has_sample: bool,
     pub is_terminal: bool,
-    /// Whether `control` recorded the sample, which then has the setpoints and the reward of its whole step.
-    is_recorded: bool,
+    /// The first and the last sample that may complete a recorded one.
+    cell_rows: [u32; 2],
 }
 
 pub(crate) struct Resampler<'a> {
     settings: &'a Settings,
     pub grid: Grid,
+    /// The origin of each sample. Live samples have none.
+    pub origins: &'a [SampleOrigin],
     convention: Convention,
     /// A cell without a sample gets a step of held values for this long after the latest sample.
     grid_hold_microseconds: i64,
@@ -125,6 +163,7 @@ impl<'a> Resampler<'a> {
         let mut resampler = Self {
             settings,
             grid,
+            origins: &[],
             convention,
             grid_hold_microseconds,
             max_amount_interval: None,
@@ -149,6 +188,10 @@ impl<'a> Resampler<'a> {
         self.sampled_slots.each_ref().map(|slots| slots.iter().filter(has_value).count())
     }
 
+    fn get_origin(&self, row: usize) -> SampleOrigin {
+        self.origins.get(row).copied().unwrap_or_default()
+    }
+
     /// Calls `visit` with each step of the `cells`, in order. `rows` are the sorted samples of one series, which is
     /// complete until `end_time`.
     pub fn visit_boundaries(
@@ -156,13 +199,15 @@ impl<'a> Resampler<'a> {
         samples: &Table,
         rows: Range<usize>,
         (cells, end_time): (RangeInclusive<i64>, i64),
-        is_recorded: impl Fn(usize) -> bool,
         mut visit: impl FnMut(Boundary),
     ) {
         let (grid, times) = (self.grid, &samples.timestamps);
-        let create_boundary = |time, row: usize, has_sample| {
-            let is_recorded = has_sample && is_recorded(row);
-            Boundary { time, row: row as u32, has_sample, is_terminal: false, is_recorded }
+        let create_boundary = |time, row: usize, has_sample| Boundary {
+            time,
+            row: row as u32,
+            has_sample,
+            is_terminal: false,
+            cell_rows: [row as u32; 2],
         };
         // A step is passed on once its successor is known, since a terminal sample may still end it.
         let mut pending: Option<Boundary> = None;
@@ -176,14 +221,15 @@ impl<'a> Resampler<'a> {
             let is_last = |&row: &usize| row + 1 == rows.end || times[row + 1] >= cell_end_time;
             let last = (start..).find(|row| is_last(row) || samples.is_terminal(*row)).expect("the rows end");
             let is_terminal = samples.is_terminal(last);
-            let rank_sample = |&row: &usize| {
-                let distance = (times[row] - grid.get_time(index)).abs();
-                (self.count_sampled_values(samples, row), Reverse(distance), Reverse(row))
-            };
             let can_start_step = |&row: &usize| {
                 !self.holds_values
+                    || self.get_origin(row).is_recorded
                     || self.count_sampled_values(samples, row) != [0, 0]
                     || is_terminal && self.grid_hold_microseconds == 0
+            };
+            let rank_sample = |&row: &usize| {
+                let distance = (times[row] - grid.get_time(index)).abs();
+                (self.count_sampled_values(samples, row), can_start_step(&row), Reverse(distance), Reverse(row))
             };
             let best = if start == last { Some(start) } else { (start..=last).max_by_key(rank_sample) };
             let best = best.filter(can_start_step);
@@ -201,7 +247,8 @@ impl<'a> Resampler<'a> {
                 _ => [best, None],
             };
             for row in step_rows.into_iter().flatten().filter(|_| cells.contains(&index)) {
-                push(&mut pending, Some(create_boundary(times[row], row, true)));
+                let cell_rows = if step_rows[1].is_some() { [row; 2] } else { [start, last] }.map(|row| row as u32);
+                push(&mut pending, Some(Boundary { cell_rows, ..create_boundary(times[row], row, true) }));
             }
             if self.grid_hold_microseconds > 0 {
                 let first_index = if best.is_some() { index + 1 } else { index };
@@ -235,10 +282,30 @@ impl<'a> Resampler<'a> {
     }
 
     /// Returns the amounts of a summed reward, which [`Self::compute_step`] needs after their rows are overwritten.
-    pub fn list_amounts(&self, samples: &Table, rows: Range<usize>) -> Vec<Reading> {
+    pub fn list_amounts(&self, samples: &Table, rows: Range<usize>) -> Amounts {
+        if !self.settings.format.is_reward_summed() {
+            return Amounts::default();
+        }
         let rows = rows.filter(|&row| !samples.rewards[row].is_nan());
-        let amounts = rows.map(|row| (samples.timestamps[row], samples.rewards[row].into()));
-        if self.settings.format.is_reward_summed() { amounts.collect() } else { Vec::new() }
+        let get_amount = |row: usize| (samples.timestamps[row], samples.rewards[row].into());
+        let recorded = rows.clone().filter(|&row| self.get_origin(row).is_recorded).map(get_amount).collect();
+        Amounts { all: rows.map(get_amount).collect(), recorded }
+    }
+
+    /// Completes the recorded sample of `step` with the sensors that only an export has, from its cell's nearest row.
+    fn add_unrecorded_sensors(&self, samples: &Table, step: Boundary, values: &mut Vec<(Slot, f64)>) {
+        for (index, field) in self.settings.schema.get_logged_fields() {
+            if self.settings.is_sensor(field)
+                && !matches!(field.slot, Slot::Reward | Slot::Terminal)
+                && self.settings.fields[index].hold_microseconds == 0
+                && samples.get_value(step.row as usize, field.slot).is_nan()
+            {
+                let rows = step.cell_rows[0] as usize..=step.cell_rows[1] as usize;
+                let rows = rows.filter(|&row| !samples.get_value(row, field.slot).is_nan());
+                let nearest_row = rows.min_by_key(|&row| (samples.timestamps[row] - step.time).abs());
+                values.extend(nearest_row.map(|row| (field.slot, samples.get_value(row, field.slot))));
+            }
+        }
     }
 
     /// Sets `values` to what the step `steps[0]` has beside or instead of its sample's cells. Call it for each step
@@ -246,7 +313,7 @@ impl<'a> Resampler<'a> {
     pub fn compute_step(
         &self,
         (samples, end_row): (&Table, usize),
-        amounts: &[Reading],
+        amounts: &Amounts,
         steps: &[Boundary],
         held_values: &mut HeldValues,
         values: &mut Vec<(Slot, f64)>,
@@ -256,6 +323,11 @@ impl<'a> Resampler<'a> {
         if self.holds_values {
             held_values.advance_to(samples, row + 1, step.time, settings);
             values.extend(held_values.list_values(step.time, settings));
+        }
+        let origin = if step.has_sample { self.get_origin(row) } else { SampleOrigin::default() };
+        let is_recorded = origin.is_recorded && !origin.is_exported;
+        if is_recorded {
+            self.add_unrecorded_sensors(samples, step, values);
         }
         let next = steps.get(1).filter(|next| !step.is_terminal && self.grid.is_consecutive(step.time, next.time));
         let (last_row, end_time) = match next {
@@ -269,15 +341,24 @@ impl<'a> Resampler<'a> {
         };
         let is_leading = self.convention == Convention::Leading;
         let has_one_sample = last_row <= row + usize::from(next.is_some());
-        if is_leading && (step.is_recorded || has_one_sample && !self.holds_values && amounts.is_empty()) {
+        if is_leading && has_one_sample && !self.holds_values && amounts.all.is_empty() && !is_recorded {
             return;
         }
+        // A recorded row has the setpoints and the reward of its whole step, unless the task's step was shorter then.
+        let is_whole_step = is_recorded && !(row + 1..last_row).any(|row| self.get_origin(row).is_recorded);
         let (tolerance, duration) = (self.grid.tolerance, end_time - step.time);
         // The live convention is the log's with time reversed, so distances run from the sample that has the value.
         let measure_distance = |time: i64| if is_leading { time - step.time } else { end_time - time };
         let mut readings = Vec::new();
         for index in self.setpoint_indexes.iter().copied().chain(self.reward_index) {
             let (slot, hold) = (settings.schema.fields[index].slot, settings.fields[index].hold_microseconds);
+            let is_slot_recorded = is_recorded && !samples.get_value(row, slot).is_nan();
+            if is_slot_recorded && is_whole_step {
+                continue;
+            }
+            // `interval_seconds` describes the exports.
+            let amounts =
+                if is_slot_recorded { (&*amounts.recorded, None) } else { (&*amounts.all, self.max_amount_interval) };
             let aggregation = settings.format.reward_aggregation;
             if slot == Slot::Reward && aggregation == Some(RewardAggregation::Sum) {
                 let sum = match next {
@@ -288,7 +369,8 @@ impl<'a> Resampler<'a> {
                 continue;
             }
             let held_reading = held_values.find_reading(index).filter(|_| hold > 0);
-            let rows = (row + usize::from(!step.has_sample))..=last_row;
+            let first_row = if is_recorded { step.cell_rows[0] as usize } else { row + usize::from(!step.has_sample) };
+            let rows = (first_row..=last_row).filter(|&row| !is_slot_recorded || self.get_origin(row).is_recorded);
             readings.clear();
             readings.extend(held_reading);
             readings.extend(held_values.list_lost_times(index, end_time).map(|time| (time, INVALID)));

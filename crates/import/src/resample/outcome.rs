@@ -33,7 +33,11 @@ pub(super) fn compute_time_mean(readings: &[Reading], duration: i64, tolerance: 
 
 /// Returns the sum of the `amounts` of the step over `period`, or `INVALID` if one of them may be lost, which would
 /// look like a saving. They must be at most `interval_seconds` apart or, without that key, evenly spaced.
-pub(super) fn sum_amounts(amounts: &[Reading], period: Range<i64>, resampler: &Resampler) -> f64 {
+pub(super) fn sum_amounts(
+    (amounts, max_amount_interval): (&[Reading], Option<i64>),
+    period: Range<i64>,
+    resampler: &Resampler,
+) -> f64 {
     let (step, tolerance, duration) = (resampler.grid.step, resampler.grid.tolerance, period.end - period.start);
     let is_leading = resampler.convention == Convention::Leading;
     let window = AMOUNT_WINDOW_STEP_COUNT * step + tolerance;
@@ -61,20 +65,20 @@ pub(super) fn sum_amounts(amounts: &[Reading], period: Range<i64>, resampler: &R
         && first_distance <= tolerance
         && earlier_distance.is_some_and(|earlier| first_distance - earlier >= step - tolerance);
     let interval = if is_coarse { step } else { median.min(step) };
-    let max_interval = resampler.max_amount_interval.map_or(3 * interval / 2, |interval| interval + tolerance);
+    let max_interval = max_amount_interval.map_or(3 * interval / 2, |interval| interval + tolerance);
     // The amounts beside the step count only if one that is missing between them would belong to it.
     let lacks_first = first_distance - earlier_distance.unwrap_or(-tolerance) > max_interval
         && first_distance >= interval - tolerance;
     let next_distance = amounts.get(end).map(|amount| amount.0).filter(|next| next - last_distance <= max_interval);
-    let last_end = next_distance.unwrap_or(last_distance + resampler.max_amount_interval.unwrap_or(interval));
+    let last_end = next_distance.unwrap_or(last_distance + max_amount_interval.unwrap_or(interval));
     let has_gap = |amounts: &[Reading]| amounts.windows(2).any(|pair| pair[1].0 - pair[0].0 > max_interval);
     let even_count = intervals.iter().filter(|&other| 3 * (other - median).abs() <= median).count();
-    let is_uneven = 4 * even_count < 3 * intervals.len() && !is_coarse && resampler.max_amount_interval.is_none();
+    let is_uneven = 4 * even_count < 3 * intervals.len() && !is_coarse && max_amount_interval.is_none();
     if is_uneven || lacks_first || last_end < duration - tolerance || has_gap(&amounts[first..end]) {
         return INVALID;
     }
     let is_aligned = first_distance <= tolerance && last_end <= duration + tolerance;
-    if is_aligned || resampler.max_amount_interval.is_some() || 4 * median > 5 * step {
+    if is_aligned || max_amount_interval.is_some() || 4 * median > 5 * step {
         return sum;
     }
     // Amounts with their own times count by their overlap with the step. If the one that covers its start is not known

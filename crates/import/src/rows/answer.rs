@@ -91,17 +91,19 @@ impl SeriesEvaluator<'_> {
         let end_time = Some(table.timestamps[last_row]);
         let period = self.series.update_time.zip(end_time);
         let is_comparable = period.is_none_or(|(start, end)| contracts.is_comparable(end - start));
+        let step_index = self.series.step_counter.record_step(table.timestamps[last_row], grid);
         for row in rows {
             if is_comparable {
                 self.series.update_time = end_time;
-                settled_rewards.push((grid.find_step_index(table.timestamps[row + 1]) - 1, table.rewards[row]));
+                let next_index = self.series.step_counter.find_index(table.timestamps[row + 1], grid);
+                settled_rewards.push((next_index - 1, table.rewards[row]));
                 self.series.settled_time = table.timestamps[row + 1];
             } else {
                 table.rewards[row] = f32::NAN;
             }
         }
         let step_row = self.build_last_row(&derived);
-        let (previous_reward, step_index) = (step_row.previous_reward, step_row.step_index);
+        let previous_reward = step_row.previous_reward;
         let row = inner_row.unwrap_or(step_row);
         let mut row = Row { timestamp: convert_timestamp(time), step_index, previous_reward, settled_rewards, ..row };
         if derived.chains.last().is_some_and(|chain| chain.len() > 1) {
@@ -158,7 +160,9 @@ impl SeriesEvaluator<'_> {
                 table.set_value(row, slot, start_table.get_value(start_table.count_rows() - 1, slot));
             }
         }
-        let mut row = Row { timestamp: convert_timestamp(time), ..self.build_last_row(&current) };
+        let step_index =
+            self.series.step_counter.find_index(current.tables[0].timestamps[row], self.context.contracts.grid);
+        let mut row = Row { timestamp: convert_timestamp(time), step_index, ..self.build_last_row(&current) };
         // That the next step would be running does not make a violation count in this one, such as a start-up step.
         row.is_running &= !(is_step_excluded && row.violation.is_some());
         row

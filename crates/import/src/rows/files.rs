@@ -10,6 +10,7 @@ use crate::derive::{derive_fields, derive_running};
 use crate::files::LogFiles;
 use crate::read::ambiguity::Purpose;
 use crate::read::read_files;
+use crate::resample::StepCounter;
 use crate::sensors::propose_signals;
 use crate::table::Table;
 use crate::{ImportError, ImportReport};
@@ -22,6 +23,7 @@ pub struct RowTable<'a> {
     policy_rows: Option<(Table, Vec<bool>)>,
     contracts: Contracts,
     frozen_states: Vec<Option<Frozen>>,
+    step_indexes: Vec<i64>,
     pub report: ImportReport,
 }
 
@@ -36,6 +38,7 @@ impl RowTable<'_> {
         let policy_rows = self.policy_rows.as_ref().map(|(table, is_absent)| DerivedRows { table, is_absent });
         let (rows, series) = (DerivedRows { table, is_absent }, &series_names[chain.series_index]);
         let mut row = self.reader.build_row(rows, policy_rows, index, chain.rows.start, series, &self.contracts);
+        row.step_index = self.step_indexes[index];
         row.settled_rewards
             .extend(row.previous_reward.is_finite().then_some((row.step_index - 1, row.previous_reward)));
         self.reader.add_frozen_problem(row, self.frozen_states[index])
@@ -56,9 +59,12 @@ impl RowReader {
         propose_signals(&mut rows, settings);
         let (contracts, all_series) = (Contracts::new(settings, &rows.proposal), rows.list_series_chains());
         let mut frozen_states = Vec::with_capacity(rows.table.count_rows());
+        let mut step_indexes = Vec::with_capacity(rows.table.count_rows());
         for chains in &all_series {
+            let mut step_counter = StepCounter::default();
             let mut monitor = Monitor::new(&contracts, BTreeMap::new(), settings);
             for row in chains.iter().cloned().flatten() {
+                step_indexes.push(step_counter.record_step(rows.table.timestamps[row], contracts.grid));
                 let rows_in_series = (chains[0].start, row);
                 frozen_states.push(monitor.check_step(
                     &contracts,
@@ -86,6 +92,6 @@ impl RowReader {
             let message = format!("{} has no usable row among {}: {cause}", rows.log_name, report.row_count);
             return Err(ImportError::new(crate::ImportErrorKind::NoTransitions, message));
         }
-        Ok(RowTable { reader: self, rows, policy_rows, contracts, frozen_states, report })
+        Ok(RowTable { reader: self, rows, policy_rows, contracts, frozen_states, step_indexes, report })
     }
 }

@@ -8,7 +8,7 @@ use crate::align::{find_nearest_index, split_chains};
 use crate::contracts::coverage::list_gap_fields;
 use crate::contracts::{Contracts, FROZEN_STEP_COUNT, Frozen, Monitor, SignalState};
 use crate::derive::derive_running_in_chains;
-use crate::resample::{AMOUNT_WINDOW_STEP_COUNT, Convention, HeldValues, Resampler, append_step};
+use crate::resample::{AMOUNT_WINDOW_STEP_COUNT, Convention, HeldValues, Resampler, StepCounter, append_step};
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -57,6 +57,7 @@ pub(super) struct LiveSeries {
     /// The monitor after the step at `newest_time`, the latest time that steps were listed for.
     pub monitor: Monitor,
     newest_time: i64,
+    pub step_counter: StepCounter,
     /// The end of the latest step whose reward was settled.
     pub settled_time: i64,
     /// The start of the step that settled it, unless that was before a restart.
@@ -81,6 +82,7 @@ impl LiveSeries {
             settled_time: monitor.find_newest_time().unwrap_or(i64::MIN),
             monitor,
             newest_time: i64::MIN,
+            step_counter: StepCounter::default(),
             latest_bases: vec![None; settings.actions.len()],
             suspended: None,
             update_time: None,
@@ -215,7 +217,7 @@ impl LiveSeries {
         let resampler = Resampler::new(settings, grid, Convention::Trailing, context.grid_hold_microseconds);
         let (rows, mut boundaries) = (0..self.count_samples_until(time, settings), Vec::new());
         let range = (self.open_index..=index, time);
-        resampler.visit_boundaries(&self.samples, rows.clone(), range, |_| false, |step| boundaries.push(step));
+        resampler.visit_boundaries(&self.samples, rows.clone(), range, |step| boundaries.push(step));
         let amounts = resampler.list_amounts(&self.samples, rows.clone());
         let (mut held_values, mut values) = (self.held_values.clone(), Vec::new());
         for (position, &boundary) in boundaries.iter().enumerate() {

@@ -16,6 +16,7 @@ mod parquet_files;
 mod periods;
 mod plants;
 mod recorded_rows;
+mod recorded_steps;
 mod row_accounting;
 mod row_agreement;
 mod rows;
