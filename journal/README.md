@@ -567,11 +567,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-show-hides-veto](bugs/fixed/site/bug-policy-show-hides-veto.md): `policy show` hides a newer veto under a hold
 - [pooler-prepared-statement](bugs/fixed/site/bug-pooler-prepared-statement.md): Only the first fetch through PgBouncer succeeded
 - [pooler-read-only-leak](bugs/fixed/site/bug-pooler-read-only-leak.md): A fetch through PgBouncer made other clients' connections read-only
+- [prepared-setpoint-stops-control](bugs/fixed/site/bug-prepared-setpoint-stops-control.md): `control` refused to start with the next task's output
+- [prepared-task-suspends-control](bugs/fixed/site/bug-prepared-task-suspends-control.md): Preparing a task suspended a running `control`
 - [query-bounds-before-midnight](bugs/fixed/site/bug-query-bounds-before-midnight.md): A query that builds a grid from `$1` found no rows
 - [read-error-deletes-held-policy](bugs/fixed/site/bug-read-error-deletes-held-policy.md): A read error on `state.json` deleted a held policy
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
 - [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
 - [read-only-disk-keeps-withdrawn-policy](bugs/fixed/site/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted
+- [recorded-site-never-gets-new-column](bugs/fixed/site/bug-recorded-site-never-gets-new-column.md): A plant without a historian could never join a task with a new column
 - [recovery-and-site-copy-lose-hold](bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site lost the plant's withdrawal
 - [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
@@ -582,7 +585,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [report-shows-unsent-health](bugs/fixed/site/bug-report-shows-unsent-health.md): The report of `local` showed figures that the plants had not sent
 - [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed
 - [request-delay-never-resets](bugs/fixed/site/bug-request-delay-never-resets.md): An automatic Modbus delay stopped control for good
+- [restart-accepts-stale-gateway](bugs/fixed/site/bug-restart-accepts-stale-gateway.md): A restart made `control` act on a stale gateway
 - [restart-exits-on-invalid-config](bugs/fixed/site/bug-restart-exits-on-invalid-config.md): The agent's own restart exits on a half-edited site.toml
+- [restart-records-last-setpoint-as-mean](bugs/fixed/site/bug-restart-records-last-setpoint-as-mean.md): After a restart, the last setpoint was recorded as the step's mean
 - [restore-deletes-held-policy](bugs/fixed/site/bug-restore-deletes-held-policy.md): `restore` deleted the held policy that it had restored
 - [restore-loses-withdrawal](bugs/fixed/site/bug-restore-loses-withdrawal.md): A restore lost a withdrawal, and a plant installed the withdrawn release
 - [restore-opens-private-logs](bugs/fixed/site/bug-restore-opens-private-logs.md): `restore` made a private log directory readable
@@ -604,6 +609,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
+- [source-and-control-count-steps-twice](bugs/fixed/site/bug-source-and-control-count-steps-twice.md): With `[source]`, each step under `control` counted twice
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
 - [steady-sensor-declines-every-row](bugs/fixed/site/bug-steady-sensor-declines-every-row.md): A plant whose sensor rarely changes got no advice
 - [stolen-pending-key-survives-enrolment](bugs/fixed/site/bug-stolen-pending-key-survives-enrolment.md): A stolen copy of a site had the key of its next enrolment
@@ -630,6 +636,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: import
 
 - [absent-sensor-blocks-advice](bugs/fixed/import/bug-absent-sensor-blocks-advice.md): Advice enforced the constraint of a sensor that import calls absent
+- [added-series-column-doubles-recorded-steps](bugs/fixed/import/bug-added-series-column-doubles-recorded-steps.md): A new series column doubled the recorded steps
 - [analysis-of-other-columns](bugs/fixed/import/bug-analysis-of-other-columns.md): A site judged a release on another task's columns
 - [check-log-aborts-after-import](bugs/fixed/import/bug-check-log-aborts-after-import.md): `check-log` aborted after the import under a limit on the address space
 - [clock-setback-drops-recorded-steps](bugs/fixed/import/bug-clock-setback-drops-recorded-steps.md): After a clock correction, `control` acted but recorded nothing
@@ -640,9 +647,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
 - [extra-rows-disable-phase-search](bugs/fixed/import/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row
 - [fault-hidden-by-gap](bugs/fixed/import/bug-fault-hidden-by-gap.md): Gaps and daily restarts hid a sensor's fault
+- [feed-phase-loses-rewards](bugs/fixed/import/bug-feed-phase-loses-rewards.md): A feed at 90% of the step lost its rewards
 - [forbidden-release-stays](bugs/fixed/import/bug-forbidden-release-stays.md): A policy outside the task's new limits kept the release
 - [gaps-end-held-values](bugs/fixed/import/bug-gaps-end-held-values.md): Gaps ended the wrong held values
 - [header-utc-not-at-end](bugs/fixed/import/bug-header-utc-not-at-end.md): UTC in the time column's name was ignored unless it ended the name
+- [held-log-shifts-recorded-steps](bugs/fixed/import/bug-held-log-shifts-recorded-steps.md): With held values, a recorded step got the next step's setpoint
 - [held-rows-misaligned](bugs/fixed/import/bug-held-rows-misaligned.md): Held values moved, dropped or outlived rows
 - [held-value-survives-damage](bugs/fixed/import/bug-held-value-survives-damage.md): A held setpoint outlived a damaged line or a lost export
 - [hourly-meter-misleads-learner](bugs/fixed/import/bug-hourly-meter-misleads-learner.md): A plant whose fuel meter is read hourly gets no policy, and can be flagged as reversed
@@ -682,7 +691,9 @@ One file for each design decision, measurement and bug, with the options that we
 - [overlapping-feed-hides-loss](bugs/fixed/import/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor
 - [partial-reward-sum-hides-loss](bugs/fixed/import/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss
 - [preamble-metadata-read-as-unit-row](bugs/fixed/import/bug-preamble-metadata-read-as-unit-row.md): Metadata above the header became the second column's unit
+- [recorded-rows-hide-historian-column](bugs/fixed/import/bug-recorded-rows-hide-historian-column.md): Recorded rows hid a historian's other columns
 - [recorded-rows-lose-timestamp-tag](bugs/fixed/import/bug-recorded-rows-lose-timestamp-tag.md): Recorded rows were unreadable after the timestamp's tag had changed (recorded-rows-lose-timestamp-tag)
+- [recorded-rows-not-resampled](bugs/fixed/import/bug-recorded-rows-not-resampled.md): A longer step used only the first of its recorded rows
 - [recorded-rows-stop-import](bugs/fixed/import/bug-recorded-rows-stop-import.md): Recorded rows made an off-grid log unusable
 - [reformatted-expression-releases-worse-policy](bugs/fixed/import/bug-reformatted-expression-releases-worse-policy.md): After an expression was reformatted, a changed task released a worse policy
 - [relative-seconds-read-as-days](bugs/fixed/import/bug-relative-seconds-read-as-days.md): Relative seconds were read as spreadsheet days

@@ -16,4 +16,5 @@ These options were rejected by reading the code, and none was built:
 
 **Limits.** A stream cannot wait for the end of a gap, so any line ends a silence, where import waits for a frequent required column.
 A damaged line of a tag that only the next task reads is kept only if no later one has the same text apart from its numbers.
-The property test compares observations. It does not run `control` or a task change, which have tests of their own.
+Three seeded tests cover the agreement. `row_agreement.rs` compares whole rows of import, a replay, a feed and `control`'s pushed values, with gaps and restarts. `faulty_feeds.rs` adds damaged and late lines,
+and `a_task_change_in_a_faulty_feed_changes_no_later_row` a new reader. These two compare only observations and violations, and no single test combines all faults.

@@ -96,3 +96,42 @@ fn long_feed_keeps_its_first_and_its_last_header_and_its_newest_rows() {
     assert_eq!(headers, ["time,t1,t2", "time,flow,t1", "time,t2,t1"]);
     assert!(text.ends_with(",299999\n") && text.len() < MAX_RECENT_BYTES + 10_000);
 }
+
+/// Returns a long feed of 300 steps with changes, gaps, damaged lines and late lines, which `seed` selects.
+fn generate_faulty_lines(seed: u8) -> Vec<String> {
+    let (mut lines, mut next_step) = (vec!["tag,timestamp,value\n".to_string()], 0);
+    for step in 0..300_u16 {
+        let hash = blake3::hash(&[&[seed][..], &step.to_le_bytes()].concat());
+        let [event, value, ..] = *hash.as_bytes();
+        let format_line =
+            |tag: &str, step: u16| format!("{tag},{},{}\n", 1_700_000_100 + 300 * u32::from(step), value % 40);
+        match event {
+            _ if step < next_step => continue,
+            0..4 => next_step = step + u16::from(value % 8),
+            4..8 => lines.push(format!("{}\n", &format_line("T2", step)[..1 + usize::from(value % 13)])),
+            8..16 => lines.push(format_line("T2", step.saturating_sub(2))),
+            16..24 => lines.push(format_line("T2", step)),
+            _ => {}
+        }
+        lines.extend([format_line("T1", step), format_line("supply", step)]);
+    }
+    lines
+}
+
+#[test]
+fn a_task_change_in_a_faulty_feed_changes_no_later_row() {
+    let config = "format.columns = { outdoor = 'T1', price = { tag = 'T2', hold_seconds = 86400 } }";
+    let describe_rows = |rows: Vec<Row>| -> Vec<_> {
+        rows.iter().rev().take(10).map(|row| format!("{} {:?}", row.timestamp, row.observation)).collect()
+    };
+    for seed in 0..100 {
+        let lines = generate_faulty_lines(seed);
+        let (history, (earlier, later)) = (RefCell::<FeedHistory>::default(), lines.split_at(lines.len() - 30));
+        follow_text(&history, config, &earlier.concat());
+        let old_count = history.borrow().recent.len() - usize::from(seed);
+        let old_lines: Vec<_> = history.borrow_mut().recent.drain(..old_count).collect();
+        old_lines.into_iter().for_each(|line| history.borrow_mut().retain_old_line(line));
+        let expected = follow_text(&RefCell::default(), config, &lines.concat());
+        assert_eq!(describe_rows(follow_text(&history, config, &later.concat())), describe_rows(expected), "{seed}");
+    }
+}
