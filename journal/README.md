@@ -496,6 +496,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: site
 
 - [agent-ignores-new-enrolment](bugs/fixed/site/bug-agent-ignores-new-enrolment.md): A running agent ignores a new enrolment
+- [audit-accepts-foreign-upload](bugs/fixed/site/bug-audit-accepts-foreign-upload.md): A site's audit accepted an upload from a copy of its key
 - [backup-drops-fetched-rows](bugs/fixed/site/bug-backup-drops-fetched-rows.md): `backup` replaced the last copy of fetched rows
 - [backup-omits-parent-path](bugs/fixed/site/bug-backup-omits-parent-path.md): `backup` omitted a log without naming it
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
@@ -511,6 +512,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [decline-reason-contradicts-table](bugs/fixed/site/bug-decline-reason-contradicts-table.md): The reason for declining contradicted the table of violations
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
+- [empty-mount-point-fails-audit](bugs/fixed/site/bug-empty-mount-point-fails-audit.md): A night with an unmounted disk failed every later audit
 - [ended-consent-keeps-monthly-totals](bugs/fixed/site/bug-ended-consent-keeps-monthly-totals.md): The cluster kept a plant's monthly totals after its consent ended
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
 - [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
@@ -581,6 +583,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
 - [removed-site-keeps-page](bugs/fixed/site/bug-removed-site-keeps-page.md): A site without a log kept the page about its removed policy
 - [repaired-plant-keeps-veto-under-changed-task](bugs/fixed/site/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task
+- [replaced-key-survives-rotation](bugs/fixed/site/bug-replaced-key-survives-rotation.md): After a rotation, a replaced PC kept its policy although no withdrawal could reach it
 - [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
 - [report-shows-unsent-health](bugs/fixed/site/bug-report-shows-unsent-health.md): The report of `local` showed figures that the plants had not sent
 - [reports-fixed-in-0-3-0](bugs/fixed/site/bug-reports-fixed-in-0-3-0.md): False reports and overloads that 0.3.0 had already fixed
@@ -603,6 +606,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [rollback-to-task-lost-in-restore](bugs/fixed/site/bug-rollback-to-task-lost-in-restore.md): A rollback to a task whose run a restore lost left the plants without a policy
 - [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
 - [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
+- [savings-files-readable-by-all](bugs/fixed/site/bug-savings-files-readable-by-all.md): Savings reports and `sent-health.json` were readable for every local user
 - [setpoint-in-force-ramps-past-limits](bugs/fixed/site/bug-setpoint-in-force-ramps-past-limits.md): `control` stayed active while the setpoint in force drifted past its limit
 - [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
@@ -612,6 +616,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [source-and-control-count-steps-twice](bugs/fixed/site/bug-source-and-control-count-steps-twice.md): With `[source]`, each step under `control` counted twice
 - [status-omits-old-agent](bugs/fixed/site/bug-status-omits-old-agent.md): `status` did not name the agents of 0.1.0 after the nodes' upgrade
 - [steady-sensor-declines-every-row](bugs/fixed/site/bug-steady-sensor-declines-every-row.md): A plant whose sensor rarely changes got no advice
+- [stolen-key-withdraws-site-for-good](bugs/fixed/site/bug-stolen-key-withdraws-site-for-good.md): One poll with a stolen key withdrew a site's policy for good
 - [stolen-pending-key-survives-enrolment](bugs/fixed/site/bug-stolen-pending-key-survives-enrolment.md): A stolen copy of a site had the key of its next enrolment
 - [task-change-redates-earlier-rows](bugs/fixed/site/bug-task-change-redates-earlier-rows.md): A task change gave earlier JSON rows the current time
 - [task-change-restores-old-held-value](bugs/fixed/site/bug-task-change-restores-old-held-value.md): A task change restored an old held value

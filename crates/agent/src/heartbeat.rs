@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use pessimist_files::PUBLIC_MODE;
+use pessimist_files::PRIVATE_MODE;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ApiError, ErrorCode, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
@@ -143,7 +143,7 @@ pub(crate) async fn run_heartbeat(
         if recorded_health.replace(request.health.clone()).as_ref() != Some(&request.health) {
             let path = data_directory.join(SENT_HEALTH_FILE);
             let record = HealthRecord { recorded_at_ms: Some(get_now_ms()), health: request.health.clone() };
-            let result = run_blocking(move || write_record(&path, &record, PUBLIC_MODE)).await;
+            let result = run_blocking(move || write_record(&path, &record, PRIVATE_MODE)).await;
             result.unwrap_or_else(|error| warnings.log_warning(error));
         }
         let requested_at = BootTime::read_now();
@@ -176,6 +176,11 @@ pub(crate) async fn run_heartbeat(
                 continue;
             }
             Err(error) => {
+                // No withdrawal can reach a site with a certificate of a replaced authority. The agent keeps polling, since
+                // a node that lags, or a recovery, may yet learn the site's key.
+                if error.get_code() == Some(ErrorCode::Forbidden) {
+                    store.end_lease();
+                }
                 retry_delay = compute_retry_delay(Some(&error), retry_delay);
                 warnings.log_warning(error);
                 tokio::time::sleep(retry_delay).await;

@@ -9,7 +9,8 @@
 //! | `state.json` | The plant's hold or withdrawal, the versions of the last lease, and each task's last flag and clearance |
 //! | `task.toml`, `import.json`, `tasks/` | The last run's task, the last import's report, and each task that the site has seen |
 //! | `sent-upload.json`, `sent-health.json` | An upload's layout, and the heartbeat's contents |
-//! | `cost-columns.json` | The columns that the first task used only for its reward |
+//! | `cost-columns.json` | The columns that a task has first read only for its reward |
+//! | `sent-uploads.txt` | The round and the hash of each upload, for the audit. The credentials have a copy |
 //! | `outbox-consent.json` | `shared_columns` and `share_costs` at the last upload. If they are narrower now, the round is trained again |
 //! | `history.jsonl` | Every manifest, receipt and release. An end that a crash left incomplete moves to `history.incomplete-*` |
 //! | `signals.json` | The contracts that the log first proposed |

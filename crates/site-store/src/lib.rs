@@ -15,6 +15,7 @@ mod plant_mode;
 mod policy_directory;
 mod policy_store;
 mod records;
+mod sent_uploads;
 mod sharing;
 mod site_state;
 mod storage;
@@ -38,6 +39,7 @@ pub use records::{
     COST_COLUMNS_FILE, HealthRecord, IMPORT_FILE, ImportRecord, PolicyRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE,
     UploadRecord, read_record, write_record,
 };
+pub use sent_uploads::{list_sent_uploads, record_sent_upload};
 pub use sharing::{
     is_consent_narrowed, list_cost_names, list_shared_columns, list_task_columns, read_cost_columns,
     record_checked_columns, record_cost_columns, record_outbox_consent, record_upload_columns, upgrade_shared_columns,

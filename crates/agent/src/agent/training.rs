@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use pessimist_ledger::Round;
 use pessimist_protocol::wire::ErrorCode;
-use pessimist_site_store::{Slot, read_cost_columns, record_cost_columns, record_outbox_consent, record_task};
+use pessimist_site_store::{
+    Slot, read_cost_columns, record_cost_columns, record_outbox_consent, record_sent_upload, record_task,
+};
 use pessimist_task::Task;
 
 use super::release::fetch_task_text;
@@ -53,6 +55,7 @@ impl Agent<'_> {
             if timer.should_discard(views.borrow().as_ref()) {
                 return Ok((trainer, None));
             }
+            record_sent_upload(&source.config, job_round.round, &upload).map_err(Problem::from_storage_error)?;
             storage.write_slot(Slot::Outbox, job_round.round, &upload).map_err(Problem::from_storage_error)?;
             record_outbox_consent(&source.config).map_err(Problem::from_storage_error)?;
             Ok((trainer, Some(upload)))

@@ -3,14 +3,13 @@
 mod ledgers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
 use pessimist_ledger::{Baselines, MergedUpload, NodeRole, Version, VersionKind, check_gate, decompress_upload_list};
 use pessimist_protocol::wire::{ErrorCode, MAX_PAGE_SIZE, PageQuery, PollRequest, SiteView};
 use pessimist_protocol::{Client, ClientError};
-use pessimist_site_store::{Record, read_history};
+use pessimist_site_store::{Record, SiteConfig, list_sent_uploads, read_history};
 use pessimist_types::{Hash, Receipt, SiteId, Upload, UploadStatus};
 use serde::Serialize;
 
@@ -102,7 +101,8 @@ pub async fn audit_cluster(client: &Client, first_version: u64) -> anyhow::Resul
 }
 
 /// Verifies the chain, and compares it and the upload lists from `first_version` on with the site's own history.
-pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u64) -> anyhow::Result<AuditReport> {
+pub async fn audit_site(client: &Client, config: &SiteConfig, first_version: u64) -> anyhow::Result<AuditReport> {
+    let data_directory = &config.data_directory;
     let site: SiteId = client.get_credentials().get_identity().name.parse()?;
     // The order of the reads makes the audit safe while the agent runs: each is at least as new as the one before.
     let mut own_versions = Vec::new();
@@ -150,7 +150,8 @@ pub async fn audit_site(client: &Client, data_directory: &Path, first_version: u
     audit
         .visit_upload_lists(first_version, |version, uploads| _ = entries.insert(version, find_own_entry(uploads)))
         .await?;
-    audit.report.violations.extend(compare_entries(&entries, &own_uploads, &recorded_uploads));
+    let sent_uploads = list_sent_uploads(config)?;
+    audit.report.violations.extend(compare_entries(&entries, &sent_uploads, &own_uploads, &recorded_uploads));
     Ok(audit.report)
 }
 
@@ -186,6 +187,7 @@ impl RestoreBoundary {
 /// `entries` holds the site's entry, if any, in the upload list of each version. Both other maps are keyed by round.
 fn compare_entries(
     entries: &BTreeMap<u64, Option<MergedUpload>>,
+    sent_uploads: &BTreeSet<(u64, Hash)>,
     own_uploads: &BTreeMap<u64, Upload>,
     recorded_uploads: &BTreeMap<u64, Upload>,
 ) -> Vec<String> {
@@ -194,11 +196,16 @@ fn compare_entries(
     let known_rounds = own_uploads.keys().next().zip(own_uploads.keys().next_back());
     for (version, entry) in entries.iter().filter_map(|(version, entry)| Some((version, entry.as_ref()?))) {
         let round = entry.round;
+        let is_sent = sent_uploads.contains(&(round, entry.hash));
+        // The list of sent uploads says nothing about the rounds before its first.
+        let is_foreign = !is_sent && sent_uploads.first().is_some_and(|&(first_round, _)| round >= first_round);
         let is_consistent = match own_uploads.get(&round) {
             Some(own) => own.receipt.hash == entry.hash && own.status != UploadStatus::Rejected,
-            None => known_rounds.is_none_or(|(first, last)| !(first..=last).contains(&&round)),
+            None => is_sent || known_rounds.is_none_or(|(first, last)| !(first..=last).contains(&&round)),
         };
-        if !is_consistent {
+        if is_foreign {
+            violations.push(format!("version {version} lists an upload of round {round} that this site never sent"));
+        } else if !is_consistent {
             violations.push(format!("version {version} lists an upload of round {round} that matches no receipt"));
         }
         if !merged_rounds.insert(round) {

@@ -122,9 +122,9 @@ async fn main() -> Result<()> {
     // `take_part` has compared the receipts, so the sites share an empty history.
     std::fs::write(directory.path().join("history.jsonl"), "")?;
     let run_audit = |site: Site| {
-        let data_directory = directory.path().to_owned();
+        let config = SiteConfig { data_directory: directory.path().into(), ..SiteConfig::default() };
         async move {
-            let violations = audit_site(&site.client, &data_directory, 0).await?.violations;
+            let violations = audit_site(&site.client, &config, 0).await?.violations;
             anyhow::ensure!(violations.is_empty(), "{violations:?}");
             Ok(Vec::new())
         }

@@ -7,10 +7,19 @@ use crate::records::{JUDGEMENTS, SITE_HOLDS, load_judgements, remove_replaced_ju
 use crate::tables::RUNS;
 use crate::{CommandError, Queries, Response, SiteLeaseCommand, SiteLeaseQueries, UsedUpload};
 
+/// The most by which one command may raise a hold's sequence number. A site's is higher than the ledger's after a restore,
+/// but a stolen key must not use up the numbers.
+const MAX_SEQUENCE_STEP: u64 = 1 << 24;
+
 impl Ledger<'_> {
     pub(super) fn apply_site_lease_command(&mut self, command: SiteLeaseCommand) -> Outcome<Response> {
         let SiteLeaseCommand::SetHold { site, hold } = command;
         self.store.get_site(&site)?.ok_or_else(|| CommandError::UnknownSite(site.clone()))?;
+        let max_sequence = self.store.get_site_hold(&site)?.sequence.saturating_add(MAX_SEQUENCE_STEP);
+        if hold.sequence > max_sequence && self.has_version_6_rules() {
+            let message = format!("the hold's sequence must be at most {max_sequence}, not {}", hold.sequence);
+            return Err(CommandError::InvalidArgument(message).into());
+        }
         self.save_hold(&site, hold).map(|()| Response::Done)
     }
 

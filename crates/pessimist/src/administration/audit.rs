@@ -46,7 +46,7 @@ pub async fn run_audit(Arguments { config, from, session }: Arguments) -> anyhow
     let report = match config {
         Some(path) => {
             let config = SiteConfig::load_file(&path)?;
-            audit_site(&create_client(&config)?, &config.data_directory, from).await?
+            audit_site(&create_client(&config)?, &config, from).await?
         }
         None => audit_tasks(&session.create_client().await?, from).await?,
     };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use jiff::ToSpan;
 use jiff::civil::Date;
-use pessimist_files::{PUBLIC_MODE, write_atomically};
+use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_report::PeriodReport;
 
 use crate::output::{Output, format_option, format_table};
@@ -73,7 +73,7 @@ impl PeriodArguments {
     pub fn deliver_report(&self, report: &PeriodReport, output: Output) -> anyhow::Result<()> {
         if let Some(path) = &self.report_path {
             let bytes = if has_extension(path, "csv") { report.encode_csv()? } else { report.render_html().into() };
-            write_atomically(path, &bytes, PUBLIC_MODE).with_context(|| format!("cannot write {}", path.display()))?;
+            write_atomically(path, &bytes, PRIVATE_MODE).with_context(|| format!("cannot write {}", path.display()))?;
         }
         report.describe_invalid_sites().iter().for_each(|text| eprintln!("warning: {text}"));
         output.print_result(report, || {
