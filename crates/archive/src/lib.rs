@@ -10,7 +10,7 @@ mod store;
 
 pub use encryption::Key;
 pub use location::Location;
-pub use store::Store;
+pub use store::{Store, forbid_archives};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -13,6 +14,13 @@ use tokio::task::spawn_blocking;
 use crate::directory::write_file;
 use crate::requests::{MIN_BYTES_PER_SECOND, RequestRunner};
 use crate::{Error, Key, Location, Result};
+
+static IS_FORBIDDEN: AtomicBool = AtomicBool::new(false);
+
+/// Makes every archive unavailable to this process.
+pub fn forbid_archives() {
+    IS_FORBIDDEN.store(true, Ordering::SeqCst);
+}
 
 /// A directory of an archive. With a key, its objects are encrypted.
 #[derive(Clone)]
@@ -35,6 +43,9 @@ async fn read_next_item<T>(mut items: Items<T>) -> object_store::Result<Option<(
 
 impl Store {
     pub async fn open_location(location: &Location) -> Result<Self> {
+        if IS_FORBIDDEN.load(Ordering::SeqCst) {
+            return Err(Error::Unavailable("this process must not use an archive".into()));
+        }
         let (runner, location) = (RequestRunner::new(location), location.clone());
         let open_backend = async { Ok(spawn_blocking(move || location.open_backend()).await?) };
         let (backend, root_directory) = runner.run_request("", 0, open_backend).await??;

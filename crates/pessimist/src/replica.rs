@@ -24,11 +24,14 @@ pub enum Command {
         /// Accept runs with a baseline's merge method or an ablation switch
         #[arg(long, hide = true)]
         allow_research_settings: bool,
+        /// Fail every request to an archive, which may belong to the cluster that this one is a copy of
+        #[arg(long, hide = true)]
+        forbid_archive: bool,
     },
 }
 
 pub fn run_command(
-    Command::Coordinator { config, bootstrap, sole_replica, unique_names, allow_research_settings }: Command,
+    Command::Coordinator { config, bootstrap, sole_replica, unique_names, allow_research_settings, forbid_archive }: Command,
 ) -> anyhow::Result<()> {
     let config = CoordinatorConfig {
         is_sole_replica: sole_replica,
@@ -36,6 +39,9 @@ pub fn run_command(
         allows_research_settings: allow_research_settings,
         ..CoordinatorConfig::load_file(&config)?
     };
+    if forbid_archive {
+        pessimist_archive::forbid_archives();
+    }
     configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime

@@ -1,5 +1,6 @@
 //! Commands that run a whole cluster on one machine.
 
+mod copied_archive;
 mod demo;
 mod evaluation;
 mod layout;

@@ -29,12 +29,14 @@ const STARTUP_DURATION: Duration = Duration::from_secs(5);
 /// The nice value of the site processes. They share this machine with Raft and scoring, which they must not starve.
 const SITE_NICE_VALUE: i32 = 15;
 
+#[derive(Clone)]
 pub enum ProcessKind {
     Replica { address: String, data_directory: PathBuf, runtime_record_path: PathBuf },
     Shard { node: NodeConfig },
     Sites { ids: Vec<SiteId> },
 }
 
+#[derive(Clone)]
 pub struct ProcessSpec {
     pub kind: ProcessKind,
     pub arguments: Vec<OsString>,

@@ -1,5 +1,6 @@
 //! Drives one run of a local cluster through the administrator's API.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,14 +11,15 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{PageQuery, RunParameters};
 use pessimist_protocol::{Client, ClientOptions};
 use pessimist_report::{PLANT_PAGE_FILE, format_score};
-use pessimist_site_store::PolicyDirectory;
+use pessimist_site_store::{HISTORY_FILE, PolicyDirectory};
 use pessimist_types::{Release, SiteId};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::LocalArguments;
+use super::copied_archive::{detach_copied_archive, record_archive_owner};
 use super::layout::{Layout, get_agent_log_path, lock_output_directory};
 use super::outputs::Outputs;
-use super::process_group::ProcessGroup;
+use super::process_group::{ProcessGroup, ProcessKind, ProcessSpec};
 use super::progress::Progress;
 use super::shards::replace_shards;
 use super::site_results::wait_for_site_policies;
@@ -66,6 +68,7 @@ async fn execute_on_cluster(
         timing: RoundTiming { grace_percent: 300, min_grace_ms, ..RoundTiming::default() },
     };
     let (replica_count, process_count) = (arguments.replica_count.into(), arguments.site_process_count);
+    record_archive_owner(&arguments.output_directory)?;
     let layout = Layout::prepare_directory(
         &task_directory,
         &arguments.output_directory,
@@ -81,13 +84,21 @@ async fn execute_on_cluster(
 
     let progress = Progress::new(prints_rounds);
     progress.report_step(format!("Starting {replica_count} replicas and {} sites", layout.policy_stores.len()));
+    tokio::select! {
+        result = detach_copied_archive(&arguments.output_directory, &layout.replicas, &client, &progress) => result?,
+        () = wait_for_signal() => bail!("the run was cancelled by a signal"),
+    }
+    let reporting_sites = OnceCell::<Vec<_>>::new();
     let mut process_group = ProcessGroup::new(&arguments.output_directory, &progress)?;
     process_group.start_processes(&layout.replicas)?;
     let mut run_number = None;
     let run_cluster = async {
         let status = process_group.keep_running_during(async { Ok(client.get_status().await?) }).await?;
         if status.state.restore.is_some() {
-            process_group.start_processes(&layout.sites)?;
+            let reports = process_group.keep_running_during(async { Ok(client.list_sites().await?) }).await?;
+            let known_sites = reports.into_iter().map(|report| report.site.id).collect();
+            process_group
+                .start_processes(reporting_sites.get_or_init(|| list_reporting_sites(&layout, &known_sites)))?;
             process_group.write_cluster_file()?;
             process_group.keep_running_during(wait_for_restore(&client, &layout, &progress)).await?;
             process_group.stop_sites();
@@ -202,7 +213,10 @@ async fn release_changed_task(client: &Client, is_forced: bool, progress: &Progr
 }
 
 async fn activate_task(client: &Client, layout: &Layout, task_directory: &TaskDirectory) -> Result<()> {
-    let revision = client.propose_task(task_directory.bundle.to_archive(), Some(&layout.authority)).await?;
+    // Without a selection, a task with another name would become a second task of the cluster.
+    let name = client.get_status().await?.task_name;
+    let selected_client = client.select_task(Some(name.as_str()).filter(|name| !name.is_empty()));
+    let revision = selected_client.propose_task(task_directory.bundle.to_archive(), Some(&layout.authority)).await?;
     Ok(client.activate_task(revision.bundle).await?)
 }
 
@@ -237,6 +251,25 @@ async fn prepare_cluster(client: &Client, task_directory: &TaskDirectory) -> Res
         }
     }
     Ok(client.get_status().await?.state)
+}
+
+/// Returns the site processes without the new sites, which have nothing to return to a recovery, and which the cluster
+/// would refuse after it.
+fn list_reporting_sites(layout: &Layout, known_sites: &BTreeSet<SiteId>) -> Vec<ProcessSpec> {
+    let mut specs = layout.sites.clone();
+    for (site, config_path) in layout.policy_stores.keys().zip(&layout.site_config_paths) {
+        if known_sites.contains(site) || config_path.with_file_name("data").join(HISTORY_FILE).exists() {
+            continue;
+        }
+        for spec in &mut specs {
+            spec.arguments.retain(|argument| argument != config_path.as_os_str());
+            if let ProcessKind::Sites { ids } = &mut spec.kind {
+                ids.retain(|id| id != site);
+            }
+        }
+    }
+    specs.retain(|spec| matches!(&spec.kind, ProcessKind::Sites { ids } if !ids.is_empty()));
+    specs
 }
 
 /// Waits while the agents return their decisions.

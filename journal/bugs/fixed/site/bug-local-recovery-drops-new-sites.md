@@ -6,6 +6,6 @@ Case: `local-recovery-drops-new-sites`. **Found by** a tester of the operator's 
 
 **Cause.** Its agent started during the recovery, and exited for good if it called between the end of that and its registration.
 
-**Fix.** The agents stop after the recovery, and all start again after the registration.
+**Fix.** Only the sites that have run before, or that the ledger knows, start during the recovery. All start again after the registration.
 
-**Test.** `test_new_site_trains_although_its_agent_was_refused_after_a_recovery`.
+**Test.** `test_new_site_starts_after_a_recovery_and_trains`.

@@ -3,6 +3,7 @@
 
 mod units;
 
+use std::collections::HashMap;
 use std::io::{BufReader, Cursor, Read};
 use std::sync::Arc;
 
@@ -310,9 +311,11 @@ impl<'a> CsvSource<'a> {
             let is_label = |column: &usize| !is_fraction(get_cell(*column)) && !has_clock_time(get_cell(*column));
             let mut columns: Vec<_> = (0..layout.names.len()).filter(is_label).collect();
             // Flags and qualities have the same cell in many columns.
-            let count_copies =
-                |column| self.record.list_cells().filter(|&cell| trim_cell(cell) == get_cell(column)).count();
-            columns.sort_by_cached_key(|&column| (count_copies(column), is_number(get_cell(column))));
+            let mut copy_counts = HashMap::<_, usize>::new();
+            self.record.list_cells().for_each(|cell| *copy_counts.entry(trim_cell(cell)).or_default() += 1);
+            columns.sort_by_cached_key(|&column| {
+                (copy_counts.get(get_cell(column)).copied(), is_number(get_cell(column)))
+            });
             layout.select_extra_columns(|column| is_label(&column) && !is_number(get_cell(column)), columns);
         } else {
             layout.select_labelled_columns(get_cell, self.settings)?;
