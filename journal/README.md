@@ -167,6 +167,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
+- [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
@@ -526,6 +527,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [footer-ends-held-values](bugs/fixed/site/bug-footer-ends-held-values.md): Footers, totals and another tag's text ended held values
 - [full-disk-blocks-withdrawal-after-recovery](bugs/fixed/site/bug-full-disk-blocks-withdrawal-after-recovery.md): After a recovery, no withdrawal reached a site with a full disk
 - [full-disk-loses-replica-addresses](bugs/fixed/site/bug-full-disk-loses-replica-addresses.md): Addresses that arrived on a full disk were never stored
+- [future-rows-hide-old-log](bugs/fixed/site/bug-future-rows-hide-old-log.md): Two rows with a future date hid an old log
 - [future-rows-hide-violation-alarm](bugs/fixed/site/bug-future-rows-hide-violation-alarm.md): Rows that were dated in the future turned off two alarms
 - [held-policy-ignores-retracted-meter-verified](bugs/fixed/site/bug-held-policy-ignores-retracted-meter-verified.md): A held policy acted after `meter_verified` was retracted
 - [hold-on-full-disk-lifts-veto](bugs/fixed/site/bug-hold-on-full-disk-lifts-veto.md): `policy hold` on a full disk, then `resume`, lifts a veto
@@ -538,10 +540,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [later-cost-column-is-uploaded](bugs/fixed/site/bug-later-cost-column-is-uploaded.md): A cost column that a later task introduced was uploaded
 - [linked-local-config-shows-no-policy](bugs/fixed/site/bug-linked-local-config-shows-no-policy.md): A link to a config of `local` reported no policy
 - [live-advice-keeps-moved-directory](bugs/fixed/site/bug-live-advice-keeps-moved-directory.md): No withdrawal reached a live process after a move of `data_directory`
+- [local-copy-overwrites-original-through-archive](bugs/fixed/site/bug-local-copy-overwrites-original-through-archive.md): A night in a copy of `local`'s output replaced the original's history
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
 - [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies
 - [local-keeps-rolled-back-policy](bugs/fixed/site/bug-local-keeps-rolled-back-policy.md): `local` left a rolled-back policy in its output
 - [local-recovery-drops-new-sites](bugs/fixed/site/bug-local-recovery-drops-new-sites.md): `local` dropped new sites in the night after a recovery
+- [local-renamed-task-fails-every-night](bugs/fixed/site/bug-local-renamed-task-fails-every-night.md): After a change of the task's name, `local` failed with a message about a hash
 - [local-waits-for-staged-release](bugs/fixed/site/bug-local-waits-for-staged-release.md): `local` waited for sites that get no candidate
 - [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
 - [lost-site-directory](bugs/fixed/site/bug-lost-site-directory.md): A lost site directory dropped the hold, the consent and the trial
@@ -627,6 +631,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
+- [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
 - [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
 - [veto-on-nearly-full-disk](bugs/fixed/site/bug-veto-on-nearly-full-disk.md): A veto did not apply on a nearly full disk
@@ -648,6 +653,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [coarse-live-constraint-declined](bugs/fixed/import/bug-coarse-live-constraint-declined.md): A working constraint that is much coarser live than in the log is declined as frozen
 - [columns-change-keeps-old-task](bugs/fixed/import/bug-columns-change-keeps-old-task.md): Plants keep the old `[columns]` until a new release
 - [complete-monthly-export-loses-rows](bugs/fixed/import/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change
+- [config-without-logs](bugs/fixed/import/bug-config-without-logs.md): A config without `logs` gave an error about `data/recorded`
 - [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
 - [extra-rows-disable-phase-search](bugs/fixed/import/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row
@@ -675,6 +681,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [like-copies-plant-facts](bugs/fixed/import/bug-like-copies-plant-facts.md): `init --like` copied one plant's statements to all others
+- [like-refuses-header-units](bugs/fixed/import/bug-like-refuses-header-units.md): `init --like` refused exports whose header states units
 - [limit-dropped-by-next-task](bugs/fixed/import/bug-limit-dropped-by-next-task.md): A new task disables a plant's limit
 - [live-column-hold-off-grid](bugs/fixed/import/bug-live-column-hold-off-grid.md): A held column silenced live rows that were off the grid
 - [live-feed-holds-value-across-gap](bugs/fixed/import/bug-live-feed-holds-value-across-gap.md): A live feed held values across an outage
@@ -742,6 +749,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unit-suffix-without-slash](bugs/fixed/import/bug-unit-suffix-without-slash.md): The suffix `_mjh` was ignored
 - [unused-column-refuses-log](bugs/fixed/import/bug-unused-column-refuses-log.md): A column that the task does not use refused a log
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
+- [wide-csv-takes-quadratic-time](bugs/fixed/import/bug-wide-csv-takes-quadratic-time.md): Import time grew with the square of a file's columns
 - [wrong-column](bugs/fixed/import/bug-wrong-column.md): A value came from another tag's column, or from a cut row
 - [zone-label-read-as-fixed-offset](bugs/fixed/import/bug-zone-label-read-as-fixed-offset.md): A zone's label in the time column's name was read as a fixed offset
 
@@ -761,6 +769,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [control-poll-doubles-lagged-constraint](bugs/fixed/supervisor/bug-control-poll-doubles-lagged-constraint.md): `control` reported false violations of a constraint with `lag` (control-poll-doubles-lagged-constraint)
 - [cost-spikes-are-clamped](bugs/fixed/supervisor/bug-cost-spikes-are-clamped.md): Repeated cost spikes under advice never spent the loss budget
 - [daily-tariff-pauses-advice](bugs/fixed/supervisor/bug-daily-tariff-pauses-advice.md): An unlogged day and night tariff paused good advice
+- [damaged-policy-file-panics](bugs/fixed/supervisor/bug-damaged-policy-file-panics.md): One flipped bit in a policy file made `advise` panic
 - [drifting-sensor](bugs/fixed/supervisor/bug-drifting-sensor.md): A drifting sensor gives a false margin
 - [dry-run-with-constant-setpoint](bugs/fixed/supervisor/bug-dry-run-with-constant-setpoint.md): A constant setpoint made a dry run look followed
 - [edited-limits-ignored](bugs/fixed/supervisor/bug-edited-limits-ignored.md): Running advice ignored edited limits (E37)

@@ -2,12 +2,13 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use pessimist_files::PRIVATE_MODE;
-use pessimist_import::{WarningKind, import_log, list_log_files};
+use pessimist_import::{ImportError, WarningKind, import_log, list_log_files};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, write_record};
+use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, read_record, write_record};
 use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
@@ -110,11 +111,29 @@ impl LogSource {
         Ok(self.analyze_import(task, import)?.1)
     }
 
+    /// Returns the paths in `logs` that have had a file, and an error if one has none now. It may be a mount point without
+    /// its disk, and the site's other rows alone would give a worse policy.
+    fn check_log_paths(&self) -> (Vec<PathBuf>, Option<ImportError>) {
+        let record = read_record::<ImportRecord>(&self.config.data_directory.join(IMPORT_FILE)).ok().flatten();
+        let earlier_paths = record.map(|record| record.filled_paths).unwrap_or_default();
+        let (mut filled_paths, mut emptied_error) = (Vec::new(), None);
+        for path in self.config.logs.iter().filter_map(|path| std::path::absolute(path).ok()) {
+            match list_log_files(&[&path]) {
+                Err(_) if !earlier_paths.contains(&path) => continue,
+                Err(error) => emptied_error = Some(error.append_message("; mount it again, or remove it from `logs`")),
+                Ok(_) => {}
+            }
+            filled_paths.push(path);
+        }
+        (filled_paths, emptied_error)
+    }
+
     pub(crate) fn import_files(&self, task: &Task) -> Result<Log, Problem> {
         let plant = restrict_plant_config(&self.config, task)?;
         let is_fetch_complete =
             self.config.source.iter().all(|source| source.get_completion_path(&self.config.data_directory).exists());
-        let mut result = import_log(task, &self.config.list_log_paths(), &plant);
+        let (filled_paths, emptied_error) = self.check_log_paths();
+        let mut result = emptied_error.map_or_else(|| import_log(task, &self.config.list_log_paths(), &plant), Err);
         if let Ok((_, report)) = &mut result {
             plant.report_ignored_entries(task, report);
             // The stored contracts are final, so the newest months of an unfinished first fetch must not decide them.
@@ -125,12 +144,18 @@ impl LogSource {
         let report = result.as_ref().map_or_else(|error| error.report.as_deref(), |(_, report)| Some(report));
         *self.frozen_columns.lock().unwrap_or_else(PoisonError::into_inner) =
             report.map(|report| report.frozen_columns.clone()).unwrap_or_default();
+        // A wrong clock may have dated some rows in the future. Local times can be up to a day ahead.
+        let max_ms = get_now_ms() as i64 + DAY_MS;
+        let times_ms = result.iter().flat_map(|(log, _)| &log.timestamps).map(|microseconds| microseconds / 1000);
+        let last_past_ms = times_ms.filter(|time_ms| *time_ms <= max_ms).max();
+        let last_ms = report.and_then(|report| Some(report.last_timestamp?.as_millisecond()));
         *self.newest_row_ms.lock().unwrap_or_else(PoisonError::into_inner) =
-            report.and_then(|report| Some(report.last_timestamp?.as_millisecond()));
+            last_ms.filter(|time_ms| *time_ms <= max_ms).or(last_past_ms).or(last_ms);
         let record = ImportRecord {
             imported_at_ms: get_now_ms(),
             task_hash: task.compute_hash(),
             report: serde_json::json!(report),
+            filled_paths,
             error: result.as_ref().err().map(ToString::to_string),
         };
         if let Err(error) = write_record(&self.config.data_directory.join(IMPORT_FILE), &record, PRIVATE_MODE) {

@@ -132,6 +132,7 @@ pub fn predict_health(status: PolicyStatus, previous: Option<SiteHealth>) -> Sit
         live_problem,
         mode: previous.mode,
         spent_budget: previous.spent_budget,
+        candidate_usage: previous.candidate_usage,
         task_problems: task_checks.into_iter().map(|check| (check.bundle, check.problem)).collect(),
         ..Report::default()
     }
@@ -144,6 +145,15 @@ mod tests {
     use pessimist_types::GainInterval;
 
     use super::*;
+
+    #[test]
+    fn prediction_keeps_a_pilots_usage() {
+        let health = SiteHealth { candidate_usage: Some(CandidateUsage::default()), ..SiteHealth::default() };
+        assert_eq!(
+            predict_health(PolicyStatus::default(), Some(health.clone())).candidate_usage,
+            health.candidate_usage
+        );
+    }
 
     #[test]
     fn policy_whose_removal_is_pending_is_not_reported_as_adopted() {

@@ -78,7 +78,7 @@ impl ImportError {
         errors.swap_remove(0)
     }
 
-    pub(crate) fn append_message(self, text: &str) -> Self {
+    pub fn append_message(self, text: &str) -> Self {
         Self { message: self.message + text, ..self }
     }
 

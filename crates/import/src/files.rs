@@ -46,7 +46,10 @@ pub fn list_log_files(paths: &[impl AsRef<Path>]) -> Result<Vec<PathBuf>, Import
 impl LogFiles {
     pub fn from_paths(paths: &[impl AsRef<Path>]) -> Result<Self, ImportError> {
         if paths.is_empty() {
-            return Err(ImportError::new(ImportErrorKind::InvalidSettings, "no log file is given"));
+            return Err(ImportError::new(
+                ImportErrorKind::InvalidSettings,
+                "no log file is given; name one, or add `logs` or [source] to the config",
+            ));
         }
         let mut files = Self { paths: Vec::new(), skipped: Vec::new() };
         for path in paths.iter().map(AsRef::as_ref) {

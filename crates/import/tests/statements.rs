@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use pessimist_import::{DraftOptions, PlantConfig, draft_files, import_log};
+use pessimist_import::{DraftOptions, PlantConfig, copy_site_config, draft_files, import_log};
 use pessimist_task::Task;
 use tempfile::TempDir;
 
@@ -174,4 +174,30 @@ fn draft_finds_the_status_the_tag_and_the_time_of_measurement() {
     }
     let error = draft_text(&[("a.csv", create_table("timestamp,load", "{index},{time},9{index}", 0))]).unwrap_err();
     assert!(error.contains("the rows have 3 fields, but the header has 2"), "{error}");
+}
+
+#[test]
+fn config_is_copied_to_an_export_whose_header_states_units() {
+    let directory =
+        write_files(&[("a.csv", create_table("timestamp,Heat load [MW],Supply [degC]", "{time},0.9,80", 0))]);
+    let (task, path) = (Task::parse_toml(TASK).unwrap(), directory.path().join("a.csv"));
+    let config = "[format.columns]\nload = 'Heat load'\nsetpoint = 'Supply [degC]'";
+    assert!(copy_site_config(&task, config, &path, "a.csv").unwrap().contains("Heat load"));
+}
+
+/// It compares the thread's CPU time for equally many cells, which a busy machine does not change.
+#[test]
+fn columns_of_a_wide_file_cost_no_more_than_its_cells() {
+    let measure_cpu_time = |column_count: usize, file_count: usize| {
+        let (names, cells) =
+            (String::from_iter((0..column_count).map(|index| format!(",c{index}"))), ",1".repeat(column_count));
+        let text = create_table(&format!("timestamp,load{names}"), &format!("{{time}},900{cells}"), 0);
+        let names = Vec::from_iter((0..file_count).map(|index| format!("{index}.csv")));
+        let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), text.clone())));
+        let read_cpu_time = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let start = read_cpu_time();
+        assert_eq!(import_loads(TASK, &files, ""), Ok(vec![900.0]));
+        std::time::Duration::try_from(read_cpu_time() - start).unwrap()
+    };
+    assert!(measure_cpu_time(40_000, 1) < 8 * measure_cpu_time(1000, 40));
 }

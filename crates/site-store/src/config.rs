@@ -144,13 +144,14 @@ impl SiteConfig {
     }
 
     /// Returns `logs`, and the fetched and the recorded directory if they have a CSV file. Without any of these, it
-    /// returns the directory that is expected to get rows.
+    /// returns the directory that `[source]` or `[control]` will fill.
     pub fn list_log_paths(&self) -> Vec<PathBuf> {
         let directories: Vec<_> =
             self.get_fetched_directory().into_iter().chain([self.get_recorded_directory()]).collect();
         let paths: Vec<_> =
             self.logs.iter().chain(directories.iter().filter(|path| has_csv_file(path))).cloned().collect();
-        if paths.is_empty() { directories[..1].into() } else { paths }
+        let expects_rows = self.source.is_some() || !self.control.is_empty();
+        if paths.is_empty() && expects_rows { directories[..1].into() } else { paths }
     }
 
     /// Reads `path`, and requires the keys that the agent needs.

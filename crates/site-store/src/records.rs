@@ -1,7 +1,7 @@
 //! The JSON files of the data directory. They tell the plant what was read, decided and sent.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pessimist_files::{Versioned, read_versioned, write_if_changed};
@@ -64,6 +64,9 @@ pub struct ImportRecord {
     pub task_hash: String,
     /// What `pessimist check-log --json` prints. Null if the files could not be read.
     pub report: serde_json::Value,
+    /// The paths in `logs` that had a log file, as absolute paths.
+    #[serde(default)]
+    pub filled_paths: Vec<PathBuf>,
     pub error: Option<String>,
 }
 

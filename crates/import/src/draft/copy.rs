@@ -8,6 +8,7 @@ use toml::{Table, Value};
 use super::survey::Survey;
 use crate::read::text::TextEncoding;
 use crate::settings::UNANSWERED;
+use crate::units::strip_unit;
 use crate::{LogFormat, Task, Variable};
 
 /// These describe no plant and state no consent.
@@ -83,12 +84,15 @@ pub fn copy_site_config(task: &Task, config_text: &str, export: &Path, log: &str
         Survey::from_files(&[export.into()], TextEncoding::from_label(format.encoding.as_deref().unwrap_or("utf-8"))?);
     let survey = survey.map_err(|error| error.to_string())?;
     let names = survey.tags.iter().map(|tag| &tag.name).chain(&survey.column_names);
-    let mut unused: BTreeSet<_> = names.map(String::as_str).collect();
     let columns = task.inputs.iter().chain(&task.observations).chain(&task.actions);
     let columns =
         columns.flat_map(|column| [&column.name].into_iter().chain(&column.setpoint)).chain([&task.columns.reward]);
     let tags = columns.filter(|name| format.has_tag(name)).filter_map(|name| format.list_tag_names(name).pop());
     let tags: BTreeSet<_> = tags.collect();
+    // The draft leaves a header's unit out of a tag, unless only the unit tells two columns apart.
+    let unused =
+        names.map(String::as_str).map(|name| strip_unit(name).filter(|_| !tags.contains(name)).unwrap_or(name));
+    let mut unused: BTreeSet<_> = unused.collect();
     let missing: Vec<_> = tags.iter().map(String::as_str).filter(|tag| !unused.remove(tag)).collect();
     let names = map_tags(&missing, &unused)?;
     let questions = create_questions(task, &config, &format);

@@ -25,6 +25,8 @@ use crate::trial::{ObservationScale, partition_observations};
 
 pub(crate) const METADATA_KEY: &str = "pessimist.calibration";
 const FORMAT_VERSION: u32 = 1;
+/// Starts the last key of a calibration, whose indexes and bounds are used unchecked. Releases up to 0.4.0 wrote none.
+const CHECKSUM_PREFIX: &str = ",\"checksum\":\"";
 /// The most rows, evenly spaced, that a fit uses.
 const SAMPLE_ROW_COUNT: usize = 20_000;
 /// The number of newest rows from which the sensors' profiles are fitted.
@@ -169,12 +171,19 @@ impl Calibration {
     }
 
     pub fn from_json(text: &str) -> anyhow::Result<Self> {
+        let is_intact = text.rsplit_once(CHECKSUM_PREFIX).is_none_or(|(contents, _)| append_checksum(contents) == text);
+        anyhow::ensure!(is_intact, "its calibration is damaged");
         decode_versioned(text.as_bytes(), 1..=FORMAT_VERSION).context("cannot read its calibration")
     }
 
     pub fn to_json(&self) -> String {
-        encode_versioned(FORMAT_VERSION, self)
+        append_checksum(encode_versioned(FORMAT_VERSION, self).strip_suffix('}').expect("it is an object"))
     }
+}
+
+/// `contents` is a JSON object without its closing brace.
+fn append_checksum(contents: &str) -> String {
+    format!("{contents}{CHECKSUM_PREFIX}{:.16}\"}}", pessimist_types::Hash::digest_bytes(contents.as_bytes()))
 }
 
 fn get_recent_rows(log: &Log) -> std::ops::Range<usize> {

@@ -474,3 +474,15 @@ fn the_monitors_of_many_series_are_not_stored_for_each_row() {
     // A slow machine adds the saves that are due by time.
     assert!((4..10).contains(&save_count), "{save_count}");
 }
+
+#[test]
+fn policy_with_a_changed_digit_in_its_calibration_is_refused() {
+    let bytes = encode_adopted_policy();
+    let find_text = |text: &[u8]| bytes.windows(text.len()).position(|window| window == text).unwrap();
+    let (start, end) = (find_text(b"\"reference\":"), find_text(b"\"own_rates\":"));
+    for index in (start..end).filter(|&index| bytes[index].is_ascii_digit()).step_by(7) {
+        let mut damaged = bytes.clone();
+        damaged[index] ^= 1;
+        assert!(pessimist_supervisor::AdvicePolicy::from_onnx(&damaged, &TASK).is_err(), "byte {index}");
+    }
+}
