@@ -33,6 +33,19 @@ The false quarter replaces the evaluators with the largest loss, searches a grid
 
 With the last row, the check alone would keep every ruinous release, and so the merge must detect the correction.
 
+## On new seeds
+
+The four cases pass on their own seeds and on seed 21, where the shifted night no longer gave a ruinous release. First nights of `standard`, `hard` and `field` (4 sites, seed 31) score exactly as 0.4.0's.
+`benchmarks.consecutive_nights` ran three of its fleets, each of 4 sites with seed 9001. The savings are those of the shared policy and of the site policies.
+
+| Form, scenario | Largest rise in cost | Last saving | Fresh start |
+|---|---|---|---|
+| `hard`, absence | 0.0% | 23.1%, 1.1% | 20.4%, 1.0% |
+| `buildings`, absence | 0.2% | 0.8%, 0.0% | 0.7%, 0.0% |
+| `standard`, growth | 0.2% | 26.3%, **0.8%** | 23.1%, 1.4% |
+
+The last misses the target of 90% for the site policies. Fleets of 12 and 24 sites, and the scenario `correction`, have not run.
+
 ## What failed
 
 - **Carrying absent sites' support into the step size.** The policy still declined on 3 of 3 seeds: it drifts toward the present sites, whose support then grows.

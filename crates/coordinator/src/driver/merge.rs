@@ -87,8 +87,8 @@ impl Driver {
         Ok(decision.into_command(&blobs, get_now_ms()))
     }
 
-    /// Replaces this node's `scores` by a majority's. A version without one is omitted, so that the release stays and the
-    /// next round scores it again.
+    /// Replaces this node's `scores` by a majority's. A version without one is omitted, so that the next round scores it
+    /// again.
     async fn confirm_compared_scores(&self, run: u64, scores: &[ScoredVersion]) -> Result<Vec<ScoredVersion>> {
         let mut confirmed_scores = Vec::new();
         for &ScoredVersion { version, score: own_score } in scores {

@@ -36,21 +36,20 @@ async fn start_cluster_with_release() -> Cluster {
 
 #[tokio::test]
 async fn score_of_the_release_counts_only_with_a_majority() {
-    for (release_scores, expected) in
-        [([500, 1000, 1000], ReleaseOutcome::NotBetter), ([500, 600, 700], ReleaseOutcome::NotCompared)]
-    {
+    for (release_scores, expected) in [([500, 1000, 1000], Some(1000.0)), ([500, 600, 700], None)] {
         // After a held run, the release is neither the latest nor the best version.
         let cluster = start_cluster_with_release().await;
         cluster.set_check_behavior(&create_script(1005, "$quality"));
         cluster.administrator.set_release_hold(true).await.unwrap();
-        complete_run(&cluster, 3..4).await;
+        assert_eq!(complete_run(&cluster, 3..4).await.release_outcome, Some(ReleaseOutcome::Held));
         cluster.administrator.set_release_hold(false).await.unwrap();
 
         let scripts =
             release_scores.map(|score| create_script(995, &format!("$((quality == 1000 ? {score} : quality))")));
         install_simulators(&cluster, scripts.each_ref().map(String::as_str)).await;
         let run = complete_run(&cluster, 4..5).await;
-        assert_eq!((run.best.map(|best| best.score), run.release_outcome), (Some(995.0), Some(expected)));
+        let scores = [run.best, run.released_baseline].map(|scored| scored.map(|scored| scored.score));
+        assert_eq!((scores, run.release_outcome), ([Some(995.0), expected], Some(ReleaseOutcome::NotBetter)));
     }
 }
 

@@ -6,7 +6,7 @@ Case: `released-score-not-confirmed`. **Found by** a tester of the cluster's cor
 
 **Cause.** Only a candidate's and its parent's scores had a vote. The best version's score after a changed check had none either.
 
-**Fix.** Both get the majority's score. Without one, the release stays, and the next round scores it again.
+**Fix.** Both get the majority's score. Without one, the next round scores the release again, and until then only its published score can count.
 
 **Tests.** `score_of_the_release_counts_only_with_a_majority`.
 
