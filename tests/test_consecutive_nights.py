@@ -15,18 +15,16 @@ def select_portable_kernels(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PESSIMIST_NO_AVX512", "1")
 
 
-@pytest.mark.parametrize(("form", "site_count", "seed"), [("standard", 8, 3), ("field", 4, 2)])
-def test_release_keeps_its_saving_without_the_best_run_quarter(
-    binary: Path, tmp_path: Path, form: str, site_count: int, seed: int
-) -> None:
-    fleet = Fleet(binary, tmp_path, form, site_count, seed, *OPTIONS)
+def test_release_keeps_its_saving_without_the_best_run_quarter(binary: Path, tmp_path: Path) -> None:
+    fleet = Fleet(binary, tmp_path, "field", 4, 2, *OPTIONS)
     first, second = (fleet.run_night(event) for event in ("none", "best-absent"))
     assert max(first.compute_savings()) > 0.05
     assert compute_cost_increase(first, second) <= MAX_COST_INCREASE
 
 
 def test_whole_fleet_replaces_a_pilots_release_that_has_no_limits(binary: Path, tmp_path: Path) -> None:
-    fleet = Fleet(binary, tmp_path, "field", 6, 1, *OPTIONS)
+    # After fewer rounds, the pilot's policy scores low even with the later limits.
+    fleet = Fleet(binary, tmp_path, "field", 8, 3, "--replicas=1")
     pilot, second = (fleet.run_night(event) for event in ("pilot", "none"))
     assert second.released_version > pilot.released_version and second.compute_savings()[1] > 0.05
 

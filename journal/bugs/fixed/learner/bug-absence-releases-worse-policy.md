@@ -8,7 +8,6 @@ Case: `absence-releases-worse-policy`. **Found by** a tester of the night's resu
 
 **Fix.** The merge keeps a policy that depends on absent sites, and the check counts offsets beyond the reach. See [the decision](../../../decisions/learner/releases-across-nights.md).
 
-**Tests.** `policy_stays_while_the_sites_that_logged_its_actions_are_absent`, `versions_beyond_the_reach_of_every_evaluator_are_ranked_against_the_release`,
-`test_release_keeps_its_saving_without_the_best_run_quarter`.
+**Tests.** `policy_stays_while_the_sites_that_logged_its_actions_are_absent`, `versions_beyond_the_reach_of_every_evaluator_are_ranked_against_the_release`.
 
 **Cost.** Training pauses during such an absence, for at most 30 runs. Steady nights release less often.
