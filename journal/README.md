@@ -118,6 +118,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [one-fleet-score](decisions/learner/one-fleet-score.md): One fleet score, and a gate without an exemption
 - [own-log-policies](decisions/learner/own-log-policies.md): Policy files from the plant's own log
 - [parallel-fit](decisions/learner/parallel-fit.md): Fitting a wide global policy
+- [quarter-with-shifted-setpoints](decisions/learner/quarter-with-shifted-setpoints.md): A quarter whose setpoints are logged with an offset
 - [releases-across-nights](decisions/learner/releases-across-nights.md): What protects a release across nights
 - [robust-merge](decisions/learner/robust-merge.md): A merge that one site cannot set
 - [sampled-merge](decisions/learner/sampled-merge.md): A merge whose work does not grow with the fleet
@@ -165,6 +166,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
+- [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
@@ -174,9 +176,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
+- [night-ends-before-clearance-applies](bugs/open/bug-night-ends-before-clearance-applies.md): A night without a release ends before its clearances apply
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
+- [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
@@ -920,11 +924,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-file-ignores-compound-constraint](bugs/fixed/learner/bug-policy-file-ignores-compound-constraint.md): A policy file ignored a constraint on several observations (E36)
 - [policy-file-rows-count-as-own](bugs/fixed/learner/bug-policy-file-rows-count-as-own.md): A policy file's rows count as the plant's own operation (E32)
 - [pollution-in-small-fleets](bugs/fixed/learner/bug-pollution-in-small-fleets.md): Wrong meters pulled small fleets below the best operator
+- [quarter-with-shifted-curve](bugs/fixed/learner/bug-quarter-with-shifted-curve.md): A quarter whose heating curve is 5 K off ruined the shared policy
 - [respelled-sensor-tag-counts-as-cost](bugs/fixed/learner/bug-respelled-sensor-tag-counts-as-cost.md): A respelled sensor tag counts as a cost
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
 - [ruinous-release-outranks-good-versions](bugs/fixed/learner/bug-ruinous-release-outranks-good-versions.md): A release from wrong logs outranked later versions after their correction
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
+- [shared-price-rise-flags-site](bugs/fixed/learner/bug-shared-price-rise-flags-site.md): A price rise at every plant flagged the plant with the largest log
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
 - [status-compares-fleet-scores](bugs/fixed/learner/bug-status-compares-fleet-scores.md): `status` subtracted the fleet scores of two nights
 - [trial-plant-flagged-wrong-unit](bugs/fixed/learner/bug-trial-plant-flagged-wrong-unit.md): A plant whose trial succeeded was flagged as `wrong_unit`

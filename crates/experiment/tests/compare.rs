@@ -101,6 +101,33 @@ fn one_noisy_log_beside_a_faulty_quarter_leaves_the_release_above_the_best_opera
     assert!(share > 0.0, "the release loses to the best operator: headroom_share {share}");
 }
 
+/// See `journal/bugs/fixed/learner/bug-quarter-with-shifted-curve.md`.
+#[test]
+fn a_quarter_with_a_shifted_heating_curve_leaves_the_policy_near_the_best_operator() {
+    let directory = tempfile::tempdir().unwrap();
+    let fleet = Fleet::new(FleetSettings { site_count: 12, scale: 0.1, seed: 6, ..FleetSettings::default() }).unwrap();
+    fleet.write_directory(directory.path()).unwrap();
+
+    // These sites have the skilled operators. Their curve is 5 K too high, so their offsets and margins are 5 K too low.
+    let task = fleet.create_task();
+    for index in [1, 2, 9] {
+        let mut log = fleet.generate_site_log(index);
+        for (value, variable) in log.observations.iter_mut().zip(task.observations.iter().cycle()) {
+            match variable.name.as_str() {
+                "required_temperature" => *value = (*value + 5.0).min(variable.max),
+                name if name.ends_with("_margin") => *value -= 5.0,
+                _ => {}
+            }
+        }
+        log.actions.iter_mut().step_by(log.action_count).for_each(|offset| *offset = (*offset - 5.0).max(-5.0));
+        write_parquet(&task, &log, &directory.path().join(format!("sites/site-{index:03}.parquet"))).unwrap();
+    }
+    let result = run_comparison(&format!("{} --no-check --seed 6", directory.path().display()));
+    // The best operator's own plant may lose.
+    let [plant_share, share] = ["plants_no_worse_share", "headroom_share"].map(|key| get_number(&result, key));
+    assert!(plant_share > 0.8 && share > -0.6, "plants_no_worse_share {plant_share}, headroom_share {share}");
+}
+
 /// See `journal/bugs/fixed/learner/bug-offline-quarter-beside-poor-explorers.md`.
 #[test]
 fn poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites() {

@@ -113,6 +113,8 @@ Replacing the shared range by a cap on each site's standard deviation took one o
   The new dispute repaired the worst, but one at -49 stayed below its limit. That was not measured again. A dispute also needs an overshoot, which the fleet check can release.
 - Where no honest site's log shows the loss, the uploads equal those of an honest fleet whose best operators are that quarter, so no rule beats the best operator in both.
 
+A task with inferred roles also lacks [the guards against shifted setpoints](../../decisions/learner/quarter-with-shifted-setpoints.md).
+
 **Tests.** `a_quarter_that_errs_only_near_the_policy_leaves_it_above_the_honest_operators`, `a_gradient_conflict_outlasts_a_refusal_and_ends_with_its_run`,
 `one_opposed_site_causes_a_conflict_on_an_action_that_only_a_quarter_has_logged`, `a_quarter_that_is_run_beyond_the_optimum_leaves_the_policy_above_the_honest_operators`,
 `a_quarter_with_a_small_error_leaves_the_policy_above_the_honest_operators` and

@@ -316,6 +316,14 @@ impl GlobalModel {
         !self.is_relative() && size_scaling.observations.len() + site_constants.len() > 0
     }
 
+    /// Returns whether the plants are alike, and the task declares every role. With inferred roles, the guards that need
+    /// this let a policy decline after its peak; see `journal/decisions/learner/quarter-with-shifted-setpoints.md`.
+    pub(crate) fn has_alike_plants_and_declared_roles(&self) -> bool {
+        !self.is_relative()
+            && !self.has_unlike_plants()
+            && self.header.observations.iter().all(|observation| observation.role.is_some())
+    }
+
     /// Returns false if the network gives offsets of `action` from a limit that the site of `summary` lacks.
     pub(crate) fn has_fleet_origin(&self, summary: &Summary, action: usize) -> bool {
         let sign = summary.constraints.as_ref().map_or(0.0, |constraints| constraints.limits[action].sign);

@@ -43,6 +43,8 @@ struct Site {
     settings: Settings,
     /// A bounded sample of the site's log.
     log: Log,
+    /// The number of transitions in the whole log.
+    transition_count: usize,
     /// A sample of the pretraining period, and the time step at which that ends. A short log has none.
     pretraining_sample: Option<(Log, i64)>,
     /// The profile of the whole log.
@@ -112,6 +114,7 @@ impl SiteLearner {
                 task: task.clone(),
                 settings: settings.clone(),
                 log: sample,
+                transition_count: log.count_transitions(),
                 pretraining_sample,
                 profile: SiteProfile::from_log(log),
             },

@@ -154,7 +154,7 @@ pub fn fit_models(
     let mut dataset = dynamics.create_dataset(transitions);
     let mut set = TrainingSet::new(&dynamics, &dataset, order);
     let mut start = pretrained.map(|networks| networks.dynamics.clone());
-    let reward_change = measure_reward_change(&set, fitter.generator);
+    let reward_change = measure_reward_change(&set, site.transition_count, fitter.generator);
     // With a time input the model extrapolates from the newest season, so only a log that has changed gets one.
     if reward_change.is_significant() {
         drop(set);

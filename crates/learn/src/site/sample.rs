@@ -44,6 +44,13 @@ pub fn sample_log(
     log.copy_segments(&windows)
 }
 
+/// Returns about which of a log's `total_count` transitions, in the order of time, is at `index` in a [`sample_log`] of
+/// `sample_count`.
+pub fn estimate_log_index(index: usize, sample_count: usize, total_count: usize) -> usize {
+    let old_count = ((1.0 - RECENT_ROW_FRACTION) * sample_count as f32) as usize;
+    index + (total_count - sample_count) * index.min(old_count) / old_count.max(1)
+}
+
 /// Consecutive windows share one row, so that no transition is lost.
 fn split_segment(segment: &Segment, step_seconds: f64) -> impl Iterator<Item = Segment> {
     let transitions = segment.get_transition_rows();

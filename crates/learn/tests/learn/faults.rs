@@ -400,3 +400,26 @@ fn a_deviation_that_grows_beyond_the_log_is_not_inconsistent() {
         Fleet::new(&create_task(), &[0, 1, 2, 3, 4].map(generate_log), create_settings()).run_rounds(3, |_, _| ());
     assert_eq!(list_faults(&candidate), []);
 }
+
+/// See `journal/bugs/open/bug-price-change-before-most-logs.md`.
+#[test]
+#[should_panic(expected = "the longest log is flagged")]
+fn a_price_rise_before_most_logs_began_flags_no_site() {
+    let mut logs = generate_logs(4, 1.5);
+    logs[0] = generate_log(0, 6000, 4.0, 1.5);
+    logs[0].rewards[..3000].iter_mut().for_each(|reward| *reward /= 1.5);
+    logs[1..].iter_mut().for_each(|log| log.segments[0].start_microseconds = 3000 * 60_000_000);
+    let candidate = Fleet::new(&create_task(), &logs, create_settings()).run_rounds(1, |_, _| ());
+    assert_eq!(list_faults(&candidate), [], "the longest log is flagged");
+}
+
+/// See `journal/bugs/open/bug-best-quarter-far-from-the-others.md`.
+#[test]
+#[should_panic(expected = "the policy loses to the best operators")]
+fn a_well_run_quarter_far_from_all_other_logs_leaves_the_policy_above_its_operators() {
+    let logs: Vec<_> = (0..8).map(|seed| generate_log(seed, 3000, if seed < 2 { 4.0 } else { 40.0 }, 1.0)).collect();
+    let cost = measure_cost(
+        &Fleet::new(&create_task(), &logs, create_settings()).run_rounds(16, |_, _| ()).model.get_policy(),
+    );
+    assert!(cost < 16.0, "the policy loses to the best operators: cost {cost}");
+}

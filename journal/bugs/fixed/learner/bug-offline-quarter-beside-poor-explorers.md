@@ -62,6 +62,12 @@ On 16 new seeds with `--absent 3`, the mean rose from 22 to 29, and the worst fr
 
 **Test.** `poor_explorers_leave_the_policy_near_the_best_operator_without_three_honest_sites`.
 
+## A maximum between the logs
+
+Seed 64003 scored -64. Its best operator runs the pressure near the optimum, so its gradient is small and positive. Three poor explorers far above found a negative one, and that removed its vote.
+Now only a site that shares or has passed those actions can contradict them. By itself, that takes the fleet to -16, so it still loses to that operator.
+The test is `explorers_beyond_a_maximum_do_not_take_the_vote_of_a_site_before_it`.
+
 ## Distant gradients
 
 Seed 31007 still scored -23. Its pressure stayed 0.44 bar above the required one, where the ceiling keeps 0.09. Where one site was far nearer than the others, their gradients were shrunk to 0, and so was the median.
