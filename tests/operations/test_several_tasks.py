@@ -97,7 +97,7 @@ def test_proposal_of_a_further_task_runs_only_on_request_and_an_unused_task_can_
     assert cluster.run_command("tasks", "show")["proposed"] == []
     assert read_run_text(*CHILLER) == CHILLER_TASK
     assert read_run_text(*CHILLER, "--proposed") == read_run_text("--task", "chiller/task.toml") == changed_text
-    assert cluster.run_command("tasks", "activate", *CHILLER)["active"]["task_text"] == changed_text
+    assert cluster.run_command("tasks", "activate")["active"]["task_text"] == changed_text
     assert "has runs or enrolled sites" in cluster.run_process("tasks", "remove", NAME).stderr
     assert "is no revision of task" in cluster.run_process("tasks", "propose", "task", *CHILLER).stderr
 

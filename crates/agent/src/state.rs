@@ -218,7 +218,8 @@ impl AgentState {
                     self.last_receipt = Some(receipt.clone());
                 }
                 self.outbox_round = self.outbox_round.filter(|round| *round != receipt.round);
-                self.highest_round = self.highest_round.max(receipt.target_round);
+                // An upload that arrives between two rounds targets one that may never open.
+                self.highest_round = self.highest_round.max(receipt.round).max(receipt.target_round.saturating_sub(1));
             }
             Record::UploadLost { round } => _ = self.pending_rounds.remove(round),
             Record::Release { release, epoch } => {

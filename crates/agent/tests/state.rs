@@ -252,3 +252,11 @@ fn first_cycle_is_hung_only_while_its_local_work_uses_no_cpu() {
         assert_eq!(tracker.estimate_progress(get_time(seconds)).is_some(), is_reported, "after {seconds} s");
     }
 }
+
+#[test]
+fn late_upload_reports_no_round_that_may_never_have_opened() {
+    let (mut state, mut late_upload) = (AgentState::default(), create_upload(1, UploadStatus::Rejected));
+    late_upload.receipt.target_round = 2;
+    state.apply_record(&Record::Upload(late_upload)).unwrap();
+    assert_eq!(state.get_history().round, 1);
+}

@@ -112,7 +112,7 @@ impl Command {
             Self::SetSchedule { schedule } => write(Subject::Schedule)
                 .with_written(schedule.as_ref().and_then(|schedule| schedule.spec.bundle).map(|_| Subject::Task)),
             // The run's release activates the task that the request has chosen.
-            Self::StartRun { spec, .. } => write(Subject::ActiveRun).with_read(spec.bundle.map(|_| Subject::Task)),
+            Self::StartRun { spec, .. } => write(Subject::ActiveRun).with_written(spec.bundle.map(|_| Subject::Task)),
             Self::FinishRun { .. } => write(Subject::ActiveRun),
             Self::SetSiteStatus { site, .. } => write(Subject::Site(site.clone())),
             Self::InviteSite { site, .. } => {

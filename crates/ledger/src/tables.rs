@@ -18,7 +18,7 @@ use pessimist_types::{Hash, Receipt, Release, SiteId, Upload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::records::{NOTIFICATIONS, ORIGINS, SITE_CHANGES, SITE_TASKS, WEBHOOK};
+use crate::records::{KEY_POSITIONS, NOTIFICATIONS, ORIGINS, SITE_CHANGES, SITE_TASKS, UNDECIDED_MODELS, WEBHOOK};
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
 use crate::{
@@ -139,6 +139,8 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         UNRECORDED_ROWS.prefix,
         ORIGINS.prefix,
         SITE_CHANGES.prefix,
+        UNDECIDED_MODELS.prefix,
+        KEY_POSITIONS.prefix,
         WEBHOOK.prefix,
         NOTIFICATIONS.prefix,
         FORMER_NODES.prefix,

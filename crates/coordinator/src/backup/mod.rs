@@ -80,7 +80,11 @@ pub async fn create_backup(config: &CoordinatorConfig, path: &Path) -> anyhow::R
         if directory.has_blob(hash, recipient.is_some()) {
             return Ok(true);
         }
-        let bytes = match download_blob(&peers, &mut nodes, BlobKey::for_version(hash)).await {
+        let download = match ledger.get_blob(hash)? {
+            Some(_) => download_blob(&peers, &mut nodes, BlobKey::for_version(hash)).await,
+            None => Download::Absent,
+        };
+        let bytes = match download {
             Download::Valid(bytes) => Some(bytes),
             failure => {
                 let bytes = directory.read_blob(hash, None);
@@ -132,6 +136,9 @@ async fn copy_blobs(
         }
         summary.model_count += usize::from(!is_archive);
     }
+    for hash in ledger.list_forgotten_models()? {
+        summary.model_count += usize::from(copy_blob(hash).await?);
+    }
     for blob in ledger.list_blobs(BlobKind::History, None, usize::MAX)? {
         match copy_blob(blob.hash).await? {
             true => summary.history_file_count += 1,
@@ -152,7 +159,7 @@ fn list_lost_models(ledger: &impl ReadStore, absent_hashes: &BTreeSet<Hash>) -> 
         let view = ledger.select_task(task);
         for version in view.list_lost_versions()? {
             let Some(hash) = view.get_version(version)?.map(|version| version.manifest.model_hash) else { continue };
-            if absent_hashes.contains(&hash) || ledger.get_blob(hash)?.is_none() {
+            if absent_hashes.contains(&hash) {
                 hashes.insert(hash);
             }
         }

@@ -78,7 +78,8 @@ impl ReplacedChain {
     }
 }
 
-/// Returns this node's decisions to a recovery that has ended without it, as a late site does.
+/// Returns this node's decisions to a recovery that has ended without it, as a late site does. Then decides
+/// on the models that the recovery could not search for on every node.
 pub async fn offer_replaced_states_once(coordinator: Arc<Coordinator>) {
     let path = coordinator.config.data_directory.join(OFFERED_EPOCH_FILE);
     let offer_states = async || {
@@ -93,6 +94,9 @@ pub async fn offer_replaced_states_once(coordinator: Arc<Coordinator>) {
         if !std::fs::read_to_string(&path).is_ok_and(|text| text == epoch.to_string()) {
             coordinator.offer_replaced_chains().await?;
             coordinator.offer_replaced_models().await?;
+        }
+        while !coordinator.confirm_blobs(coordinator.read_ledger(|ledger| ledger.list_undecided_models())?).await? {
+            tokio::time::sleep(RETRY_DELAY).await;
         }
         Result::<_>::Ok(())
     };
@@ -174,7 +178,9 @@ impl Coordinator {
     }
 
     async fn offer_task_models(&self) -> Result<()> {
-        let paths = self.list_replaced_states()?;
+        // `recover` also writes the models that an earlier recovery has forgotten and its source still has.
+        let mut paths = self.list_replaced_states()?;
+        paths.push(self.config.data_directory.clone());
         for version in self.read_ledger(|ledger| ledger.list_versions(0, usize::MAX))? {
             let (version, hash) = (version.manifest.version, version.manifest.model_hash);
             if self.read_ledger(|ledger| ledger.get_blob(hash))?.is_some() {

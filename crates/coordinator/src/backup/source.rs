@@ -333,6 +333,7 @@ impl RecoverySource {
                 .try_for_each(|directory| options.open(directory.join(hash.to_string()))?.write_all(bytes))
         };
         let mut hashes = BTreeSet::from_iter(self.ledger.list_merge_states()?);
+        hashes.extend(self.ledger.list_forgotten_models()?);
         for kind in [BlobKind::Model, BlobKind::History] {
             hashes.extend(self.ledger.list_blobs(kind, None, usize::MAX)?.into_iter().map(|blob| blob.hash));
         }

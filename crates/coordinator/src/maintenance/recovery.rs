@@ -1,5 +1,6 @@
 //! Ends a recovery in a state from which a run can start.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -37,16 +38,28 @@ impl Coordinator {
             (self.read_ledger(|ledger| ledger.list_blobs(BlobKind::Model, None, usize::MAX))?, self.blobs.clone());
         let list_absent_hashes = move || {
             let hashes = blobs.into_iter().map(|blob| blob.hash);
-            Result::<_>::Ok(Vec::from_iter(hashes.filter(|&hash| !store.contains_file(BlobKey::for_version(hash)))))
+            Result::<_>::Ok(BTreeSet::from_iter(
+                hashes.filter(|&hash| !store.contains_file(BlobKey::for_version(hash))),
+            ))
         };
-        for hash in run_blocking(list_absent_hashes).await? {
+        self.confirm_blobs(run_blocking(list_absent_hashes).await?).await.map(drop)
+    }
+
+    /// Forgets those of `hashes` that no node has. Returns false if an unreachable node leaves some undecided.
+    pub async fn confirm_blobs(&self, mut hashes: BTreeSet<Hash>) -> Result<bool> {
+        while let Some(&hash) = hashes.first() {
             // No run needs these, and an unreachable node would delay each of them.
             if let Err(error) = self.confirm_blob(hash).await {
-                tracing::warn!(%hash, %error, "cannot tell whether the recovery has lost a file");
+                tracing::debug!(%hash, %error, "cannot tell whether the recovery has lost a file");
                 break;
             }
+            hashes.remove(&hash);
         }
-        Ok(())
+        let is_decided = hashes.is_empty();
+        if hashes != self.read_ledger(|ledger| ledger.list_undecided_models())? {
+            self.propose_command(Command::Recovery(RecoveryCommand::SetUndecidedModels { hashes })).await?;
+        }
+        Ok(is_decided)
     }
 
     async fn confirm_needed_models(&self) -> Result<()> {

@@ -195,8 +195,10 @@ impl Ledger<'_> {
             earlier.iter().chain([&entry]).fold(chain.registry_digest, |digest, entry| entry.toggle_in_digest(digest));
         if digest != chain.registry_digest && site.status != SiteStatus::Invited {
             chain.enrolled_count += u32::from(entry.status.receives_releases());
-            chain.enrolled_count -= u32::from(earlier.is_some_and(|earlier| earlier.status.receives_releases()));
+            chain.enrolled_count -=
+                u32::from(earlier.as_ref().is_some_and(|earlier| earlier.status.receives_releases()));
             (chain.registry_digest, chain.registry_index) = (digest, chain.index + 1);
+            earlier.iter().try_for_each(|earlier| self.save_key_position(earlier))?;
             REGISTRY.put_record(self.store, &key, &entry)?;
         }
         Ok(())

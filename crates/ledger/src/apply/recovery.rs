@@ -17,7 +17,9 @@ use pessimist_types::{Hash, Judgement, Release, SiteId};
 use super::sites::create_site;
 use super::{Failure, Ledger, Outcome, require};
 use crate::queries::get_existing_version;
-use crate::records::{ORIGINS, SITE_CHANGES, SITE_HOLDS, SiteChange, TASK_NAME, compute_progress};
+use crate::records::{
+    KEY_POSITIONS, ORIGINS, SITE_CHANGES, SITE_HOLDS, SiteChange, TASK_NAME, UNDECIDED_MODELS, compute_progress,
+};
 use crate::tables::{
     ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, REGISTRY,
     RELEASES, REPLACED_ROWS, REPORTS, RETAINED_SUSPENSIONS, RETURNED_REGISTRY, REVOKED_IDENTITIES, ROUNDS, RUNS,
@@ -66,7 +68,8 @@ impl Ledger<'_> {
             }
             RecoveryCommand::AdoptModel { version, model } => self.adopt_model(version, model),
             RecoveryCommand::ForgetModel { hash } => {
-                require!(self.state.restore.is_some(), Outdated, "no recovery is in progress");
+                let is_undecided = self.store.list_undecided_models()?.contains(&hash);
+                require!(self.state.restore.is_some() || is_undecided, Outdated, "no recovery is in progress");
                 Ok(get_blob_table(BlobKind::Model).delete_record(self.store, &hash)?)
             }
             RecoveryCommand::ReportSite { site, key_hash, history, outcomes } => {
@@ -85,6 +88,12 @@ impl Ledger<'_> {
             },
             RecoveryCommand::RecordOrigin(position) => {
                 Ok(ORIGINS.put_record(self.store, &self.state.epoch, &position)?)
+            }
+            RecoveryCommand::SetUndecidedModels { mut hashes } => {
+                if self.state.restore.is_none() {
+                    hashes = &hashes & &self.store.list_undecided_models()?;
+                }
+                Ok(UNDECIDED_MODELS.put_record(self.store, &(), &hashes)?)
             }
         }
     }
@@ -162,10 +171,24 @@ impl Ledger<'_> {
         SITE_CHANGES.put_record(self.store, site, &change)?;
         // A change to the restored status writes no entry, but it too follows every entry that can return.
         if let Some(entry) = entry {
+            self.save_key_position(&entry)?;
             let position = (Generation { epoch: self.state.epoch, rotation: 0 }, 0);
             REGISTRY.put_record(self.store, &key, &RegistryEntry { position, ..entry })?;
         }
         Ok(())
+    }
+
+    /// Precedes the replacement of `entry` by one of the current epoch.
+    pub(super) fn save_key_position(&mut self, entry: &RegistryEntry) -> Outcome<()> {
+        if self.has_version_6_rules() && entry.position.0.epoch < self.state.epoch {
+            KEY_POSITIONS.put_record(self.store, &entry.site, &(entry.get_key_hash(), entry.position))?;
+        }
+        Ok(())
+    }
+
+    fn find_key_position(&self, entry: &RegistryEntry) -> Outcome<(Generation, u64)> {
+        let saved = KEY_POSITIONS.get_record(self.store, &entry.site)?;
+        Ok(saved.filter(|(key_hash, _)| *key_hash == entry.get_key_hash()).map_or(entry.position, |saved| saved.1))
     }
 
     fn cancel_last_run(&mut self, now_ms: u64) -> Outcome<()> {
@@ -445,7 +468,7 @@ impl Ledger<'_> {
         let is_revoked = match lost.get_key_hash() == known.get_key_hash() {
             // With the same key, a revocation applies whatever its position, since only a new key ends one.
             true => lost.status == SiteStatus::Revoked,
-            false => lost.position > known.position,
+            false => lost.position > self.find_key_position(&known)?,
         };
         if known.status == SiteStatus::Revoked || self.is_generation_replaced(generation)? {
             return Ok(());
@@ -510,7 +533,8 @@ impl Ledger<'_> {
             } else {
                 self.store.get_site_task(&entry.site)?
             };
-            self.run_in_task(task, |ledger| ledger.recover_site(entry))?;
+            self.run_in_task(task, |ledger| ledger.recover_site(entry.clone()))?;
+            self.save_key_position(&entry)?;
         }
         SITE_CHANGES.take_all(self.store)?;
         for (generation, entry) in RETURNED_REGISTRY.take_all(self.store)? {

@@ -62,7 +62,7 @@ impl Ledger<'_> {
         if let Some(active_run) = self.state.active_run {
             return Err(CommandError::RunActive(active_run).into());
         }
-        let conflict = self.resolve_task(&mut spec)?;
+        let (chosen_bundle, conflict) = (spec.bundle, self.resolve_task(&mut spec)?);
         if let (Some(cause), RunTrigger::Manual { .. } | RunTrigger::Experiment { .. }) = (&conflict, &trigger) {
             return Err(CommandError::InvalidArgument(cause.clone()).into());
         }
@@ -71,6 +71,9 @@ impl Ledger<'_> {
             _ => self.resume_production(now_ms)?,
         }
 
+        if let (Some(bundle), RunTrigger::Manual { .. }) = (chosen_bundle, &trigger) {
+            self.record_task_choice(bundle)?;
+        }
         let run = Run {
             run: self.state.last_run + 1,
             trigger,

@@ -4,6 +4,7 @@ use pessimist_types::{Hash, SiteId};
 
 use super::uploads::find_status_rejection;
 use super::{Ledger, Outcome, require};
+use crate::records::KEY_POSITIONS;
 use crate::tables::{DEPARTED_SITES, ISSUED_TOKENS, RETAINED_SUSPENSIONS, SITES};
 use crate::{
     ChangeKind, CommandError, EnrolmentToken, Queries, RecoveryQueries, Site, SiteCertificate, SiteStatistics,
@@ -96,7 +97,12 @@ impl Ledger<'_> {
                 site.certificate = Some(certificate);
                 site.previous_key_hash = None;
                 let status = if self.has_suspension(&site)? { SiteStatus::Suspended } else { SiteStatus::Active };
-                self.save_site(site, status)
+                let site = self.save_site(site, status)?;
+                // An enrolment outranks every lost entry, even if the site keeps its key.
+                if KEY_POSITIONS.get_record(self.store, id)?.is_some() {
+                    KEY_POSITIONS.delete_record(self.store, id)?;
+                }
+                Ok(site)
             }
             None if site.certificate.is_some() && site.accepts_key(certificate.key_hash) => Ok(site),
             None => Err(CommandError::TokenInvalid.into()),

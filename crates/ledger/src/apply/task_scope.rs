@@ -74,7 +74,7 @@ impl Ledger<'_> {
 
     /// Makes the commands that a stored text advises apply to the current task.
     pub(super) fn qualify_hints(&self, text: String) -> StoreResult<String> {
-        if self.store.task == TaskId::FIRST || !self.has_version_6_rules() {
+        if !self.has_version_6_rules() || self.store.list_task_ids()?.len() == 1 {
             return Ok(text);
         }
         Ok(add_task_to_hints(&text, &self.store.get_task_name()?))

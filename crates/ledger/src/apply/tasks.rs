@@ -83,7 +83,7 @@ impl Ledger<'_> {
         if let Some(cause) = self.find_name_conflict(&self.load_task(bundle)?)? {
             return Err(CommandError::InvalidArgument(cause).into());
         }
-        self.save_activation(TaskActivation { bundle, last_run: self.state.last_run, released_run: 0 })
+        self.save_activation(TaskActivation { bundle, last_run: self.state.last_run, released_run: 0, chosen_run: 0 })
     }
 
     fn save_activation(&mut self, activation: TaskActivation) -> Outcome<()> {
@@ -142,15 +142,29 @@ impl Ledger<'_> {
     /// Before ledger version 6, an activation did not record its release. The last one of that task stands in for it.
     pub(super) fn migrate_activation(&mut self) -> Outcome<()> {
         let Some(active) = self.store.get_task_activation()? else { return Ok(()) };
-        let runs = self.store.list_runs(None, usize::MAX)?;
-        for run in runs.into_iter().filter(|run| run.released_version.is_some()) {
-            if self.store.get_run_spec(run.run)?.is_some_and(|spec| spec.bundle == Some(active.bundle)) {
-                return Ok(ACTIVE_TASK.put_record(
-                    self.store,
-                    &(),
-                    &TaskActivation { released_run: run.run, ..active },
-                )?);
+        let mut released_run = 0;
+        for release in self.store.list_releases(None, usize::MAX)? {
+            if !release.is_reversal()
+                && self.store.get_version(release.version)?.is_some()
+                && let Some((bundle, run)) = self.find_version_bundle(release.version)?
+                && bundle == active.bundle
+            {
+                released_run = released_run.max(run);
             }
+        }
+        if released_run > 0 {
+            ACTIVE_TASK.put_record(self.store, &(), &TaskActivation { released_run, ..active })?;
+        }
+        Ok(())
+    }
+
+    /// Records that an administrator has chosen `bundle` for the next run. The run's spec cannot show that if `bundle`
+    /// is the active task.
+    pub(super) fn record_task_choice(&mut self, bundle: Hash) -> Outcome<()> {
+        let active = self.store.get_task_activation()?;
+        if let Some(active) = active.filter(|active| active.bundle == bundle && self.has_version_6_rules()) {
+            let chosen_run = self.state.last_run + 1;
+            ACTIVE_TASK.put_record(self.store, &(), &TaskActivation { chosen_run, ..active })?;
         }
         Ok(())
     }
@@ -160,12 +174,17 @@ impl Ledger<'_> {
     pub(super) fn activate_released_task(&mut self, version: u64) -> Outcome<()> {
         let Some((bundle, run)) = self.find_version_bundle(version)? else { return Ok(()) };
         let active = self.store.get_task_activation()?;
-        if active.is_none_or(|active| active.bundle != bundle && active.last_run.max(active.released_run) < run) {
+        if let Some(active) = active.filter(|active| active.bundle == bundle) {
+            if active.chosen_run == run && active.released_run < run {
+                ACTIVE_TASK.put_record(self.store, &(), &TaskActivation { released_run: run, ..active })?;
+            }
+        } else if active.is_none_or(|active| active.last_run.max(active.released_run) < run) {
             let released_run = if self.has_version_6_rules() { run } else { 0 };
             self.save_activation(TaskActivation {
                 bundle,
                 last_run: active.map_or(0, |active| active.last_run),
                 released_run,
+                chosen_run: 0,
             })?;
             self.outdate_requests(&Subject::Task)?;
         }

@@ -26,6 +26,11 @@ pub const MAX_EPOCH: u64 = 1 << 32;
 pub(crate) const ORIGINS: Table<u64, LogPosition> = Table::new(100);
 /// The sites whose status or key has changed during the recovery in progress.
 pub(crate) const SITE_CHANGES: Table<SiteId, SiteChange> = Table::new(101);
+/// The models of which the last recovery could not tell whether it has lost them, since a node was unreachable.
+pub(crate) const UNDECIDED_MODELS: Table<(), BTreeSet<Hash>> = Table::new(102);
+/// The hash of a site's key from an earlier epoch, and the position of the last entry that had it there. A change of
+/// the status moves the site's entry into the current epoch, but does not outrank a lost replacement of that key.
+pub(crate) const KEY_POSITIONS: Table<SiteId, (Option<Hash>, (Generation, u64))> = Table::new(103);
 
 /// The end of a replica's log. A log with a later position has every committed entry of one with an earlier position.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -88,6 +93,8 @@ pub enum RecoveryCommand {
     ConfirmRecords { mark: RecordMark },
     /// Follows `Start`, and records the position of its source.
     RecordOrigin(LogPosition),
+    /// Replaces `RecoveryQueries::list_undecided_models`. After the recovery's end, it only removes hashes.
+    SetUndecidedModels { hashes: BTreeSet<Hash> },
 }
 
 /// What a recovery needs in order to apply a change of a site on top of an entry that returns later.
@@ -257,14 +264,33 @@ pub trait RecoveryQueries: ReadStore {
         Ok(ORIGINS.list_after(self, Some(&epoch), 1)?.pop())
     }
 
+    /// Lists the models that the last recovery may have lost. `ForgetModel` accepts them after its end too.
+    fn list_undecided_models(&self) -> StoreResult<BTreeSet<Hash>> {
+        Ok(UNDECIDED_MODELS.get_record(self, &())?.unwrap_or_default())
+    }
+
+    /// Lists the models of all tasks' versions that have no record of their copies. A backup can still have them.
+    fn list_forgotten_models(&self) -> StoreResult<BTreeSet<Hash>> {
+        let mut hashes = BTreeSet::new();
+        for task in self.list_task_ids()? {
+            for Version { manifest, .. } in self.select_task(task).list_versions(0, usize::MAX)? {
+                if self.get_blob(manifest.model_hash)?.is_none() {
+                    hashes.insert(manifest.model_hash);
+                }
+            }
+        }
+        Ok(hashes)
+    }
+
     /// Lists the versions whose models a recovery has lost.
     ///
     /// A recovery without an origin has not forgotten all of them, so each earlier version can be among them.
     fn list_lost_versions(&self) -> StoreResult<Vec<u64>> {
         let (epoch, mut versions) = (self.get_state()?.epoch, Vec::new());
-        let has_origin = ORIGINS.get_record(self, &epoch)?.is_some();
+        let (has_origin, undecided) = (ORIGINS.get_record(self, &epoch)?.is_some(), self.list_undecided_models()?);
         for Version { manifest, .. } in self.list_versions(0, usize::MAX)? {
-            if manifest.epoch < epoch && !(has_origin && self.get_blob(manifest.model_hash)?.is_some()) {
+            let is_decided = has_origin && !undecided.contains(&manifest.model_hash);
+            if manifest.epoch < epoch && !(is_decided && self.get_blob(manifest.model_hash)?.is_some()) {
                 versions.push(manifest.version);
             }
         }

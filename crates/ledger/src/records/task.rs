@@ -65,6 +65,9 @@ pub struct TaskActivation {
     /// The run whose release has activated the task since then, or 0.
     #[serde(default, with = "AddedField::<1>")]
     pub released_run: u64,
+    /// The last run for which an administrator has chosen this task while it was active, or 0.
+    #[serde(default, with = "AddedField::<20>")]
+    pub chosen_run: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -141,3 +141,47 @@ fn activation_is_listed_again_after_a_run() {
         ledger.complete_run(&[101.0]);
     }
 }
+
+fn complete_task_run(ledger: &mut Harness, bundle: Option<pessimist_types::Hash>, score: f64) {
+    ledger.apply_valid(ledger.create_start(RunSpec { bundle, ..create_spec("task", 1) }));
+    ledger.prepare_run();
+    ledger.open_round();
+    ledger.complete_round([0], score);
+}
+
+fn release_run(ledger: &mut Harness, run: u64) {
+    let version = ledger.store.get_run(run).unwrap().unwrap().best.unwrap().version;
+    ledger.apply_valid(Command::ReleaseVersion { release: ledger.get_state().last_release + 1, version, now_ms: 0 });
+}
+
+#[test]
+fn released_choice_of_the_active_task_outranks_an_earlier_version() {
+    for (is_chosen, is_released, expected) in [(true, true, "narrow"), (true, false, "wide"), (false, true, "wide")] {
+        let mut ledger = Harness::with_sites(1);
+        let [wide, narrow] = ["wide", "narrow"].map(|text| store_revision(&mut ledger, "heat", text));
+        ledger.apply_valid(Command::Task(TaskCommand::Activate { bundle: narrow }));
+        ledger.apply_valid(Command::SetReleaseHold { held: true });
+        complete_task_run(&mut ledger, Some(wide), 101.0);
+        complete_task_run(&mut ledger, is_chosen.then_some(narrow), 102.0);
+        if is_released {
+            release_run(&mut ledger, 2);
+        }
+        release_run(&mut ledger, 1);
+        assert_eq!(ledger.store.get_active_task().unwrap().unwrap().task_text, expected);
+    }
+}
+
+#[test]
+fn upgrade_keeps_the_task_that_a_manual_release_has_activated() {
+    let mut ledger = Harness::with_version_1(1);
+    upgrade_ledger(&mut ledger, 5);
+    let [wide, narrow] = ["wide", "narrow"].map(|text| store_revision(&mut ledger, "heat", text));
+    ledger.apply_valid(Command::Task(TaskCommand::Activate { bundle: wide }));
+    complete_task_run(&mut ledger, None, 101.0);
+    ledger.apply_valid(Command::SetReleaseHold { held: true });
+    complete_task_run(&mut ledger, Some(narrow), 102.0);
+    release_run(&mut ledger, 2);
+    upgrade_ledger(&mut ledger, 6);
+    release_run(&mut ledger, 1);
+    assert_eq!(ledger.store.get_active_task().unwrap().unwrap().task_text, "narrow");
+}

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use pessimist_archive::Location;
 use pessimist_coordinator::RecoverySource;
-use pessimist_files::{copy_directory, sync_directory};
+use pessimist_files::{PRIVATE_MODE, copy_directory, sync_directory, write_atomically};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::{Credentials, Root};
 use pessimist_protocol::wire::NodeHealth;
@@ -22,6 +22,8 @@ const DIRECTORY_PREFIX: &str = "before-epoch-";
 const ABANDONMENT_DIRECTORY: &str = "abandonment";
 /// Among the kept files, the URL of the archive that the recovery has sealed.
 const SEALED_ARCHIVE_FILE: &str = "sealed-archive.txt";
+/// The epoch of a recovery that has not installed its files yet, and the URL of the archive that it may have sealed.
+const PENDING_SEAL_FILE: &str = "pending-seal.txt";
 /// `root` is not kept, since it serves every epoch.
 const REPLACED_DIRECTORIES: [&str; 4] = ["nodes", "monitor", "operator", "authority"];
 
@@ -45,6 +47,40 @@ pub fn keep_replaced_files(
         }
     }
     Ok(())
+}
+
+/// Precedes the seal of `archive`, which ends in `source_epoch`, so that `--abandon` can follow an interruption.
+pub fn record_pending_seal(path: &Path, archive: &Location, source_epoch: u64, epoch: u64) -> anyhow::Result<()> {
+    // With later credentials, the seal is that of an earlier recovery, which still needs it.
+    let operator = Credentials::load_directory(&path.join("operator"));
+    if operator.is_ok_and(|operator| operator.get_generation().epoch <= source_epoch) {
+        write_atomically(&path.join(PENDING_SEAL_FILE), format!("{epoch} {archive}").as_bytes(), PRIVATE_MODE)?;
+    }
+    Ok(())
+}
+
+pub fn remove_pending_seal(path: &Path) -> std::io::Result<()> {
+    let seal_path = path.join(PENDING_SEAL_FILE);
+    if seal_path.try_exists()? { fs::remove_file(seal_path) } else { Ok(()) }
+}
+
+/// Removes the seal of a recovery that was interrupted before it installed its files. Returns false if there is none.
+async fn abandon_interrupted_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Result<bool> {
+    let Ok(text) = fs::read_to_string(path.join(PENDING_SEAL_FILE)) else { return Ok(false) };
+    let (epoch, url) = text.split_once(' ').with_context(|| format!("{PENDING_SEAL_FILE} is damaged"))?;
+    let (epoch, location): (u64, Location) = (epoch.parse()?, url.parse().map_err(anyhow::Error::msg)?);
+    if Root::load_directory(&path.join("root"))?.get_last_epoch() >= epoch {
+        return Ok(false);
+    }
+    ensure!(has_running_majority(&fetch_healths(path, proxy).await), "the earlier cluster is not running");
+    let result = RecoverySource::unseal_archive(&location, &path.join("root"), epoch).await;
+    result.with_context(|| format!("cannot remove the seal of the archive {location}"))?;
+    remove_pending_seal(path)?;
+    Ok(true)
+}
+
+fn has_running_majority(healths: &[Option<NodeHealth>]) -> bool {
+    2 * healths.iter().flatten().count() > healths.len()
 }
 
 fn list_kept_directories(path: &Path) -> Vec<PathBuf> {
@@ -74,7 +110,7 @@ async fn has_ready_node(path: &Path, proxy: Option<&str>) -> bool {
 async fn is_earlier_cluster_running(kept_path: &Path, proxy: Option<&str>) -> bool {
     let healths = fetch_healths(kept_path, proxy).await;
     healths.iter().flatten().any(|health| health.is_ready)
-        || kept_path.join(SEALED_ARCHIVE_FILE).exists() && 2 * healths.iter().flatten().count() > healths.len()
+        || kept_path.join(SEALED_ARCHIVE_FILE).exists() && has_running_majority(&healths)
 }
 
 /// Returns the kept files of a cluster that works in place of the recovered one. Deletes them once that one works.
@@ -108,7 +144,7 @@ pub fn describe_earlier_cluster(path: &Path) -> String {
 pub async fn abandon_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Result<()> {
     let is_interrupted = path.join(ABANDONMENT_DIRECTORY).exists();
     let _lock = lock_cluster_directory(path)?;
-    if is_interrupted {
+    if is_interrupted || abandon_interrupted_recovery(path, proxy).await? {
         return Ok(());
     }
     ensure!(!list_kept_directories(path).is_empty(), "{} has no recovery that has not started", path.display());

@@ -12,7 +12,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role
 use serde_json::json;
 
 use super::members::{fetch_state, list_api_addresses};
-use super::pending_recovery::{abandon_recovery, keep_replaced_files};
+use super::pending_recovery::{abandon_recovery, keep_replaced_files, record_pending_seal, remove_pending_seal};
 use super::setup::{
     ClusterDirectory, Staging, advise_on_root, check_distinct, lock_cluster_directory, read_task_archive,
 };
@@ -165,6 +165,9 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
         };
         keep_replaced_files(path, staging.get_path(), epoch, archive)?;
         stage_credentials(source, arguments, &cluster, &staging, &replicas)?;
+        if let Some(location) = archive {
+            record_pending_seal(path, location, source.ledger.get_state()?.epoch, epoch)?;
+        }
     }
     let data_directories: Vec<_> = nodes
         .iter()
@@ -172,6 +175,7 @@ async fn recover_cluster(source: &RecoverySource, arguments: &Arguments) -> anyh
         .collect();
     let summary = source.write_data_directories(&data_directories, epoch, wait_ms, describe_user()).await?;
     cluster.install_staging(staging)?;
+    remove_pending_seal(path)?;
     if is_root_new {
         advise_on_root(path);
     }
@@ -219,7 +223,7 @@ async fn check_no_working_cluster(
     addresses.sort();
     addresses.dedup();
     // The nodes accept the root's certificate even if `previous` is missing or outdated.
-    let root = Root::load_directory(&path.join("root")).ok().map(Root::into_authority);
+    let root = Root::load_directory(&path.join("root")).and_then(Root::into_authority).ok();
     let Some(authority) = root.as_ref().or(previous) else { return Ok(()) };
     let state = fetch_state(authority, &addresses, proxy).await?;
     let is_working = state.is_some_and(|state| state.lost_decision.is_none() && state.restore.is_none());

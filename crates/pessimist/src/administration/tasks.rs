@@ -5,7 +5,7 @@ mod readiness;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use pessimist_ledger::{Run, TaskRevision, add_task_to_hints};
+use pessimist_ledger::{Run, RunStatus, TaskRevision, add_task_to_hints};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::Authority;
 use pessimist_protocol::wire::{ClusterStatus, TaskList, TaskSummary};
@@ -31,7 +31,7 @@ pub enum Command {
     Show,
     /// Make a proposal the default of its task's runs and schedule
     Activate {
-        /// [default: the proposal of the task in --task, or else its active revision]
+        /// [default: the task in --task, or else the only one with a proposal, or else the first]
         name: Option<String>,
         /// Do not wait for the agents' checks, and activate it although too few sites for a round are ready
         #[arg(long)]
@@ -74,7 +74,11 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         }
         Command::Show => {}
         Command::Activate { name, force } => {
-            client = client.select_task(name.as_deref().or(client.get_selected_task()));
+            let task_name = match name.as_deref().or(client.get_selected_task()) {
+                Some(name) => Some(name.to_owned()),
+                None => find_task_to_activate(&client).await?,
+            };
+            client = client.select_task(task_name.as_deref());
             let tasks = client.list_tasks().await?;
             let active = tasks.active.clone();
             let revision = select_task(tasks, name.as_deref())?;
@@ -118,6 +122,21 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
         let active = active.as_ref().map_or("No task is active.\n".into(), |report| report.describe_task("active"));
         proposed.iter().fold(active, |text, report| text + "\n" + &report.describe_task("proposed")) + &problems
     })
+}
+
+/// Returns the only further task with a proposal, or `None` for the first task. It fails if several can be meant.
+async fn find_task_to_activate(client: &Client) -> anyhow::Result<Option<String>> {
+    let (tasks, mut names) = (client.get_status().await?.tasks, Vec::new());
+    for (index, task) in tasks.iter().enumerate() {
+        // A failed run can advise an activation without a proposal, which accepts a simulator's changed scores.
+        let has_failed = index == 0 && task.run.as_ref().is_some_and(|run| run.status == RunStatus::Failed);
+        let task_client = client.select_task((index > 0).then_some(task.name.as_str()));
+        if has_failed || !task_client.list_tasks().await?.proposed.is_empty() {
+            names.push(task.name.clone());
+        }
+    }
+    ensure!(names.len() < 2, "each of the tasks {names:?} has a proposal or a failed run; name one with --task");
+    Ok(names.pop().filter(|name| *name != tasks[0].name))
 }
 
 async fn print_tasks(client: &Client, output: Output) -> anyhow::Result<()> {

@@ -84,9 +84,10 @@ impl Root {
         self.trust.list_generations().any(|generation| generation == Generation::default())
     }
 
-    /// Returns an authority that signs with the root's own key. The nodes of every generation accept its certificates.
-    pub fn into_authority(self) -> Authority {
-        Authority { trust: self.trust, issuer: self.issuer }
+    /// Returns an authority that signs with the root's own key. The nodes of every generation accept its certificates,
+    /// and their holders accept those nodes.
+    pub fn into_authority(self) -> Result<Authority, PkiError> {
+        Ok(Authority { trust: self.trust.select_first_authority()?, issuer: self.issuer })
     }
 
     /// Learns of `authority`, which another copy of this root may have signed.

@@ -133,6 +133,15 @@ impl TrustBundle {
         self.history.iter().find(|der| is_root(der))
     }
 
+    /// Returns the bundle whose current authority is the root's first one. Every later one is a successor of that.
+    pub(super) fn select_first_authority(&self) -> Result<Self, PkiError> {
+        let parts = split_certificates(&self.pem);
+        let root_index = self.history.iter().position(|der| is_root(der));
+        let first = root_index.and_then(|index| parts.get(index + 2));
+        let first = first.ok_or_else(|| PkiError::from_cause(HISTORY_FILE, "it has no authority of a root"))?;
+        Self::from_pem(&(first.clone() + &parts[1..].concat()))
+    }
+
     pub(super) fn find_backup_recipient(&self) -> Option<BackupRecipient> {
         parse_certificate(self.find_root()?)?
             .subject()

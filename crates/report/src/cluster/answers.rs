@@ -96,7 +96,7 @@ pub fn render_release_answer(snapshot: &ClusterSnapshot, links: &Links) -> Marku
         @if state.release_held {
             p.warning {
                 "Releases are held" @if let Some(reason) = state.hold_reason { " (" (format_variant_words(reason)) ")" }
-                " until " code { "pessimist releases resume" } "."
+                " until " code { (snapshot.qualify_hints("pessimist releases resume")) } "."
             }
             @if state.hold_reason == Some(HoldReason::Operator) {
                 (render_change(snapshot.changes.iter().find(|change| change.kind == ChangeKind::HoldReleases)))
@@ -137,7 +137,7 @@ fn render_attention_answer(snapshot: &ClusterSnapshot, nodes: &[NodeReport], lin
         }
         @if !failing_nodes.is_empty() { p.live-only { "The cluster still has its quorum." } }
         @for (site, problems) in sites.iter().take(MAX_DESCRIBED_COUNT) {
-            p { (links.link_site(site)) ": " (render_sentence(&problems[0].summary)) }
+            p { (links.link_site(site)) ": " (render_sentence(&snapshot.qualify_hints(&problems[0].summary))) }
         }
         @if !sites.is_empty() { p { a href="#problems" { "All problems, and what to do" } } }
         @if subjects.is_empty() { p { "No active plant is silent or flagged, or reports a problem." } }

@@ -146,7 +146,7 @@ pub fn render_run_answer(snapshot: &ClusterSnapshot, links: &Links, footer: Mark
     }
     let details = html! {
         @if run.finished_at_ms.is_some() && run.released_version.is_none() {
-            p { (render_sentence(&run.describe_outcome())) }
+            p { (render_sentence(&snapshot.qualify_hints(&run.describe_outcome()))) }
         }
         p {
             "In " (links.link_record("run", run.run)) ", " (run.published_count) " of " (run.round_count)

@@ -52,8 +52,8 @@ pub fn render_problems(snapshot: &ClusterSnapshot, reports: Vec<&SiteReport>, li
         let remedies = problems.chunk_by(|left, right| left.remedy == right.remedy);
         [
             links.link_site(site),
-            html! { @for problem in &problems { .error.message { (render_sentence(&problem.summary)) } } },
-            html! { @for group in remedies { div { (render_sentence(group[0].remedy)) } } },
+            html! { @for problem in &problems { .error.message { (render_sentence(&snapshot.qualify_hints(&problem.summary))) } } },
+            html! { @for group in remedies { div { (render_sentence(&snapshot.qualify_hints(group[0].remedy))) } } },
         ]
     });
     render_table(["Plant", "Problem", "What to do"], rows)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use pessimist_ledger::{Change, MAX_STALENESS, Round, RoundStatus, Run, SiteStatus, Version};
+use pessimist_ledger::{Change, MAX_STALENESS, Round, RoundStatus, Run, SiteStatus, Version, add_task_to_hints};
 use pessimist_protocol::Client;
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::{ClusterStatus, PageQuery, SiteReport};
@@ -34,6 +34,11 @@ pub struct ClusterSnapshot {
 impl ClusterSnapshot {
     pub async fn fetch_from_cluster(client: &Client) -> Result<Self> {
         Self::fetch_with_run(client, None).await
+    }
+
+    /// In a cluster with several tasks, adds this task to each command that `text` advises.
+    pub(super) fn qualify_hints(&self, text: &str) -> String {
+        if self.status.tasks.len() > 1 { add_task_to_hints(text, &self.status.task_name) } else { text.into() }
     }
 
     /// Describes `run`, if given, instead of the last run.

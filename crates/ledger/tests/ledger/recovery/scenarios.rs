@@ -390,3 +390,42 @@ fn late_revocation_of_a_site_without_a_key_follows_its_returned_suspension() {
     ledger.return_copies(&poll_sites(&lost, [2]), false);
     assert_eq!(get_site(&ledger, 0).status, SiteStatus::Revoked);
 }
+
+/// See `journal/bugs/open/bug-suspended-sites-reuse-version-number.md`.
+#[test]
+#[should_panic(expected = "the number is free again")]
+fn version_of_a_run_without_the_suspended_sites_keeps_its_number() {
+    let mut ledger = create_backup();
+    let (mut lost, copies) = (ledger.clone(), poll_sites(&ledger, 0..2));
+    for index in 0..2 {
+        lost.set_site_status(index, SiteStatus::Suspended);
+    }
+    lost.complete_fleet_run(&[103.0]);
+    assert_eq!(lost.get_state().latest_version, Some(3));
+    let source = SourceKind::SealedArchive;
+    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
+    ledger.return_copies(&copies, true);
+    ledger.finish_recovery(false);
+    assert!(ledger.get_state().next_version > 3, "the number is free again");
+}
+
+#[test]
+fn late_replacement_of_a_key_outranks_a_change_of_status_but_no_enrolment() {
+    let backup = create_backup();
+    let mut lost = backup.clone();
+    lost.set_site_status(2, SiteStatus::Revoked);
+    lost.enrol_site(2, "replacement");
+    for (is_after_end, has_enrolled) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut ledger = recover_without_site_2(&backup, is_after_end);
+        ledger.set_site_status(2, SiteStatus::Suspended);
+        ledger.set_site_status(2, SiteStatus::Active);
+        if has_enrolled {
+            ledger.enrol_site(2, "recovered");
+        }
+        ledger.finish_recovery(false);
+        let (head, entries) = (lost.get_state().chain, lost.store.list_registry_entries().unwrap());
+        ledger.apply_recovery(RecoveryCommand::OfferRegistry { head, entries, now_ms: 0 });
+        let expected = if has_enrolled { SiteStatus::Active } else { SiteStatus::Revoked };
+        assert_eq!(get_site(&ledger, 2).status, expected, "is_after_end = {is_after_end}");
+    }
+}
