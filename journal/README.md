@@ -166,6 +166,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
+- [backup-of-0-4-0-loses-later-records](bugs/open/bug-backup-of-0-4-0-loses-later-records.md): `backup` replaces a later backup of release 0.4.0 (open)
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
@@ -187,9 +188,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
+- [rotation-forgets-revoked-node](bugs/open/bug-rotation-forgets-revoked-node.md): A rotation of a stopped cluster can give a revoked node the new key (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
+- [suspended-sites-reuse-version-number](bugs/open/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites can lose its version numbers (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [upload-on-unreachable-replica-is-lost](bugs/open/bug-upload-on-unreachable-replica-is-lost.md): An upload is rejected as lost although an unreachable replica has it (open)
@@ -201,6 +204,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [abandon-strands-started-replica](bugs/fixed/cluster/bug-abandon-strands-started-replica.md): A replica that had begun an abandoned recovery never rejoined
 - [abandoned-epoch-shadows-archive](bugs/fixed/cluster/bug-abandoned-epoch-shadows-archive.md): An abandoned recovery hid the current archive
 - [abandoned-restore](bugs/fixed/cluster/bug-abandoned-restore.md): An abandoned restore later replaced a working cluster
+- [activate-ignores-further-task-proposal](bugs/fixed/cluster/bug-activate-ignores-further-task-proposal.md): `tasks activate` ignored a further task's proposal
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
@@ -208,6 +212,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused
 - [audit-excuses-new-uploads](bugs/fixed/cluster/bug-audit-excuses-new-uploads.md): After a restore, a site's audit excused the loss of new uploads
 - [audit-reports-outage-as-violation](bugs/fixed/cluster/bug-audit-reports-outage-as-violation.md): `audit` reported an outage as broken promises
+- [backup-drops-forgotten-model](bugs/fixed/cluster/bug-backup-drops-forgotten-model.md): A backup's intact copy of a forgotten model could not be recovered
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
 - [backup-fails-forever-after-lost-model](bugs/fixed/cluster/bug-backup-fails-forever-after-lost-model.md): After a restore that lost an old model, every `backup` exited with 1
 - [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
@@ -232,6 +237,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [cost-tag-with-sensors-base-name](bugs/fixed/cluster/bug-cost-tag-with-sensors-base-name.md): A price was uploaded if its tag differed from a sensor's only by the unit
 - [create-node-blocked](bugs/fixed/cluster/bug-create-node-blocked.md): A removed node blocks `create-node`
 - [damaged-earlier-attachment-fails-recovery](bugs/fixed/cluster/bug-damaged-earlier-attachment-fails-recovery.md): Damage to a replaced attachment failed a recovery
+- [dashboard-hint-lifts-other-hold](bugs/fixed/cluster/bug-dashboard-hint-lifts-other-hold.md): The dashboard's advice ended another task's hold
+- [delayed-activation-undoes-run-task](bugs/fixed/cluster/bug-delayed-activation-undoes-run-task.md): A delayed activation undid `runs start --task FILE`
 - [delayed-invitation-moves-site](bugs/fixed/cluster/bug-delayed-invitation-moves-site.md): A delayed invitation undid a later one to another task
 - [delayed-removal-after-repeated-addition](bugs/fixed/cluster/bug-delayed-removal-after-repeated-addition.md): A delayed removal could follow the addition of a present member
 - [delayed-resume-ends-automatic-rollback-hold](bugs/fixed/cluster/bug-delayed-resume-ends-automatic-rollback-hold.md): A delayed resume ended the hold of the cluster's rollback
@@ -281,6 +288,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
 - [intact-shard-uploads-rejected-as-lost](bugs/fixed/cluster/bug-intact-shard-uploads-rejected-as-lost.md): An upload with two intact copies was rejected as lost
 - [interrupted-abandon-deletes-authority](bugs/fixed/cluster/bug-interrupted-abandon-deletes-authority.md): An interrupted `recover --abandon` deleted the cluster directory's keys
+- [interrupted-recover-leaves-seal](bugs/fixed/cluster/bug-interrupted-recover-leaves-seal.md): `--abandon` could not remove the seal of an interrupted `recover URL`
 - [interrupted-rotation](bugs/fixed/cluster/bug-interrupted-rotation.md): An interrupted rotation destroyed keys (interrupted-rotation-locks-out)
 - [isolated-old-majority](bugs/fixed/cluster/bug-isolated-old-majority.md): An old majority's work after an override (J11)
 - [kill-during-first-start](bugs/fixed/cluster/bug-kill-during-first-start.md): A kill during the first start leaves a cluster that never starts
@@ -288,7 +296,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [large-heartbeat](bugs/fixed/cluster/bug-large-heartbeat.md): One large heartbeat broke the replicas' pings
 - [late-malformed-upload-reason](bugs/fixed/cluster/bug-late-malformed-upload-reason.md): A malformed upload that was also late got `run_finished`
 - [late-operator-request](bugs/fixed/cluster/bug-late-operator-request.md): A late request undid a later change
+- [late-replica-blocks-backups](bugs/fixed/cluster/bug-late-replica-blocks-backups.md): A model that was lost beside a late replica failed every later `backup` and `audit`
+- [late-replica-revives-replaced-key](bugs/fixed/cluster/bug-late-replica-revives-replaced-key.md): A change of status made a recovery ignore a late replacement of the site's key
 - [late-site-withdrawal-lost](bugs/fixed/cluster/bug-late-site-withdrawal-lost.md): A restore discarded the withdrawal that a late site returned
+- [late-upload-demotes-complete-archive](bugs/fixed/cluster/bug-late-upload-demotes-complete-archive.md): A late upload made a complete archive count as incomplete
 - [leader-change-counts-as-simulator-change](bugs/fixed/cluster/bug-leader-change-counts-as-simulator-change.md): After an election, runs failed as if the simulator had changed
 - [leader-inbound-blocked-stall](bugs/fixed/cluster/bug-leader-inbound-blocked-stall.md): A leader that accepted no connections kept the leadership
 - [leader-keeps-outdated-check](bugs/fixed/cluster/bug-leader-keeps-outdated-check.md): A leader kept an outdated check that the files' digests could not expose
@@ -345,6 +356,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recover-accepts-cluster-with-hung-minority](bugs/fixed/cluster/bug-recover-accepts-cluster-with-hung-minority.md): `recover` accepted a working cluster with a hung minority
 - [recover-ignores-proxy-and-seals-working-archive](bugs/fixed/cluster/bug-recover-ignores-proxy-and-seals-working-archive.md): `recover` ignored the proxy, and stopped a healthy cluster
+- [recover-seals-working-cluster-after-abandon](bugs/fixed/cluster/bug-recover-seals-working-cluster-after-abandon.md): After `--abandon` or during a rotation, `recover` accepted a working cluster
 - [recover-to-new-addresses-seals-working-archive](bugs/fixed/cluster/bug-recover-to-new-addresses-seals-working-archive.md): `recover` to new addresses stopped a working cluster
 - [recovered-cluster-depends-on-archive](bugs/fixed/cluster/bug-recovered-cluster-depends-on-archive.md): A recovered cluster depended on the archive for its files
 - [recovered-node-directory-is-old-disk](bugs/fixed/cluster/bug-recovered-node-directory-is-old-disk.md): A node directory that `recover` wrote was later an old disk
@@ -468,6 +480,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [tests-under-overload](bugs/fixed/cluster/bug-tests-under-overload.md): Three tests failed on an overloaded machine
 - [two-blocked-ports-stall-run](bugs/fixed/cluster/bug-two-blocked-ports-stall-run.md): A leader with two half-broken links kept the leadership
 - [two-of-seven-never-excluded](bugs/fixed/cluster/bug-two-of-seven-never-excluded.md): Two silent replicas of seven were never excluded
+- [unchanged-choice-yields-to-earlier-version](bugs/fixed/cluster/bug-unchanged-choice-yields-to-earlier-version.md): An earlier version replaced a chosen task that had already been active
 - [uncommitted-record-wins-recovery](bugs/fixed/cluster/bug-uncommitted-record-wins-recovery.md): An uncommitted record displaced a confirmed one in a recovery
 - [unconfirmed-clock-dates-requests](bugs/fixed/cluster/bug-unconfirmed-clock-dates-requests.md): A replica without the cluster's time dated the operator's requests
 - [unfinished-bodies-exhaust-node-memory](bugs/fixed/cluster/bug-unfinished-bodies-exhaust-node-memory.md): One site's unfinished request bodies exhausted a node's memory
@@ -479,6 +492,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unrelated-replica-loses-upload](bugs/fixed/cluster/bug-unrelated-replica-loses-upload.md): A stopped replica made a shard's upload count as lost
 - [unscorable-policy-fails-every-run](bugs/fixed/cluster/bug-unscorable-policy-fails-every-run.md): A latest policy without a score failed every run
 - [untrained-version-released](bugs/fixed/cluster/bug-untrained-version-released.md): A run released an untrained version after its check changed
+- [upgrade-forgets-manually-released-task](bugs/fixed/cluster/bug-upgrade-forgets-manually-released-task.md): The upgrade missed a task that `releases create` had activated
 - [upgrade-forks-decision-chain](bugs/fixed/cluster/bug-upgrade-forks-decision-chain.md): An upgrade with a lagging replica forked the ledger
 - [upgrade-key-discards-late-withdrawal](bugs/fixed/cluster/bug-upgrade-key-discards-late-withdrawal.md): A needless signing key discarded a late site's withdrawal
 - [upgrade-leaves-sites-without-signed-list](bugs/fixed/cluster/bug-upgrade-leaves-sites-without-signed-list.md): After an upgrade from 0.2.0, a running agent did not fetch the signed list

@@ -57,7 +57,10 @@ def get_error(cluster, *arguments):
     return result.stderr
 
 
-def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decisions(deployment, s3_server):
+@pytest.mark.parametrize("is_run_active", [False, True])
+def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decisions(
+    deployment, s3_server, is_run_active
+):
     url = s3_server.get_url("pinewell/cluster")
     fleet = start_fleet(deployment, url)
     fleet.complete_run()
@@ -71,8 +74,8 @@ def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decis
         assert fleet.enrol_site(name).returncode == 0
     fleet.run_command("sites", "revoke", "centre")
     fleet.run_command("releases", "withdraw")
-    # During a run, the silent site east could have seen a version that the archive lacks.
-    fleet.run_command("runs", "cancel")
+    if not is_run_active:
+        fleet.run_command("runs", "cancel")
     versions, receipts = list_version_hashes(fleet), list_receipts(fleet)
     releases, sites = fleet.run_command("releases", "list"), {"east": "active", "centre": "revoked"}
     assert "working" in get_error(fleet, "recover", url)
@@ -80,7 +83,8 @@ def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decis
     destroy_machines(fleet)
 
     assert fleet.run_command("recover", url, "--verify")["violations"] == []
-    assert restore_cluster(fleet, url)["missing_models"] == []
+    options = ["--wait", "1s"] if is_run_active else []
+    assert restore_cluster(fleet, url, *options)["missing_models"] == []
     for name in SITES:
         fleet.start_agent(name)
     wait_until(lambda: get_restore(fleet) is None, "the end of the recovery, without east")
@@ -92,7 +96,10 @@ def test_loss_of_every_replica_loses_nothing_although_no_site_has_the_last_decis
     fleet.run_command("sites", "revoke", "east")
     fleet.complete_run()
     versions = list_version_hashes(fleet)
-    assert sorted(versions) == list(range(len(versions)))
+    # During a run, the silent site east could have seen a version that the archive lacks, so the numbers skip.
+    skipped_count = sum(number >= 1_000_000 for number in versions)
+    assert (skipped_count > 0) == is_run_active
+    assert sorted(versions) == [*range(len(versions) - skipped_count), *range(1_000_000, 1_000_000 + skipped_count)]
     fleet.run_command("audit")
 
     # The new epoch archives too.

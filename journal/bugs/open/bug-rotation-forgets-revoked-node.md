@@ -6,6 +6,6 @@ Case: `rotation-forgets-revoked-node`. **Found by** a tester of the fixes to the
 
 **Cause.** Without a quorum, the rotation knows only the revocations that a `keys` command with `cluster/operator` has listed.
 
-**Why it is open.** Omitting every node outside the operator's address list would also omit one that was created and has not joined yet. No fix was tried.
+**Why it is open.** Omitting every node outside the operator's address list would also omit one that was created and has not joined yet. No fix was tried; the command only warns.
 
 **Expected failure.** `tests/operations/test_rotation_after_revocation.py`.

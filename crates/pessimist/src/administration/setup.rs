@@ -358,6 +358,7 @@ impl ClusterDirectory {
         let revoked_identities = match decision {
             Some(_) => BTreeSet::from_iter(fetch_revoked_identities(&self.authority, &members.addresses, proxy)?),
             None => {
+                eprintln!("The cluster did not list its revocations. Copy no credentials to a node that is revoked.");
                 let text = fs::read_to_string(self.path.join("operator").join(REVOCATIONS_FILE)).unwrap_or_default();
                 text.lines().map(String::from).collect()
             }
