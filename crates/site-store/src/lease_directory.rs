@@ -54,7 +54,7 @@ impl LeaseDirectory {
         Self { path_hash: Hash::digest_bytes(data_directory.as_os_str().as_encoded_bytes()), data_directory, identity }
     }
 
-    fn get_directory_path(&self, user_id: u32) -> PathBuf {
+    pub(crate) fn get_directory_path(&self, user_id: u32) -> PathBuf {
         format!("{TMPFS_DIRECTORY}/{DIRECTORY_PREFIX}{:.32}-{user_id}", self.path_hash).into()
     }
 
@@ -143,7 +143,14 @@ impl LeaseDirectory {
 
     /// Root writes to its own directory while the disk is unmounted.
     pub(crate) fn read_hold(&self) -> Option<LocalHold> {
-        self.read_newest_file(HOLD_FILE, [&self.list_user_ids()[..], &[ROOT_USER_ID]].concat())
+        let user_ids = [&self.list_user_ids()[..], &[ROOT_USER_ID]].concat();
+        // The file of release 0.4.0 names no site, so it counts only as a restriction that nothing else has stored.
+        let read_earlier_file = |&user_id: &u32| {
+            let directory = self.get_directory_path(user_id);
+            let hold: LocalHold = read_record(&directory.join(HOLD_FILE)).ok()??;
+            (self.check_owner(&directory).is_ok() && !hold.is_confirmed && hold.hold.is_held).then_some(hold)
+        };
+        self.read_newest_file(HOLD_FILE, user_ids.clone()).or_else(|| user_ids.iter().find_map(read_earlier_file))
     }
 
     pub(crate) fn write_hold(&self, hold: &LocalHold) -> Result<()> {

@@ -21,8 +21,8 @@ use crate::records::{read_record, write_record};
 use crate::upgrade::{has_earlier_format, import_earlier_state, remove_earlier_state};
 
 pub const STATE_FILE: &str = "state.json";
-/// Bounds `SiteState::undone_versions`. The file of a forgotten version stays until the next poll names it.
-const MAX_UNDONE_VERSION_COUNT: usize = 64;
+/// Bounds `SiteState::undone_releases`. The file of a forgotten release stays until the next poll names it.
+const MAX_UNDONE_RELEASE_COUNT: usize = 64;
 
 /// A hold as the site knows it. All changes between two confirmations share one sequence number.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,12 +82,12 @@ pub struct SiteState {
     pub(crate) hold: LocalHold,
     /// The manifest hashes of the versions that the last lease named. Absent before the first lease.
     pub(crate) permitted_versions: Option<Vec<Hash>>,
-    /// The versions that the cluster has refused by name, oldest first. Any other that a lease omits is only unknown.
+    /// The releases that the cluster has refused by name, oldest first. Any other that a lease omits is only unknown.
     #[serde(default)]
-    pub(crate) undone_versions: Vec<Hash>,
-    /// The cluster's current release is a withdrawal.
+    pub(crate) undone_releases: Vec<Release>,
+    /// The number of the cluster's current release if that is a withdrawal, or else 0.
     #[serde(default)]
-    pub(crate) is_withdrawn_by_cluster: bool,
+    pub(crate) withdrawal_release: u64,
     /// The agent's config lacks `meter_verified`, which a held policy may have been derived with.
     #[serde(default)]
     pub(crate) is_meter_unverified: bool,
@@ -108,10 +108,11 @@ impl SiteState {
         self.hold.hold.withdrawn_at_ms.is_some()
     }
 
-    /// Whether the cluster has said that a version must not act, which alone permits removing its file. `hash` is
-    /// `None` for an unreadable file.
-    pub(crate) fn is_version_undone(&self, hash: Option<Hash>) -> bool {
-        self.is_revoked || self.is_withdrawn_by_cluster || hash.is_some_and(|hash| self.undone_versions.contains(&hash))
+    /// Whether the cluster has said that `release` must not act, which alone permits removing its file. The state may be
+    /// an earlier copy, so it says nothing about a later release, even of the same version.
+    pub(crate) fn is_release_undone(&self, release: &Release) -> bool {
+        let is_named = |undone: &Release| undone.hash == release.hash && undone.release >= release.release;
+        self.is_revoked || release.release < self.withdrawal_release || self.undone_releases.iter().any(is_named)
     }
 
     /// Whether the last lease omits a version, which may be undone or unknown.
@@ -133,8 +134,8 @@ impl SiteState {
         Self {
             hold: self.hold.merge_hold(later.hold),
             permitted_versions: later.permitted_versions,
-            undone_versions: later.undone_versions,
-            is_withdrawn_by_cluster: later.is_withdrawn_by_cluster,
+            undone_releases: later.undone_releases,
+            withdrawal_release: later.withdrawal_release,
             is_meter_unverified: later.is_meter_unverified,
             is_revoked: later.is_revoked,
             ..self
@@ -276,21 +277,20 @@ impl StateStore {
         let last_round = known.judgements.iter().chain(&judgements).map(|judgement| judgement.round).max();
         let is_unknown = |lost: &Judgement| earlier_time.is_none() && last_round.is_some_and(|last| last < lost.round);
         judgements.extend(lost_judgement.filter(|lost| self.needs_lease() && is_unknown(lost)));
-        let named_versions = stored_releases.iter().filter(|stored| !stored.is_withdrawal).map(|stored| stored.hash);
-        let mut undone_versions = known.undone_versions.clone();
-        for hash in named_versions.filter(|hash| !versions.contains(hash)) {
-            undone_versions.retain(|earlier| *earlier != hash);
-            undone_versions.push(hash);
+        let mut undone_releases = known.undone_releases.clone();
+        for named in stored_releases.iter().filter(|named| !named.is_withdrawal && !versions.contains(&named.hash)) {
+            undone_releases.retain(|earlier| earlier != named);
+            undone_releases.push(*named);
         }
         versions.retain(|hash| !(is_restricting_only && known.is_version_refused(*hash)));
-        undone_versions.retain(|hash| !versions.contains(hash));
-        undone_versions.drain(..undone_versions.len().saturating_sub(MAX_UNDONE_VERSION_COUNT));
+        undone_releases.retain(|undone| !versions.contains(&undone.hash));
+        undone_releases.drain(..undone_releases.len().saturating_sub(MAX_UNDONE_RELEASE_COUNT));
+        let withdrawal_release = release.filter(|release| release.is_withdrawal).map_or(0, |release| release.release);
         let reported = SiteState {
             hold: LocalHold::from_confirmed(hold),
             permitted_versions: Some(versions),
-            undone_versions,
-            is_withdrawn_by_cluster: release.is_some_and(|release| release.is_withdrawal)
-                || is_restricting_only && known.is_withdrawn_by_cluster,
+            undone_releases,
+            withdrawal_release: withdrawal_release.max(if is_restricting_only { known.withdrawal_release } else { 0 }),
             is_meter_unverified: !self.config.meter_verified,
             judgements,
             ..SiteState::default()

@@ -92,8 +92,8 @@ pub(crate) fn import_earlier_state(config: &SiteConfig) -> SiteState {
         judgements: if has_earlier_format(config) { import_judgements(config, &directories) } else { Vec::new() },
         ..SiteState::default()
     };
-    let stored_versions = directories.iter().filter_map(|directory| Some(directory.read_valid_record()?.release.hash));
-    state.undone_versions = stored_versions.filter(|hash| state.is_version_refused(*hash)).collect();
+    let stored_releases = directories.iter().filter_map(|directory| Some(directory.read_valid_record()?.release));
+    state.undone_releases = stored_releases.filter(|release| state.is_version_refused(release.hash)).collect();
     state
 }
 

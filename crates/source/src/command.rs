@@ -156,6 +156,10 @@ impl Source for CommandSource<'_> {
         response.count_rows() == 0 || response.compute_hash() == self.empty_output.compute_hash()
     }
 
+    fn has_only_tables(&self) -> bool {
+        false
+    }
+
     fn resembles_empty_response(&self, response: &LineCounter) -> bool {
         response.count_rows() <= self.empty_output.count_rows()
     }

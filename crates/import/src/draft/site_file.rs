@@ -160,6 +160,15 @@ fn draft_syntax(file: &mut DraftFile, export: &ExportProfile, options: &DraftOpt
         }
     }
     for (key, name) in &export.survey.column_settings {
+        // Import requires that column of every file.
+        if *key == "quality_column" && export.survey.has_file_without_quality {
+            if export.good_qualities.len() == export.survey.qualities.len() {
+                continue;
+            }
+            file.push_question(format!(
+                "quality_column: Only some files have {name:?}. Add it to the others, or remove this key and the faulty readings."
+            ));
+        }
         file.push_text_key(key, name);
         if *key == "quality_column" {
             if export.good_qualities.is_empty() {

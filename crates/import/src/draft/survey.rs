@@ -57,6 +57,7 @@ pub(super) struct Survey {
     /// The values of keys such as `tag_column` under `[format]`.
     pub column_settings: BTreeMap<&'static str, String>,
     pub qualities: Vec<String>,
+    pub has_file_without_quality: bool,
     /// The name of a column that may say which source a row is from, and the row count of each source.
     pub sources: Option<(String, BTreeMap<String, usize>)>,
     /// A column's name, by the tag that a legend gives it.
@@ -191,6 +192,7 @@ impl Survey {
             self.column_settings.extend(get_name(column).map(|name| (key, name)));
         }
         self.column_settings.extend(header.quality_name.clone().map(|name| ("quality_column", name)));
+        self.has_file_without_quality |= header.quality_name.is_none();
         self.tags.iter_mut().for_each(|tag| tag.open_series = None);
         Ok(header)
     }

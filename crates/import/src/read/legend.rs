@@ -49,24 +49,25 @@ pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Op
         .unwrap_or_default()
 }
 
-/// Reads the only line such as `Point name:,HX1.OUTDOOR` of a file with one tag. The tag keeps the column's unit.
+/// Reads a line such as `Point name:,HX1.OUTDOOR` of a file with one tag. The tag keeps the column's unit.
 fn read_file_tag(rows: &[Vec<String>], names: &[String]) -> Option<Vec<Option<String>>> {
     let find_tag = |row: &Vec<String>| {
-        let (label, tag) = split_labelled_line(row)?;
-        (rank_tag_label(&label).is_some() && !VAGUE_LABELS.contains(&label.as_str()) && !tag.is_empty()).then_some(tag)
+        let mut cells = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty());
+        let first_cell = cells.next()?;
+        let (label, text) = first_cell.split_once([':', '=']).unwrap_or((first_cell, ""));
+        let label = normalize_name(label.trim_start_matches('#'));
+        // What follows the tag may differ in each file, such as its period or its number of samples.
+        let text = Some(text.trim()).filter(|text| !text.is_empty()).or_else(|| cells.next())?;
+        let tag = text.split([',', ';']).next()?.split(" (").next()?;
+        Some((rank_tag_label(&label).filter(|_| !VAGUE_LABELS.contains(&label.as_str()))?, tag.to_owned()))
     };
-    let [tag] = &Vec::from_iter(rows.iter().filter_map(find_tag))[..] else { return None };
+    let mut tags = Vec::from_iter(rows.iter().filter_map(find_tag));
+    tags.sort();
+    let (_, tag) = tags.first().filter(|first| tags.get(1).is_none_or(|second| second.0 > first.0))?;
     let mut names = Some(names.to_vec())
         .filter(|names| names.iter().all(|name| rank_tag_label(&normalize_name(name)).is_none()))?;
     let column = rename_value_column(&mut names, "value", tag)?;
     Some(names.into_iter().enumerate().map(|(index, name)| (index == column).then_some(name)).collect())
-}
-
-/// Returns the normalized label and the text of a line such as `Unit: °F` or `Units,kW`.
-fn split_labelled_line(row: &[String]) -> Option<(String, String)> {
-    let line = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(":");
-    let (label, text) = line.split_once([':', '='])?;
-    Some((normalize_name(label.trim_start_matches('#')), text.trim_matches([':', '=', ' ']).into()))
 }
 
 /// Returns for each of `names` the tag that a line such as `Point_1:,HX1.OUTDOOR` gives it, or nothing if none has one.
@@ -294,9 +295,11 @@ fn may_apply_to_all(row: &[String], symbol: &str) -> bool {
 /// Returns the unit that the only line such as `Unit: °F` or `Units,kW` among `rows` gives a file with one tag.
 pub(crate) fn find_file_unit(rows: &[Vec<String>]) -> Option<String> {
     let find_unit = |row: &Vec<String>| {
-        let (label, text) = split_labelled_line(row)?;
-        let unit = StatedUnit::from_cell(&text)?.symbol;
-        (UNIT_COLUMN_NAMES.contains(&label.as_str()) && is_known_unit(unit)).then(|| unit.to_string())
+        let line = row.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(":");
+        let (label, unit) = line.split_once([':', '='])?;
+        let is_label = UNIT_COLUMN_NAMES.contains(&normalize_name(label.trim_start_matches('#')).as_str());
+        let unit = StatedUnit::from_cell(unit.trim_matches([':', '=', ' ']))?.symbol;
+        (is_label && is_known_unit(unit)).then(|| unit.to_string())
     };
     let mut units = rows.iter().filter_map(find_unit);
     units.next().filter(|_| units.next().is_none())
@@ -311,11 +314,13 @@ pub(crate) fn strip_date_suffix(stem: &str) -> &str {
         let parse_digits = |range| digits.get(range).and_then(|text: &str| text.parse::<u32>().ok());
         let is_year_first =
             matches!([0..4, 4..6, 6..8].map(parse_digits), [Some(1990..2100), Some(1..=12), None | Some(1..=31)]);
-        // Only separators tell `01.02.2024` from a serial number.
+        // Only its own separator tells `_01.02.2024` from a sensor's number and a month, as in `_01_02_2024`.
+        let separators = Vec::from_iter(stem[index..].matches(['_', '-', '.', ' ']).take(3));
+        let has_own_separator = matches!(separators[..], [before, first, second] if first == second && first != before);
         let numbers = Vec::from_iter(rest.split(['_', '-', '.', ' ', 'T']).map(|part| part.parse::<u32>().ok()));
         let is_year_last = matches!(numbers[..], [Some(first @ 1..=31), Some(second @ 1..=31), Some(1990..2100), ..] if first.min(second) <= 12);
         digits.bytes().all(|byte| byte.is_ascii_digit())
-            && (is_year_first && digits.len().is_multiple_of(2) || is_year_last)
+            && (is_year_first && digits.len().is_multiple_of(2) || is_year_last && has_own_separator)
     };
     let starts = Vec::from_iter(stem.match_indices(['_', '-', ' ', '.']).filter(is_date_start).map(|(index, _)| index));
     // In `AI_1_2_2024-01-05`, the first numbers belong to the tag.

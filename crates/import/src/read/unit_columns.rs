@@ -17,10 +17,14 @@ const MAX_DISTINCT_COUNT: usize = 256;
 fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let keys = UNIT_COLUMN_NAMES.join("|");
-        Regex::new(&format!(r#"(?i)^\{{.*"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))
+        Regex::new(&format!(r#"(?i)"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))
             .expect("it is valid")
     });
-    StatedUnit::from_cell(PATTERN.captures(cell)?.get(1)?.as_str())
+    // A nested object describes another quantity.
+    let is_top_level = |start: usize| cell[..start].matches('{').count() == cell[..start].matches('}').count() + 1;
+    let mut symbols =
+        PATTERN.captures_iter(Some(cell).filter(|cell| cell.starts_with('{'))?).filter_map(|captures| captures.get(1));
+    StatedUnit::from_cell(symbols.find(|symbol| is_top_level(symbol.start()))?.as_str())
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -138,9 +138,7 @@ impl PolicyStore {
     pub fn has_undecided_release(&self, stored_releases: &[Release]) -> bool {
         let state = self.states.read_state();
         stored_releases.iter().any(|release| {
-            !release.is_withdrawal
-                && state.is_version_refused(release.hash)
-                && !state.is_version_undone(Some(release.hash))
+            !release.is_withdrawal && state.is_version_refused(release.hash) && !state.is_release_undone(release)
         })
     }
 
@@ -389,10 +387,14 @@ fn restrict_record(record: &mut PolicyRecord, clearance: &Clearance) -> bool {
 fn has_undone_policy(state: &SiteState, directory: &PolicyDirectory) -> bool {
     directory.has_policy().unwrap_or(false)
         && match directory.read_valid_record() {
-            Some(record) => record.release.is_withdrawal || state.is_version_undone(Some(record.release.hash)),
+            Some(record) => record.release.is_withdrawal || state.is_release_undone(&record.release),
             None => {
                 let origin = PolicyOrigin::read_file(&directory.0.join(POLICY_FILE));
-                state.is_version_undone(origin.map(|origin| origin.version_hash))
+                // Without a record the release's number is unknown, so only a version that the cluster has named is undone.
+                state.is_revoked
+                    || origin.is_some_and(|origin| {
+                        state.undone_releases.iter().any(|undone| undone.hash == origin.version_hash)
+                    })
             }
         }
 }

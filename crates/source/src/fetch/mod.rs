@@ -9,12 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::Date;
 use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
-use pessimist_files::inherit_owner;
+use pessimist_files::{PRIVATE_MODE, inherit_owner, read_if_present, write_if_changed};
 use serde::Serialize;
 
 use crate::command::CommandSource;
 use crate::config::{SourceConfig, SourceKind};
-use crate::merge::{Merge, Outline, merge_rows};
+use crate::merge::{Merge, OUTDATED_EXTENSION, Outline, merge_rows};
 use crate::opc_ua::OpcUaSource;
 use crate::period::Period;
 use crate::postgres::PostgresSource;
@@ -35,6 +35,11 @@ pub(crate) trait Source {
 
     fn is_empty_response(&self, response: &LineCounter) -> bool {
         response.count_rows() == 0
+    }
+
+    /// False if a response can be any text, such as an error page.
+    fn has_only_tables(&self) -> bool {
+        true
     }
 
     /// Whether the response has as many lines as one for a period without rows.
@@ -252,7 +257,7 @@ impl<'a> Fetch<'a> {
     async fn update_period(&mut self, source: &mut impl Source, period: Period) -> Result<bool> {
         let (mut file, name) = (self.request_rows(source, period).await?, period.format_file_name());
         let (received, stored) = (read_outline(file.flush_file()?)?, read_outline(&self.directory.join(&name))?);
-        let has_rows = received.has_rows && !source.is_empty_response(&file.counter);
+        let has_rows = (received.has_rows || source.has_only_tables()) && !source.is_empty_response(&file.counter);
         let is_table = has_rows || stored.has_rows && received.header == stored.header;
         ensure!(
             is_table || source.resembles_empty_response(&file.counter),
@@ -275,6 +280,11 @@ impl<'a> Fetch<'a> {
         // A retention period deletes the oldest rows first, and needs no attention.
         let earlier = Period { start: self.config.start, end: period.start };
         if has_kept_rows && !earlier.is_empty() && source.has_rows(earlier).await? {
+            let list_path = self.directory.with_extension(OUTDATED_EXTENSION);
+            let names = String::from_utf8(read_if_present(&list_path)?.unwrap_or_default())?;
+            if !names.lines().any(|line| line == name) {
+                write_if_changed(&list_path, format!("{names}{name}\n").as_bytes(), PRIVATE_MODE)?;
+            }
             self.summary.outdated_files.push(self.directory.join(name));
         }
         Ok(has_rows)

@@ -1,22 +1,27 @@
 //! Merges a response into the stored rows of its period: it can add a row or correct a value, but remove neither.
 
+mod key;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::borrow::Cow;
-use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
+use key::{extract_key, select_key_columns};
 use pessimist_files::read_if_present;
-use table::{Table, is_line_end, is_number, is_time, list_characters, split_cells, trim_cell};
+use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
 
 /// How exporters print a value that the source does not have.
 const NULL_CELLS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "\\n"];
-/// The first rows of each table, from which the key is chosen, are at most this many.
-const SAMPLE_ROW_COUNT: usize = 100_000;
+/// The column in which an OPC UA source repeats a node's present unit, whatever that was at a row's time.
+const UNIT_COLUMN: &[u8] = b"unit";
+
+/// The file with this extension beside a row directory lists the files that a warning has called outdated.
+pub(crate) const OUTDATED_EXTENSION: &str = "outdated";
 
 type Cells<'a> = Vec<&'a [u8]>;
 
@@ -28,7 +33,7 @@ pub(crate) enum Merge<'a> {
         /// The stored rows that the response lacks, or that keep a value.
         kept_rows: Vec<&'a [u8]>,
     },
-    /// A stored column has no counterpart in the response, so both must be kept.
+    /// The two tables cannot be aligned, so both must be kept.
     Incompatible,
 }
 
@@ -50,74 +55,44 @@ fn is_null(cell: &[u8]) -> bool {
     NULL_CELLS.iter().any(|null| list_characters(cell).map(|byte| byte.to_ascii_lowercase()).eq(null.bytes()))
 }
 
-fn extract_key<'a>(row: &Cells<'a>, columns: &[usize]) -> Cells<'a> {
-    columns.iter().map(|&column| trim_cell(row[column])).collect()
+/// A column of the merged table.
+struct Column<'a> {
+    header_cells: Cells<'a>,
+    stored_index: Option<usize>,
 }
 
-/// Returns the columns that identify a row: its time, and such labels as tell the rows of one time apart.
-///
-/// A quality flag or the time of a correction changes with the value, so no column is added that the rows do not need.
-fn select_key_columns(tables: &[Vec<Cells>; 2], candidates: &[usize]) -> Vec<usize> {
-    let collect_keys = |rows: &[Cells<'_>], columns: &[usize]| -> HashSet<Vec<u8>> {
-        rows.iter().map(|row| extract_key(row, columns).join(&0)).collect()
+/// Returns the columns of `received`, and then those that only `stored` has, with the number of the first kind.
+fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Option<(Vec<Column<'a>>, usize)> {
+    let mut unmatched = Vec::from_iter(stored.list_columns()?.into_iter().enumerate());
+    let match_column = |header_cells: Cells<'a>| {
+        let position = unmatched.iter().position(|(_, cells)| *cells == header_cells);
+        Column { header_cells, stored_index: position.map(|position| unmatched.remove(position).0) }
     };
-    let count_keys = |columns: &[usize]| tables.iter().map(|rows| collect_keys(rows, columns).len()).sum::<usize>();
-    let row_count = tables[0].len() + tables[1].len();
-    let count_cells = |column: usize, is_counted: fn(&[u8]) -> bool| {
-        tables.iter().flatten().filter(|row| is_counted(row[column])).count()
+    let mut columns: Vec<_> = received.list_columns()?.into_iter().map(match_column).collect();
+    let received_count = columns.len();
+    // A column with another unit below the same name would be repeated.
+    let is_addable = |(_, cells): &(usize, Cells)| {
+        cells.len() == received.header_indexes.len()
+            && columns.iter().all(|column| column.header_cells.first() != cells.first())
     };
-    let rank_time_column = |&column: &usize| {
-        let [stored, received] = tables.each_ref().map(|rows| collect_keys(rows, &[column]));
-        let is_ordered = |rows: &Vec<Cells>| {
-            let parse_number = |row: &Cells| {
-                String::from_iter(list_characters(row[column]).map(char::from)).replace(',', ".").parse::<f64>().ok()
-            };
-            rows.iter().all(|row| is_number(row[column])) && rows.iter().map(parse_number).is_sorted()
-        };
-        let is_time_column = 2 * count_cells(column, is_time) > row_count;
-        let is_numeric_time = !is_time_column && tables.iter().all(is_ordered);
-        let shared_count = if is_time_column || is_numeric_time { stored.intersection(&received).count() } else { 0 };
-        Reverse((is_time_column, is_numeric_time, shared_count))
+    let has_shared_time = |column: &Column| {
+        let find_cell = |index| split_cells(stored.list_rows().next()?, stored.delimiter).nth(index);
+        column.stored_index.and_then(find_cell).is_some_and(table::is_time)
     };
-    let mut columns = Vec::from_iter(candidates.iter().copied().min_by_key(rank_time_column));
-    loop {
-        let repeated_count = row_count - count_keys(&columns);
-        let is_label = |&column: &usize| {
-            let is_reading: fn(&[u8]) -> bool = |cell| is_number(cell) && cell.iter().any(|byte| b".,".contains(byte));
-            !columns.contains(&column)
-                && (count_cells(column, is_reading) == 0 || 2 * count_keys(&[column]) <= row_count)
-        };
-        let rank_label = |column: usize| {
-            let remaining_count = row_count - count_keys(&[&columns[..], &[column]].concat());
-            let is_text = count_cells(column, is_number) == 0;
-            // A label that leaves a few true duplicates comes before a reading that tells those apart too.
-            (10 * remaining_count > repeated_count, !is_text, remaining_count, count_keys(&[column]), column)
-        };
-        let best = candidates
-            .iter()
-            .copied()
-            .filter(is_label)
-            .map(rank_label)
-            .filter(|rank| 3 * rank.2 <= 2 * repeated_count)
-            .min();
-        // The two hours with equal local times are under a tenth of a day's rows.
-        match best.filter(|_| 10 * repeated_count > row_count) {
-            Some((.., column)) => columns.push(column),
-            None => return columns,
-        }
-    }
+    let is_compatible = unmatched.is_empty() || unmatched.iter().all(is_addable) && columns.iter().any(has_shared_time);
+    columns
+        .extend(unmatched.into_iter().map(|(index, header_cells)| Column { header_cells, stored_index: Some(index) }));
+    (stored.delimiter == received.delimiter && is_compatible).then_some((columns, received_count))
 }
 
-/// Returns for each column of `received` the equal one of `stored`, unless a stored column is left over.
-fn match_columns(stored: &Table, received: &Table) -> Option<Vec<Option<usize>>> {
-    let mut stored_columns = Vec::from_iter(stored.list_columns()?.into_iter().map(Some));
-    let find_column = |name: Cells| {
-        let index = stored_columns.iter().position(|stored| stored.as_ref() == Some(&name))?;
-        stored_columns[index] = None;
-        Some(index)
-    };
-    let columns = received.list_columns()?.into_iter().map(find_column).collect();
-    (stored.delimiter == received.delimiter && stored_columns.iter().all(Option::is_none)).then_some(columns)
+/// Returns `text` without its last line, if that is only the start of a stored row, as when a command's input is cut.
+fn remove_cut_row<'a>(text: &'a [u8], stored: &Table) -> &'a [u8] {
+    let contents = split_line_end(text).0;
+    let start = contents.iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |index| index + 1);
+    let line = trim_cell(&contents[start..]);
+    let mut continuations = stored.list_rows().filter_map(|row| trim_cell(row).strip_prefix(line)).peekable();
+    let is_cut = continuations.peek().is_some() && continuations.all(|rest| !rest.is_empty());
+    if is_cut { &text[..start + usize::from(text.get(start) == Some(&0))] } else { text }
 }
 
 /// Removes one equal row from each side for as long as there is one. Returns for each stored row that of `received`.
@@ -131,7 +106,9 @@ fn match_equal_rows(stored: &Table, received: &Table) -> Vec<Option<usize>> {
 }
 
 pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> Merge<'a> {
-    let (stored, received) = (Table::parse_text(stored_text), Table::parse_text(received_text));
+    let stored = Table::parse_text(stored_text);
+    let received_text = remove_cut_row(received_text, &stored);
+    let received = Table::parse_text(received_text);
     let (stored_rows, received_rows) = (Vec::from_iter(stored.list_rows()), Vec::from_iter(received.list_rows()));
     let has_same_header = stored.list_header_lines().map(trim_cell).eq(received.list_header_lines().map(trim_cell));
     let mut matches =
@@ -146,10 +123,10 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
         let new_row_count = count_new_rows(&matches);
         return Merge::Text { text: received_text.into(), new_row_count, kept_rows: Vec::new() };
     }
-    let Some(columns) = match_columns(&stored, &received) else { return Merge::Incompatible };
+    let Some((columns, received_count)) = join_columns(&stored, &received) else { return Merge::Incompatible };
 
-    // Both give a row in the columns of `received`.
-    let delimiter = received.delimiter;
+    // Both give a row in `columns`.
+    let (delimiter, has_more_columns) = (received.delimiter, columns.len() > received_count);
     let split_received = |row: &'a [u8]| {
         let mut cells: Cells = split_cells(row, delimiter).collect();
         cells.resize(cells.len().max(columns.len()), b"");
@@ -157,22 +134,22 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
     };
     let split_stored = |row: &'a [u8]| {
         let cells = split_received(row);
-        Cells::from_iter(columns.iter().map(|column| column.map_or(&b""[..], |column| cells[column])))
+        Cells::from_iter(columns.iter().map(|column| column.stored_index.map_or(&b""[..], |index| cells[index])))
     };
-    let samples = [
-        stored_rows.iter().take(SAMPLE_ROW_COUNT).map(|row| split_stored(row)).collect(),
-        received_rows.iter().take(SAMPLE_ROW_COUNT).map(|row| split_received(row)).collect(),
-    ];
-    let key_columns =
-        select_key_columns(&samples, &Vec::from_iter((0..columns.len()).filter(|&index| columns[index].is_some())));
-    drop(samples);
+    let list_rows = |side: usize| {
+        let rows = [&stored_rows, &received_rows][side].iter();
+        rows.map(move |row| if side == 0 { split_stored(row) } else { split_received(row) })
+    };
+    let shared_columns = Vec::from_iter((0..received_count).filter(|&index| columns[index].stored_index.is_some()));
+    let key_columns = select_key_columns(list_rows, &shared_columns);
+    let unit_column = columns.iter().position(|column| column.header_cells == [UNIT_COLUMN]);
 
     let matched_indexes: HashSet<usize> = matches.iter().flatten().copied().collect();
     let mut unmatched = HashMap::<_, VecDeque<_>>::new();
     for (index, row) in received_rows.iter().enumerate().filter(|(index, _)| !matched_indexes.contains(index)) {
         unmatched.entry(extract_key(&split_received(row), &key_columns)).or_default().push_back(index);
     }
-    let line_end = &received_rows[0][received_rows[0].iter().position(is_line_end).unwrap_or(received_rows[0].len())..];
+    let line_end = split_line_end(received_rows[0]).1;
     let format_row = |cells: Cells| [cells.join(&delimiter), line_end.into()].concat();
     // The order of the rows tells the two autumn hours apart, so a kept row follows its stored predecessor.
     let (mut insertions, mut completed_rows) = (HashMap::<usize, Vec<u8>>::new(), HashMap::new());
@@ -188,9 +165,9 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
                 kept_rows.push(*row);
                 continue;
             };
-            let mut cells = split_received(received_rows[index]);
-            let expired = cells.iter_mut().zip(stored_cells).filter(|(new, old)| is_null(new) && is_number(old));
-            if expired.map(|(new, old)| *new = old).count() > 0 {
+            let received_cells = split_received(received_rows[index]);
+            let cells = complete_cells(received_cells.clone(), &stored_cells, received_count, unit_column);
+            if cells != received_cells {
                 completed_rows.insert(index, format_row(cells));
                 kept_rows.push(*row);
             }
@@ -199,18 +176,54 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
     }
 
     let (first_line, mut text) = (received.row_indexes[0], Vec::with_capacity(received_text.len()));
-    text.extend(received.lines[..first_line].concat());
+    for (index, line) in received.lines[..first_line].iter().enumerate() {
+        match received.header_indexes.iter().position(|header| *header == index).filter(|_| has_more_columns) {
+            Some(position) => {
+                text.extend(format_row(columns.iter().map(|column| column.header_cells[position]).collect()))
+            }
+            None => text.extend_from_slice(line),
+        }
+    }
     for (index, row) in received_rows.iter().enumerate() {
         text.extend(insertions.remove(&index).unwrap_or_default());
-        text.extend_from_slice(completed_rows.get(&index).map_or(row, Vec::as_slice));
+        let padded_row = || has_more_columns.then(|| format_row(split_received(row)));
+        text.extend_from_slice(completed_rows.remove(&index).or_else(padded_row).as_deref().unwrap_or(row));
     }
     text.extend(insertions.remove(&received_rows.len()).unwrap_or_default());
     text.extend(received.lines[first_line + received_rows.len()..].concat());
     Merge::Text { text: text.into(), new_row_count: count_new_rows(&matches), kept_rows }
 }
 
+/// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
+/// unchanged reading.
+fn complete_cells<'a>(
+    mut cells: Cells<'a>,
+    stored: &Cells<'a>,
+    received_count: usize,
+    unit_column: Option<usize>,
+) -> Cells<'a> {
+    let has_same_numbers =
+        cells.iter().zip(stored).all(|(new, old)| !is_number(new) || trim_cell(new) == trim_cell(old));
+    for (column, (new, old)) in cells.iter_mut().zip(stored).enumerate() {
+        let is_earlier_unit = Some(column) == unit_column && has_same_numbers && !is_null(old);
+        if is_null(new) && is_number(old) || column >= received_count || is_earlier_unit {
+            *new = old;
+        }
+    }
+    cells
+}
+
 /// Whether `copy`, an earlier text of the fetched file at `path`, has a row that no file of its directory has.
 pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
+    // A warning has told the engineer to delete such a file in order to drop its rows.
+    let list_path = path.parent().unwrap_or(path).with_extension(OUTDATED_EXTENSION);
+    let outdated_names = read_if_present(&list_path)?.unwrap_or_default();
+    if outdated_names
+        .split(|byte| *byte == b'\n')
+        .any(|name| Some(name) == path.file_name().map(OsStr::as_encoded_bytes))
+    {
+        return Ok(false);
+    }
     let current = read_if_present(path)?.unwrap_or_default();
     let mut rows: HashSet<_> = match (current != copy).then(|| merge_rows(copy, &current)) {
         None => return Ok(false),

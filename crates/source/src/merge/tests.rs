@@ -45,6 +45,19 @@ fn format_table(readings: &Readings, form: usize) -> Vec<u8> {
                 ["Good", "Edited"][count.min(1) as usize]
             )
         }),
+        8 => format_long("time,series,tag,value", &|time, tag, value, _| {
+            format!("{time},s{},TE{},{}.5", tag / 2, tag % 2, value % 7)
+        }),
+        9 => format_long("updated,time,tag,value", &|time, tag, value, count| {
+            format!("{}.{tag}{count},{time},TE{tag},{value}", time.replace("-01 ", "-02 "))
+        }),
+        10 => format_long("date,clock,tag,value", &|time, tag, value, _| {
+            format!("2026-01-1{},00:{},TE{tag},{value}.5", &time[12..13], &time[14..])
+        }),
+        11 => format_long("time,B1-AHU01-TT101,tag,note", &|time, tag, value, _| {
+            format!("{time},{value}.5,TE{tag},\"a\nb\"")
+        }),
+        12 => format_wide("time,a,b,c", &format_time, ",", ".5") + "End of report\r\nExported,2026-01-02 00:00:00\r\n",
         _ => format_long("date,clock,tag,value", &|time, tag, value, _| {
             format!("{},TE{tag},{value}.5", time.replace(' ', ","))
         }),
@@ -66,9 +79,13 @@ fn merge_texts(stored: &[u8], received: &[u8]) -> Vec<u8> {
 
 #[test]
 fn stored_file_has_the_last_value_that_the_source_gave_for_each_time_and_tag() {
-    for (form, seed) in (0..8).flat_map(|form| (0..40).map(move |seed| (form, seed))) {
+    for (form, seed) in (0..13).flat_map(|form| (0..40).map(move |seed| (form, seed))) {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
         let (mut source, mut expected, mut stored) = (Readings::new(), Readings::new(), Vec::new());
+        if form == 8 {
+            // A second label that no time of either table needs looks exactly like a quality flag.
+            source.extend((0..TAG_COUNT).map(|tag| ((STEP_COUNT - 1, tag), (0, 0))));
+        }
         for fetch_index in 0..8 {
             let start = generator.random_range(0..STEP_COUNT - 10);
             let (steps, tag) = (start..start + 10, generator.random_range(0..TAG_COUNT));
@@ -102,7 +119,9 @@ fn rows_keep_their_order_and_a_new_column_is_empty_in_earlier_ones() {
     let received = b"b,time,a\n7,2026-10-25 02:45,4\n8,2026-10-25 03:00,5\n";
     let expected = "b,time,a\n,2026-10-25 02:30,1\n,2026-10-25 02:00,2\n7,2026-10-25 02:45,4\n8,2026-10-25 03:00,5\n";
     assert_eq!(String::from_utf8(merge_texts(stored, received)).unwrap(), expected);
-    assert!(matches!(merge_rows(received, stored), Merge::Incompatible));
+    let expected = "time,a,b\n2026-10-25 02:30,1,\n2026-10-25 02:00,2,\n2026-10-25 02:45,3,7\n2026-10-25 03:00,5,8\n";
+    assert_eq!(String::from_utf8(merge_texts(received, stored)).unwrap(), expected);
+    assert!(matches!(merge_rows(stored, b"ts,a\n2026-10-25 02:45,4\n2026-10-25 03:00,5\n"), Merge::Incompatible));
 }
 
 #[test]
@@ -128,4 +147,19 @@ fn copy_has_lost_rows_unless_each_is_corrected_or_in_another_file() {
     assert!(has_lost_rows(&path, copy).unwrap());
     std::fs::write(other_path, "time,a\n2026-01-01 00:00,1\n").unwrap();
     assert!(!has_lost_rows(&path, copy).unwrap());
+}
+
+#[test]
+fn row_that_is_cut_at_any_byte_changes_no_stored_value() {
+    let stored = "time,a,b\n2026-01-01 00:00,1,2\n2026-01-01 01:00,3,4\n2026-01-01 02:00,501.5,601.5\n";
+    for length in stored.find("2026-01-01 02").unwrap()..stored.len() {
+        assert_eq!(merge_texts(stored.as_bytes(), format!("{}\n", &stored[..length]).as_bytes()), stored.as_bytes());
+    }
+}
+
+#[test]
+fn unchanged_reading_keeps_its_stored_unit() {
+    let stored = "time,tag,value,unit\n2026-01-01 00:00,a,1.5,m3/h\n2026-01-01 01:00,a,2.5,\n";
+    let received = stored.replace(",m3/h", ",").replace(",\n", ",l/min\n");
+    assert_eq!(merge_texts(stored.as_bytes(), received.as_bytes()), stored.replace(",\n", ",l/min\n").as_bytes());
 }

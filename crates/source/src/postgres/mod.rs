@@ -97,6 +97,8 @@ impl Connection {
 pub(crate) struct PostgresSource {
     connection: Connection,
     column_names: Vec<String>,
+    /// The columns of a timestamp type.
+    time_indexes: Vec<usize>,
     /// The server converts each column to text, as it does for `copy`, which takes no parameters.
     row_query: String,
     existence_query: String,
@@ -116,6 +118,13 @@ fn list_cells(row: &Row) -> Result<Vec<&str>> {
 }
 
 impl PostgresSource {
+    /// The inclusive end of an interval looks the same, but has its start beside it.
+    fn has_offset_times(&self, cells: &[&str]) -> bool {
+        let has_offset = |cell: &&str| cell.contains(OFFSET_TIME_SUFFIX);
+        let mut times = self.time_indexes.iter().map(|&index| &cells[index]).filter(|cell| !cell.is_empty());
+        cells.iter().any(has_offset) && times.all(has_offset)
+    }
+
     pub async fn open_source(
         config: &SourceConfig,
         url: &SourceUrl,
@@ -150,7 +159,13 @@ impl PostgresSource {
         };
         let clauses = format!("from ({query}\n) as source({}) {filter}", list_columns("", ""));
         let row_query = format!("select {} {clauses}", list_columns("", "::text"));
-        Ok(Self { connection, column_names, row_query, existence_query: format!("select exists(select {clauses})") })
+        Ok(Self {
+            connection,
+            column_names,
+            time_indexes,
+            row_query,
+            existence_query: format!("select exists(select {clauses})"),
+        })
     }
 }
 
@@ -163,8 +178,7 @@ impl Source for PostgresSource {
             let first_row = connection.await_response(rows.try_next()).await?;
             // A grid from an offset bound joins no row, or shows the offset in its times.
             let cells = first_row.as_ref().map(list_cells).transpose()?;
-            let is_usable =
-                cells.is_some_and(|cells| !(is_offset && cells.iter().any(|cell| cell.contains(OFFSET_TIME_SUFFIX))));
+            let is_usable = cells.is_some_and(|cells| !(is_offset && self.has_offset_times(&cells)));
             let mut next_row = first_row.filter(|_| is_usable);
             while let Some(row) = next_row {
                 writer.write_record(list_cells(&row)?)?;

@@ -12,7 +12,7 @@ use arrow_array::builder::StringBuilder;
 
 use crate::read::container::DocumentName;
 use crate::read::layout::{ColumnName, Layout, LayoutError, normalize_name};
-use crate::read::legend::{list_foreign_units, read_legend_tags};
+use crate::read::legend::{list_foreign_units, read_legend_tags, read_numbered_tags};
 use crate::read::lost_updates::DamagedRow;
 use crate::read::number::is_number;
 use crate::read::row_lengths::{RowLength, RowLengths};
@@ -449,6 +449,13 @@ fn parse_header(
             |text: &String| if legend_record.split_text(text) { legend_record.list_names() } else { Vec::new() };
         let rows: Vec<_> = preamble.iter().filter(|_| has_timestamp).map(split_line).collect();
         let legend_tags = read_legend_tags(&rows, &names);
+        // A file's name may state the unit of its one tag, so it comes before the tag in a legend.
+        if !legend_tags.is_empty()
+            && read_numbered_tags(&rows, &names).is_empty()
+            && let Ok(layout) = Layout::from_file_header(names.clone(), lines.line, stem, settings, format)
+        {
+            return Ok((Layout { legend_tags, ..layout }, record));
+        }
         for (name, tag) in names.iter_mut().zip(&legend_tags) {
             let is_configured = |tag: &&String| settings.tags.iter().any(|other| is_named(tag, &other.tag));
             tag.iter().filter(is_configured).for_each(|tag| name.clone_from(tag));

@@ -38,7 +38,10 @@ impl Simulation {
         let covered = named.chain(self.release_count.saturating_sub(2)..=self.release_count);
         let permitted = Vec::from_iter(covered.filter(|release| *release > self.last_undone_release));
         let is_withdrawal = self.last_undone_release == self.release_count;
-        let release = Release { is_withdrawal, ..create_record(self.release_count.into()).release };
+        let release = Release {
+            is_withdrawal,
+            ..create_record(u64::from(self.release_count) + u64::from(is_withdrawal)).release
+        };
         let lease = Lease { hold: self.ledger_hold, ..create_lease(&permitted, None) };
         record_reply(store, lease, BootTime::read_now(), Some(release), false);
         self.known_undone_release = self.last_undone_release;

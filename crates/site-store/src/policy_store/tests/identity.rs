@@ -44,3 +44,18 @@ fn agent_or_withdrawal_in_a_moved_directory_ends_the_lease_of_the_earlier_one() 
         assert_eq!(unrelated_site.find_problem(), "");
     }
 }
+
+#[test]
+fn unconfirmed_withdrawal_that_release_0_4_0_keeps_in_memory_applies_until_the_next_command() {
+    let site = TestSite::new();
+    site.store_release(1);
+    let directory = crate::lease_directory::LeaseDirectory::new(&site.config.data_directory, None);
+    let path = directory.get_directory_path(rustix::process::geteuid().as_raw()).join("hold.json");
+    let text = r#"{"format_version": 1, "sequence": 2, "is_held": true, "withdrawn_at_ms": 5, "is_confirmed": false}"#;
+    fs::write(&path, text).unwrap();
+    let problem = site.find_problem();
+    site.run_command(Resume).unwrap();
+    let later_problem = site.find_problem();
+    fs::remove_file(path).unwrap();
+    assert_eq!([problem, later_problem], ["the policy was withdrawn at this plant", ""]);
+}
