@@ -519,6 +519,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-drops-fetched-rows](bugs/fixed/site/bug-backup-drops-fetched-rows.md): `backup` replaced the last copy of fetched rows
 - [backup-omits-parent-path](bugs/fixed/site/bug-backup-omits-parent-path.md): `backup` omitted a log without naming it
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
+- [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
@@ -527,11 +528,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
+- [cut-response-overwrites-value](bugs/fixed/site/bug-cut-response-overwrites-value.md): A response that ended within a number changed a stored value
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
 - [decline-reason-contradicts-table](bugs/fixed/site/bug-decline-reason-contradicts-table.md): The reason for declining contradicted the table of violations
 - [directory-overwritten-in-place](bugs/fixed/site/bug-directory-overwritten-in-place.md): A copy written over a running agent's directory undoes a withdrawal
+- [dropped-rows-stop-backups](bugs/fixed/site/bug-dropped-rows-stop-backups.md): Deleting a fetched file as advised stopped the backups
 - [earlier-cluster-hides-flag](bugs/fixed/site/bug-earlier-cluster-hides-flag.md): A site that moved to a new cluster ignored that cluster's flag
 - [empty-mount-point-fails-audit](bugs/fixed/site/bug-empty-mount-point-fails-audit.md): A night with an unmounted disk failed every later audit
+- [end-time-loses-midnight-row](bugs/fixed/site/bug-end-time-loses-midnight-row.md): An inclusive end time lost the row at midnight
 - [ended-consent-keeps-monthly-totals](bugs/fixed/site/bug-ended-consent-keeps-monthly-totals.md): The cluster kept a plant's monthly totals after its consent ended
 - [equipment-change-keeps-old-policy](bugs/fixed/site/bug-equipment-change-keeps-old-policy.md): The old equipment's policy stayed after `equipment_changed`
 - [errors-quote-passwords](bugs/fixed/site/bug-errors-quote-passwords.md): Errors quoted a source's token and a proxy's password
@@ -553,6 +557,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
 - [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
+- [kept-file-conflicts-with-correction](bugs/fixed/site/bug-kept-file-conflicts-with-correction.md): A file that could not be merged kept superseded rows
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation
 - [late-site-adopts-reversed-meter](bugs/fixed/site/bug-late-site-adopts-reversed-meter.md): A plant with a reversed meter adopts a release before its first merge
 - [later-cost-column-is-uploaded](bugs/fixed/site/bug-later-cost-column-is-uploaded.md): A cost column that a later task introduced was uploaded
@@ -579,6 +584,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
 - [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current
 - [opc-ua-unit-ignored](bugs/fixed/site/bug-opc-ua-unit-ignored.md): A node's `EngineeringUnits` were ignored
+- [opc-ua-unit-relabels-history](bugs/fixed/site/bug-opc-ua-unit-relabels-history.md): A node's new unit was applied to its stored history
 - [opc-ua-value-without-source-time](bugs/fixed/site/bug-opc-ua-value-without-source-time.md): One value without a source timestamp stopped the fetch
 - [opposed-plant-not-listed](bugs/fixed/site/bug-opposed-plant-not-listed.md): A plant that was told to check its meters was not listed under Problems
 - [outbox-sent-after-consent-ended](bugs/fixed/site/bug-outbox-sent-after-consent-ended.md): A waiting upload leaves the site after its consent has ended
@@ -598,6 +604,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [read-only-credentials-hold-at-every-start](bugs/fixed/site/bug-read-only-credentials-hold-at-every-start.md): With read-only credentials, one lost data directory removed the policy at every start
 - [read-only-credentials-lose-listed-columns](bugs/fixed/site/bug-read-only-credentials-lose-listed-columns.md): Beside read-only credentials, a lost data directory shared an omitted column
 - [read-only-disk-keeps-withdrawn-policy](bugs/fixed/site/bug-read-only-disk-keeps-withdrawn-policy.md): On a read-only disk, a withdrawn policy still shows as adopted
+- [reading-becomes-merge-key](bugs/fixed/site/bug-reading-becomes-merge-key.md): A reading became part of the merge key
 - [recorded-site-never-gets-new-column](bugs/fixed/site/bug-recorded-site-never-gets-new-column.md): A plant without a historian could never join a task with a new column
 - [recovery-and-site-copy-lose-hold](bugs/fixed/site/bug-recovery-and-site-copy-lose-hold.md): A recovery together with an earlier copy of a site lost the plant's withdrawal
 - [refused-restore-leaves-site-config](bugs/fixed/site/bug-refused-restore-leaves-site-config.md): A refused restore wrote a site's config as coordinator.toml
@@ -616,6 +623,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-deletes-held-policy](bugs/fixed/site/bug-restore-deletes-held-policy.md): `restore` deleted the held policy that it had restored
 - [restore-loses-withdrawal](bugs/fixed/site/bug-restore-loses-withdrawal.md): A restore lost a withdrawal, and a plant installed the withdrawn release
 - [restore-opens-private-logs](bugs/fixed/site/bug-restore-opens-private-logs.md): `restore` made a private log directory readable
+- [restored-state-deletes-held-policy](bugs/fixed/site/bug-restored-state-deletes-held-policy.md): An earlier state.json removed a held policy
 - [resume-after-crash-lifts-veto](bugs/fixed/site/bug-resume-after-crash-lifts-veto.md): After a crash between `released/` and `latest/`, a hold and `resume` lifted a veto
 - [resume-during-restore](bugs/fixed/site/bug-resume-during-restore.md): `releases resume` succeeded during a restore, without effect
 - [resume-replaced-by-earlier-hold](bugs/fixed/site/bug-resume-replaced-by-earlier-hold.md): `policy resume` could succeed and leave the site held
@@ -646,11 +654,14 @@ One file for each design decision, measurement and bug, with the options that we
 - [test-reads-half-installed-policy](bugs/fixed/site/bug-test-reads-half-installed-policy.md): Tests continued in the middle of a policy's installation
 - [torn-history-on-full-disk](bugs/fixed/site/bug-torn-history-on-full-disk.md): A torn history on a full disk stopped the agent (full-disk-and-torn-history-stop-agent)
 - [torn-outbox-in-site-backup](bugs/fixed/site/bug-torn-outbox-in-site-backup.md): A torn outbox hid an outdated data directory
+- [two-labels-lose-stored-rows](bugs/fixed/site/bug-two-labels-lose-stored-rows.md): Retention deleted stored rows of a table with a date, a time and a tag
 - [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
 - [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
+- [update-time-becomes-merge-key](bugs/fixed/site/bug-update-time-becomes-merge-key.md): The time of an update became the merge key
+- [upgrade-forgets-pending-withdrawal](bugs/fixed/site/bug-upgrade-forgets-pending-withdrawal.md): An upgrade forgot a withdrawal that only memory held
 - [veto-ignored-under-changed-task](bugs/fixed/site/bug-veto-ignored-under-changed-task.md): No veto reached a plant while the runs trained another task
 - [veto-on-nearly-full-disk](bugs/fixed/site/bug-veto-on-nearly-full-disk.md): A veto did not apply on a nearly full disk
 - [veto-waits-for-derivation](bugs/fixed/site/bug-veto-waits-for-derivation.md): A veto waited for a failing download or a hung log
@@ -688,6 +699,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [incomplete-reward-sum](bugs/fixed/import/bug-incomplete-reward-sum.md): A step's reward covered only a part of the step
 - [init-header-offset](bugs/fixed/import/bug-init-header-offset.md): `init` refused a time column whose name has an offset
 - [init-row-names-shift-columns](bugs/fixed/import/bug-init-row-names-shift-columns.md): `init` drafted shifted columns for unnamed row numbers
+- [init-status-in-some-files](bugs/fixed/import/bug-init-status-in-some-files.md): `init` required a status column that some files lack
 - [init-tag-id-column](bugs/fixed/import/bug-init-tag-id-column.md): `init` refused a long table with `tagid`
 - [init-tag-resembles-date](bugs/fixed/import/bug-init-tag-resembles-date.md): `init` merged files whose tags end like a year and a month
 - [init-two-units](bugs/fixed/import/bug-init-two-units.md): `init` drafted one tag for two columns
@@ -697,6 +709,8 @@ One file for each design decision, measurement and bug, with the options that we
 - [jitter-loses-transitions](bugs/fixed/import/bug-jitter-loses-transitions.md): A fine log with jitter lost transitions
 - [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
 - [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
+- [legend-line-with-dates-refuses-log](bugs/fixed/import/bug-legend-line-with-dates-refuses-log.md): A date on the tag's line refused the log
+- [legend-tag-hides-file-name-unit](bugs/fixed/import/bug-legend-tag-hides-file-name-unit.md): A tag line hid the unit in the file's name
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [like-copies-plant-facts](bugs/fixed/import/bug-like-copies-plant-facts.md): `init --like` copied one plant's statements to all others
 - [like-refuses-header-units](bugs/fixed/import/bug-like-refuses-header-units.md): `init --like` refused exports whose header states units
@@ -711,6 +725,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [misread-number](bugs/fixed/import/bug-misread-number.md): A number was read in the wrong unit or as the wrong number
 - [misread-time](bugs/fixed/import/bug-misread-time.md): Dates and offsets were misread
 - [missing-file-at-daylight-saving](bugs/fixed/import/bug-missing-file-at-daylight-saving.md): A missing file of held values goes unnoticed in an export that follows local time
+- [nested-json-unit-converts-value](bugs/fixed/import/bug-nested-json-unit-converts-value.md): A nested object's unit converted the reading
 - [new-column-mapping](bugs/fixed/import/bug-new-column-mapping.md): A mapping for a new task's column breaks the installed policy
 - [new-files-end-check-watch](bugs/fixed/import/bug-new-files-end-check-watch.md): A check's output files ended the watch of its inputs
 - [new-task-entries-stop-control](bugs/fixed/import/bug-new-task-entries-stop-control.md): Preparing a new task stopped a running `control` until its restart
@@ -720,6 +735,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [optional-tag-drops-history](bugs/fixed/import/bug-optional-tag-drops-history.md): Recording an optional tag dropped the history
 - [overlapping-feed-hides-loss](bugs/fixed/import/bug-overlapping-feed-hides-loss.md): Overlapping queries of a one-minute feed disabled the loss supervisor
 - [partial-reward-sum-hides-loss](bugs/fixed/import/bug-partial-reward-sum-hides-loss.md): A partial sum of rewards hid a loss
+- [point-id-line-hides-legend-change](bugs/fixed/import/bug-point-id-line-hides-legend-change.md): A second label hid a changed point
 - [preamble-metadata-read-as-unit-row](bugs/fixed/import/bug-preamble-metadata-read-as-unit-row.md): Metadata above the header became the second column's unit
 - [recorded-rows-hide-historian-column](bugs/fixed/import/bug-recorded-rows-hide-historian-column.md): Recorded rows hid a historian's other columns
 - [recorded-rows-lose-timestamp-tag](bugs/fixed/import/bug-recorded-rows-lose-timestamp-tag.md): Recorded rows were unreadable after the timestamp's tag had changed (recorded-rows-lose-timestamp-tag)
@@ -755,6 +771,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stream-starts-in-second-autumn-hour](bugs/fixed/import/bug-stream-starts-in-second-autumn-hour.md): A stream that started in the second autumn hour was dated an hour early
 - [swapped-dates-in-daily-workbooks](bugs/fixed/import/bug-swapped-dates-in-daily-workbooks.md): Swapped dates were accepted in a workbook per day
 - [tag-file-name-day-first-date](bugs/fixed/import/bug-tag-file-name-day-first-date.md): Files with one tag were refused if the date in their name ends in the year
+- [tag-number-read-as-day](bugs/fixed/import/bug-tag-number-read-as-day.md): A sensor's number was read as a day
 - [tags-differ-in-separator-position](bugs/fixed/import/bug-tags-differ-in-separator-position.md): `TT-11-1` was imported as `TT-1-11`
 - [thousands-suffix](bugs/fixed/import/bug-thousands-suffix.md): `1.167 K` was read as 1.167
 - [timestamp-offset-ignored](bugs/fixed/import/bug-timestamp-offset-ignored.md): `offset` in the timestamp's entry was accepted and ignored (timestamp-offset-ignored)

@@ -58,14 +58,15 @@ placeholders, a wrong clock, and nulls in a pivot. Line counts cannot show any o
 | A union of lines | A corrected value conflicts with its old line |
 | Parse with import's reader | It needs the task and `[format]`, and the agent fetches before it has either |
 | A key of the time and all text cells | A quality flag changes with the corrected value |
-| **A key of the time and the fewest labels that tell its rows apart** | Chosen |
+| A key that gains one label at a time | Built first. It missed labels that help only together, and took a reading instead |
+| **A key that starts with all columns, and loses each one that the rows do not need** | Chosen |
 
 Equal lines are matched first, so the key matters only for the rows that have changed or gone. A stored row without a counterpart stays
-after its predecessor, and a null keeps the stored number. If a stored column has no counterpart, the file is kept under another name, and import reads both.
-The property test has eight forms of output, among them decimal commas, numeric tags, a time of correction and UTF-16.
+after its predecessor, and a null keeps the stored number. A column that the source has dropped stays. If the tables cannot be aligned, the file is kept under another name, and import reads both.
+The property test has 13 forms of output, among them decimal commas, numeric tags, a time of correction and UTF-16.
 
 A response that only appends is compared as a stream. Any other change needs both texts in memory. Where under a tenth of the rows share a time, the key is the time alone, so
-a deleted row and a late row of another tag with exactly its time would count as a correction.
+a deleted row and a late row of another tag with exactly its time would count as a correction. So would one of another series with the same tag, if no time in either table has both: that label looks exactly like a quality flag.
 
 ## PostgreSQL
 

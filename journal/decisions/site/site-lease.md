@@ -13,7 +13,7 @@ histories leave the same files, so no further file could fix it.
   `CLOCK_BOOTTIME`. `state.json` keeps the last answer too, but only to keep undone files from being derived again after a reboot.
 - **The cluster decides about releases.** The site names its stored releases, and the lease lists the manifest hashes that may act. The check reads the hash from the
   policy file itself, so a copy of that file alone is covered. The site keeps no history of releases.
-- **A version is permitted, undone or unknown.** It is undone if a poll named it and the lease omits it, or if the current release is a withdrawal. Only that, a revocation and the
+- **A version is permitted, undone or unknown.** It is undone if a poll named it and the lease omits it, or if a later release is a withdrawal. Only that, a revocation and the
   plant's own withdrawal remove a file. An unknown version does not act, and the next poll names it without waiting.
 - **A lease and a hold name their cluster and site,** from the history's header, or from the credentials while the disk is unmounted. The directory still has the path, so a copy of
   the site grants nothing to the original. An agent's start and a withdrawal end the site's leases under all other paths. Each account writes its own directory, and the newest file counts.

@@ -10,4 +10,4 @@ Case: `backup-drops-fetched-rows`. **Found by** a tester of the site's agent, in
 
 **Test.** `test_backup_keeps_the_last_copy_of_fetched_rows_and_the_modes_of_directories` and `copy_has_lost_rows_unless_each_is_corrected_or_in_another_file`.
 
-**Cost.** After deleting fetched rows on purpose, the engineer must back up to another directory.
+**Cost.** After deleting fetched rows that no warning has named, the engineer must back up to another directory.
