@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use pessimist_import::{Row, RowReader};
 use pessimist_task::Task;
 
-use crate::accounts::{Advice, Allowance, Event, FALLBACK_STEP_COUNT, StepOrder};
+use crate::accounts::{Advice, Allowance, Event, FALLBACK_STEP_COUNT, LevelMeasurement, StepOrder};
 use crate::decision::Fallback;
 use crate::monitors::Monitors;
 use crate::policy::Proposal;
@@ -49,6 +49,8 @@ pub struct Advisor {
     /// What the latest row has changed in `state`.
     pub(crate) record: Record,
     pub(crate) monitors: Monitors,
+    /// The level that shadow mode has last measured for each series.
+    pub(crate) shadow_levels: BTreeMap<String, LevelMeasurement>,
     /// For each series of a replay, the step of its latest violation and the cause.
     previewed_violations: BTreeMap<String, (i64, String)>,
 }
@@ -86,6 +88,7 @@ impl Advisor {
             are_parameters_current: false,
             record: Record::default(),
             monitors: Monitors { task_hash, equipment_changed, ..Monitors::default() },
+            shadow_levels: BTreeMap::new(),
             previewed_violations: BTreeMap::new(),
         })
     }
@@ -371,12 +374,7 @@ impl Advisor {
     /// Records the block of `row`, and returns whether it is the policy's.
     fn assign_block(&mut self, row: &Row, new_fallback_count: usize) -> bool {
         let Some(state) = self.trial_state.as_mut().filter(|_| !self.is_evaluation_mode) else { return true };
-        let sum_advised_time =
-            || self.state.advised_periods.values().map(|periods| periods.count_values()).sum::<i64>();
-        if !self.has_trial
-            && state.series.is_empty()
-            && sum_advised_time() < OPENING_BLOCK_COUNT * state.schedule.block_microseconds
-        {
+        if !self.has_trial && state.series.is_empty() && compute_opening_time_left(&self.state, state) > 0 {
             return true;
         }
         let accounts = &self.state.series[&row.series];
@@ -408,14 +406,27 @@ impl Advisor {
         let permission = accounts.check_fallback().and(accounts.check_balances(parameters, settings.has_exploration()));
         // A baseline block measures the own controller alone, so its handover comes before it.
         let is_block_ending = |(handover, state): (&Handover, &TrialState)| {
-            let end_time = row.timestamp.as_microsecond() + handover.step_count * settings.step_microseconds;
-            !state.series.is_empty() && !state.is_policy_block(&row.series, end_time, accounts.loss.has_clear_saving())
+            let duration = handover.step_count * settings.step_microseconds;
+            let end_time = row.timestamp.as_microsecond() + duration;
+            (!state.series.is_empty() || compute_opening_time_left(&self.state, state) <= duration)
+                && !state.is_policy_block(&row.series, end_time, accounts.loss.has_clear_saving())
         };
         let trial_state = self.trial_state.as_ref().filter(|_| !self.is_evaluation_mode);
         let is_ending = supervisor.handover.as_ref().zip(trial_state).is_some_and(is_block_ending);
+        // The series may have had another name in shadow mode.
+        let latest_level = || self.shadow_levels.values().max_by_key(|level| level.microseconds);
+        let is_level_outdated = self.shadow_levels.get(&row.series).or_else(latest_level).is_some_and(|&level| {
+            calibration.reference.is_some()
+                && level.microseconds <= row.timestamp.as_microsecond()
+                && accounts.loss.is_level_outdated(parameters, level)
+        });
+        let needs_baseline =
+            (is_level_outdated || accounts.loss.is_baseline_overdue(parameters)) && !self.is_evaluation_mode;
         let can_hand_over = is_policy_block && accounts.has_advice_within(1) && !accounts.has_recent_violation();
         let handover_offsets = (supervisor.handover.as_mut())
-            .filter(|handover| can_hand_over && (handover.has_begun || is_ending || permission.is_err()))
+            .filter(|handover| {
+                can_hand_over && (handover.has_begun || is_ending || needs_baseline || permission.is_err())
+            })
             .and_then(|handover| handover.continue_offsets(row.step_index, accounts.loss.cumulative_loss));
         if handover_offsets.is_none() {
             permission?;
@@ -429,7 +440,7 @@ impl Advisor {
             let owner = if self.has_trial { "trial" } else { "supervisor" };
             return Err(Fallback::Baseline(format!("the {owner} assigns this block to the plant's own controller")));
         }
-        if accounts.loss.is_baseline_overdue(parameters) && !self.is_evaluation_mode {
+        if needs_baseline && handover_offsets.is_none() {
             return Err(Fallback::Baseline("the plant's own controller acts until its cost is measured again".into()));
         }
 
@@ -506,6 +517,12 @@ impl Advisor {
         policy.check_verdict(false)?;
         Ok(self.setpoints.recommend_action(row, proposal, &proposal.action, &[], None)?.1)
     }
+}
+
+/// Returns the microseconds of advice after which the blocks of a plant without a trial begin.
+fn compute_opening_time_left(state: &SupervisorState, trial_state: &TrialState) -> i64 {
+    let advised_time: i64 = state.advised_periods.values().map(|periods| periods.count_values()).sum();
+    OPENING_BLOCK_COUNT * trial_state.schedule.block_microseconds - advised_time
 }
 
 fn check_row(row: &Row) -> Result<(), Fallback> {

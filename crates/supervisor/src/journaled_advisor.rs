@@ -96,9 +96,26 @@ impl JournaledAdvisor {
         };
         reader.set_sensor_history(Monitors::load_file(state_path).unwrap_or_default().sensor_history);
         this.follow_replaced_files()?;
+        if !options.is_shadow {
+            this.read_shadow_files();
+        }
         this.shadow = options.is_shadow.then(|| this.advisor.clone());
         this.reload_policy();
         Ok(this)
+    }
+
+    /// Shadow mode may have seen a new price or a failed sensor. Its files only restrict advice, so unusable ones are
+    /// ignored.
+    fn read_shadow_files(&mut self) {
+        let shadow_path = SupervisorState::get_shadow_path(&self.policy_path);
+        let state = SupervisorState::load_file(&shadow_path).unwrap_or_default();
+        self.advisor.shadow_levels = state.list_level_measurements();
+        if state.get_latest_step_time() > self.advisor.get_supervisor_state().get_latest_step_time()
+            && let Some(monitors) = Monitors::load_file(&shadow_path)
+        {
+            self.reader.set_sensor_history(monitors.sensor_history.clone());
+            self.advisor.monitors.adopt_sensors(monitors);
+        }
     }
 
     /// `check_lease` returns why the policy file must count as absent, if it must. It is called before a file is used,

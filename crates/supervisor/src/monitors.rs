@@ -62,6 +62,15 @@ impl Monitors {
         }
     }
 
+    /// Takes what `stored` knows of stuck sensors, unless it ran under another task or other equipment.
+    pub fn adopt_sensors(&mut self, stored: Self) {
+        if (&stored.task_hash, stored.equipment_changed) == (&self.task_hash, self.equipment_changed) {
+            for (name, monitor) in stored.series {
+                self.series.entry(name).or_default().supervisor.adopt_sensors(monitor.supervisor);
+            }
+        }
+    }
+
     fn get_path(policy_path: &Path) -> PathBuf {
         policy_path.with_extension("monitors.json")
     }

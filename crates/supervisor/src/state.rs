@@ -7,7 +7,7 @@ use anyhow::Context;
 use pessimist_task::Log;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{AccountParameters, Accounts, Event};
+use crate::accounts::{AccountParameters, Accounts, Event, LevelMeasurement};
 use crate::ranges::RangeSet;
 use crate::trial::RecordNames;
 use crate::{TrialState, journal};
@@ -139,7 +139,21 @@ impl SupervisorState {
             let completed = self.advised_periods.get(name).and_then(RangeSet::get_span);
             Some((name, completed.or_else(|| self.get_current_period(name))?))
         });
-        RecordNames::from_spans(log, &spans.collect())
+        // An advised row must not pass for the own controller's, so a possible rename counts.
+        RecordNames::from_spans(log, &spans.collect(), |_| true)
+    }
+
+    /// Returns the Unix microseconds of the latest step of any series.
+    pub(crate) fn get_latest_step_time(&self) -> Option<i64> {
+        let latest_index = self.series.values().filter_map(|accounts| accounts.step_index).max()?;
+        Some(latest_index * self.parameters.step_microseconds)
+    }
+
+    pub(crate) fn list_level_measurements(&self) -> BTreeMap<String, LevelMeasurement> {
+        let measure_level = |(name, accounts): (&String, &Accounts)| {
+            Some((name.clone(), accounts.loss.get_level_measurement(&self.parameters)?))
+        };
+        self.series.iter().filter_map(measure_level).collect()
     }
 
     /// Returns `trial` with the blocks of its schedule that only the journal has.

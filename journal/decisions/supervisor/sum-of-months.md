@@ -16,4 +16,4 @@ and lets each block length have its own fit. The existing tests of coverage and 
 - **Months are not wholly independent.** A short month borrows up to eight baseline blocks for its variance, so two can rest on the same five. Such a month adds six blocks to the degrees of freedom, or none if the whole fit has under eight.
 - **A month whose gaps depend on the policy** had no figure of its own, but was in the period's total. It now counts as missing in both.
 
-At the cluster, a month is never replaced by a shorter one. A tolerance against the month's maximum was rejected: under a rolling export, every month would end a day short.
+At the cluster, the oldest month of an update never replaces a longer one. Applying that to all months was wrong, since it blocked corrections: the others may be a day shorter, as in 0.4.0. A tolerance against the month's maximum was rejected: under a rolling export, every month would end a day short.

@@ -9,6 +9,8 @@ use crate::records::SITE_SAVINGS;
 use crate::{SavingsQueries, SiteSavings};
 
 const MAX_TEXT_BYTES: usize = 64;
+/// The days that a correction of a site's log may take from a stored month.
+const CORRECTION_DAYS: f64 = 1.0;
 
 impl Ledger<'_> {
     /// A site without quantities has withdrawn its consent, which deletes its totals.
@@ -19,8 +21,8 @@ impl Ledger<'_> {
         }
         let mut stored = self.store.get_site_savings(&site)?.map_or(Vec::new(), |savings| savings.quantities);
         let mut merged = Vec::new();
-        // Before version 6, each update could shorten a month by up to a day.
-        let tolerance_days = if self.has_version_6_rules() { 0.0 } else { 1.0 };
+        // Before version 6, each update of a rolling export could shorten its oldest month.
+        let tolerance_days = if self.has_version_6_rules() { 0.0 } else { CORRECTION_DAYS };
         for quantity in quantities {
             let is_same = |other: &mut QuantityTotals| (&other.name, &other.unit) == (&quantity.name, &quantity.unit);
             let earlier = stored.extract_if(.., is_same).flat_map(|other| other.months).collect();
@@ -32,10 +34,13 @@ impl Ledger<'_> {
     }
 }
 
-/// A site may delete its oldest rows, so a month stays if `later` lacks it, or over `tolerance_days` of it.
-fn merge_months(earlier: Vec<MonthlyTotal>, later: Vec<MonthlyTotal>, tolerance_days: f64) -> Vec<MonthlyTotal> {
+/// A site may delete its oldest rows, so a month stays if `later` lacks it, or over [`CORRECTION_DAYS`] of it. For the
+/// oldest month of `later`, which such deletions shorten again and again, the limit is `oldest_tolerance_days`.
+fn merge_months(earlier: Vec<MonthlyTotal>, later: Vec<MonthlyTotal>, oldest_tolerance_days: f64) -> Vec<MonthlyTotal> {
+    let oldest_month = later.iter().map(|total| &total.month).min().cloned().unwrap_or_default();
     let mut months = BTreeMap::<String, MonthlyTotal>::new();
     for total in earlier.into_iter().chain(later) {
+        let tolerance_days = if total.month == oldest_month { oldest_tolerance_days } else { CORRECTION_DAYS };
         if months.get(&total.month).is_none_or(|stored| total.trial_days + tolerance_days >= stored.trial_days) {
             months.insert(total.month.clone(), total);
         }
@@ -93,9 +98,9 @@ mod tests {
             create_total("2026-03", 8.9, 5.0),
             create_total("2026-04", 1.0, 6.0),
         ];
-        for (tolerance_days, expected) in [(0.0, [1.0, 2.0, 3.0, 6.0]), (1.0, [1.0, 2.0, 5.0, 6.0])] {
+        for tolerance_days in [0.0, CORRECTION_DAYS] {
             let months = merge_months(earlier.clone(), later.clone(), tolerance_days);
-            assert_eq!(months.iter().map(|total| total.saving).collect::<Vec<_>>(), expected);
+            assert_eq!(months.iter().map(|total| total.saving).collect::<Vec<_>>(), [1.0, 2.0, 5.0, 6.0]);
         }
     }
 

@@ -50,6 +50,9 @@ pub(crate) struct LossAccount {
     /// Whether a baseline block has measured the level under the current reference. Until then, the level is that of
     /// the log's newest rows.
     has_measured_level: bool,
+    /// The Unix microseconds at which the level was last measured.
+    #[serde(default)]
+    measured_at: Option<i64>,
     /// The own controller's consecutive steps since the plant settled.
     own_step_count: usize,
     /// The advised hours since the level was last measured.
@@ -86,6 +89,13 @@ pub(crate) struct LossTrend {
     pub growth_factor: f64,
     /// The expected relative loss, as far as the measurement's errors could hide it.
     expected_loss: f64,
+}
+
+/// The own controller's relative cost as another journal has measured it.
+#[derive(Clone, Copy)]
+pub(crate) struct LevelMeasurement {
+    pub microseconds: i64,
+    level: f64,
 }
 
 impl LossAccount {
@@ -258,6 +268,7 @@ impl LossAccount {
             self.charges.pop_front();
         }
         if has_baseline {
+            self.measured_at = Some(step_index * parameters.step_microseconds);
             self.settle_budgets(parameters, earlier_level);
         }
     }
@@ -382,6 +393,16 @@ impl LossAccount {
     pub fn is_baseline_overdue(&self, parameters: &AccountParameters) -> bool {
         let block_count = if self.has_measured_level { 4 * GROUP_BLOCK_COUNT - 1 } else { OPENING_BLOCK_COUNT };
         self.unmeasured_hours > block_count as f64 * parameters.get_block_hours()
+    }
+
+    pub fn get_level_measurement(&self, parameters: &AccountParameters) -> Option<LevelMeasurement> {
+        Some(LevelMeasurement { microseconds: self.measured_at?, level: self.get_level(parameters) })
+    }
+
+    /// Returns whether `other` is later than this account's measurement, and shows another price.
+    pub fn is_level_outdated(&self, parameters: &AccountParameters, other: LevelMeasurement) -> bool {
+        self.measured_at < Some(other.microseconds)
+            && (other.level - self.get_level(parameters)).abs() > MIN_WARNING_LOSS
     }
 
     pub fn has_samples(&self) -> bool {

@@ -12,7 +12,7 @@ pub(crate) use allowances::Allowance;
 use allowances::Allowances;
 pub(crate) use debts::{FORTNIGHT_CAPACITY, MAX_FORTNIGHT_DEBT};
 use gaps::GapAccount;
-pub(crate) use loss::LossAccount;
+pub(crate) use loss::{LevelMeasurement, LossAccount};
 pub(crate) use parameters::AccountParameters;
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +132,9 @@ pub(crate) struct Accounts {
     /// The most steps without a row before any recent row. It halves with each row.
     #[serde(default)]
     recent_gap_step_count: usize,
+    /// Whether the latest gap closely followed another. Two gaps may be two outages, so a period needs a third.
+    #[serde(default)]
+    has_repeated_gap: bool,
     /// Whether no other name has taken over this usage since the latest step.
     #[serde(default)]
     pub needs_successor: bool,
@@ -275,7 +278,11 @@ impl Accounts {
         let max_gap = (HOURS_PER_DAY * parameters.steps_per_hour) as i64;
         let gap = self.step_index.replace(step_index).map_or(0, |latest| (step_index - latest - 1).clamp(0, max_gap));
         // The factor admits an irregular period.
-        self.held_step_count = (gap as usize).min(2 * self.recent_gap_step_count);
+        let repeated_step_count = (gap as usize).min(2 * self.recent_gap_step_count);
+        self.held_step_count = if self.has_repeated_gap { repeated_step_count } else { 0 };
+        if gap > 0 {
+            self.has_repeated_gap = repeated_step_count > 0;
+        }
         self.recent_gap_step_count = (gap as usize).max(self.recent_gap_step_count / 2);
         let step_count = self.count_covered_steps();
         self.recorded_steps.insert_range(step_index..step_index + 1);

@@ -55,7 +55,10 @@ impl TrialAssignments {
         let supervisor_state = SupervisorState::load_file(source.policy_path)?;
         let state = supervisor_state.complete_trial(TrialState::load_file(source.policy_path)?);
         let mut states = Vec::from_iter(state.clone());
-        for archived in TrialState::load_archived_files(source.policy_path)?.into_iter().filter(|_| state.is_some()) {
+        // Another site's record is archived too, if it was copied beside the policy.
+        let is_own =
+            |other: &TrialState| state.as_ref().is_some_and(|state| state.schedule.site_id == other.schedule.site_id);
+        for archived in TrialState::load_archived_files(source.policy_path)?.into_iter().filter(is_own) {
             match states.iter_mut().find(|other| other.schedule == archived.schedule) {
                 Some(other) => other.merge_from(archived),
                 None => states.push(archived),

@@ -118,6 +118,10 @@ impl Supervisor {
         successor
     }
 
+    pub fn adopt_sensors(&mut self, other: Self) {
+        self.sensors = other.sensors;
+    }
+
     /// Ends the offsets of a policy that was vetoed, withdrawn or rolled back.
     pub fn reset_region(&mut self) {
         (self.region, self.settled_region.1, self.handover) = Default::default();

@@ -111,8 +111,10 @@ impl RewardTracker {
         if residual.compute_hours(settings.steps_per_hour) <= MAX_FORTNIGHT_DEBT {
             return true;
         }
+        // Advice may go on during a handover, and its steps stay charged for the settling time.
+        let max_distance = (FALLBACK_STEP_COUNT + 2 * settings.settling_step_count) as i64;
         let is_repeated = self.latest_outlier.replace((row.step_index, reward)).is_some_and(|(index, earlier)| {
-            earlier == reward && (1..=FALLBACK_STEP_COUNT as i64).contains(&(row.step_index - index))
+            earlier == reward && (1..=max_distance).contains(&(row.step_index - index))
         });
         !is_repeated && residual.is_possible(settings.steps_per_hour)
     }

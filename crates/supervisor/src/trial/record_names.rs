@@ -10,8 +10,13 @@ pub(crate) struct RecordNames(BTreeMap<String, Vec<String>>);
 
 impl RecordNames {
     /// `spans` has the first and the last Unix microsecond of each record. A record whose name the log lacks belongs to
-    /// the only series that had rows but no record at its time, unless another such record could too.
-    pub fn from_spans(log: &Log, spans: &BTreeMap<&String, Range<i64>>) -> Self {
+    /// the only series that had rows but no record at its time, unless another such record could too, or
+    /// `can_be_renamed` is false for that series.
+    pub fn from_spans(
+        log: &Log,
+        spans: &BTreeMap<&String, Range<i64>>,
+        can_be_renamed: impl Fn(&String) -> bool,
+    ) -> Self {
         let mut aliases = BTreeMap::<_, Vec<_>>::new();
         let orphans: Vec<_> = spans.iter().filter(|(name, _)| !log.series_names.contains(name)).collect();
         for &(&name, span) in &orphans {
@@ -26,7 +31,9 @@ impl RecordNames {
             let series = match &log.series_names[..] {
                 // Live rows without a series belong to a log's only series, whose name may be that of its file.
                 [series] if name.is_empty() => Some(series),
-                _ => candidates.next().filter(|&first| is_unique && candidates.all(|other| other == first)),
+                _ => candidates
+                    .next()
+                    .filter(|&first| is_unique && can_be_renamed(first) && candidates.all(|other| other == first)),
             };
             series.into_iter().for_each(|series| aliases.entry(series.clone()).or_default().push(name.clone()));
         }

@@ -15,7 +15,7 @@ const RESERVED_PROBABILITY: f64 = 0.5 / GROUP_BLOCK_COUNT as f64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
-    site_id: String,
+    pub(crate) site_id: String,
     pub(crate) block_microseconds: i64,
 }
 

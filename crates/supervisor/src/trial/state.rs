@@ -160,7 +160,9 @@ impl TrialState {
         let spans = self.series.iter().filter_map(|(name, SeriesRecord { blocks, .. })| {
             Some((name, blocks.first_key_value()?.0 * duration..(blocks.last_key_value()?.0 + 1) * duration))
         });
-        RecordNames::from_spans(log, &spans.collect())
+        // Beside other loops, a series without any record may be a loop that has never had advice.
+        let can_be_renamed = |name: &String| log.series_names.len() == 1 || self.series.contains_key(name);
+        RecordNames::from_spans(log, &spans.collect(), can_be_renamed)
     }
 
     /// [`Self::find_assignment`] for a series of a log. A block that two records share is the policy's if either says so.

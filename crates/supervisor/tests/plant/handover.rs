@@ -72,8 +72,8 @@ impl Network {
     }
 }
 
-/// Returns the network at the start of a block, after a block of advice with a cooler supply and a faster pump.
-fn establish_offsets() -> (Network, Advisor) {
+/// Returns the network after 30 days, and an advisor whose policy asks for a cooler supply and a faster pump.
+fn start_network(has_trial: bool, pump: f32) -> (Network, Advisor) {
     let task = Task::parse_toml(TASK_TEXT).unwrap();
     let config: PlantConfig = toml::from_str("limits.setpoint.ramp_per_hour = 4").unwrap();
     let mut network = Network {
@@ -95,15 +95,21 @@ fn establish_offsets() -> (Network, Advisor) {
     };
     let rows: Vec<_> = (0..30 * STEPS_PER_DAY).map(log_step).collect();
     let (layers, actions) =
-        (Mlp::from_parameters(Architecture::new(2, &[], 2), vec![0.0; 6]).unwrap(), vec![83.0, 1.25]);
+        (Mlp::from_parameters(Architecture::new(2, &[], 2), vec![0.0; 6]).unwrap(), vec![83.0, pump]);
     let mut shared = Policy::new(layers, vec![0.0; 2], vec![1.0; 2], actions.clone(), actions).unwrap();
     shared.metadata.insert("task_hash".into(), task.compute_hash());
     let mut policy =
         fit_model(&task, &import_rows(&task, &config, COLUMNS, &rows)).derive_site_policy(&shared).unwrap();
     policy.verdict.kind = VerdictKind::Adopted;
     let trial = toml::from_str("amplitude = { setpoint = 1.5, pump = 0.04 }").unwrap();
-    let mut advisor = Advisor::new(&task, &network.reader, Some(&trial)).unwrap();
+    let mut advisor = Advisor::new(&task, &network.reader, has_trial.then_some(&trial)).unwrap();
     advisor.set_policy(AdvicePolicy::from_onnx(&policy.to_onnx(), &task));
+    (network, advisor)
+}
+
+/// Returns the network at the start of a block, after a block of advice with a cooler supply and a faster pump.
+fn establish_offsets() -> (Network, Advisor) {
+    let (mut network, mut advisor) = start_network(true, 1.25);
     for block_index in 0..100 {
         let decisions: Vec<_> = (0..BLOCK_STEP_COUNT).map(|_| network.run_step(&mut advisor)).collect();
         let is_established = network.values[2] < 85.0 && network.values[3] > 1.2;
@@ -145,4 +151,25 @@ fn a_handover_ends_within_the_capacity_if_the_kept_offset_causes_the_loss() {
         let loss_hours = step_count as f64 / 12.0 * factor;
         assert!(loss_hours < 7.5, "factor {factor}: {loss_hours} hours");
     }
+}
+
+#[test]
+fn a_handover_precedes_the_first_baseline_block_without_a_trial() {
+    let ((mut network, unused_advisor), mut checked_count) = (start_network(false, 1.1), 0);
+    for start_index in 0..24 {
+        (0..STEPS_PER_DAY).for_each(|_| network.advance_step(&[None; 2]));
+        let mut advisor = unused_advisor.clone();
+        let decisions = (0..5 * STEPS_PER_DAY).map(|_| network.run_step(&mut advisor));
+        let advice = decisions.skip_while(|decision| decision.reason.is_some());
+        let explanations: Vec<_> = advice
+            .take_while(|decision| decision.reason.is_none())
+            .filter_map(|decision| decision.explanation)
+            .collect();
+        // Only advice whose main gain is the ramped setpoint's needs a handover.
+        if explanations.iter().rfind(|text| !text.contains("kept until")).unwrap().starts_with("setpoint") {
+            assert!(explanations.last().unwrap().contains("kept until"), "start {start_index}");
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count >= 3, "{checked_count}");
 }

@@ -397,3 +397,71 @@ fn the_files_that_root_writes_belong_to_the_directorys_owner() {
     let owners = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().uid());
     assert_eq!(owners.collect::<Vec<_>>(), [expected; 6]);
 }
+
+#[test]
+fn a_price_that_fell_in_shadow_mode_hides_no_loss() {
+    for earlier_day_count in [0, 4] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let mut process = open_process(&path, "", "", false);
+        plant.run_steps(earlier_day_count * STEPS_PER_DAY, |row| process.decide_row(row));
+        (plant.price, plant.is_following, process) = (0.6, false, open_process(&path, "", "", true));
+        plant.run_steps(3 * STEPS_PER_DAY, |row| process.decide_row(row));
+        (plant.is_following, process) = (true, open_process(&path, "", "", false));
+        (plant.advice_cost, plant.true_saving) = (3.0, 0.0);
+        let decisions = plant.run_steps(14 * STEPS_PER_DAY, |row| process.decide_row(row));
+        let loss = -plant.true_saving / (14.0 * plant.price * MEAN_DAILY_COST);
+        assert!(count_advised_steps(&decisions[..STEPS_PER_DAY]) > 0);
+        assert!(loss < 0.04, "after {earlier_day_count} days of advice: {loss}");
+    }
+}
+
+#[test]
+fn a_sensor_that_froze_in_shadow_mode_stays_frozen_in_real_advice() {
+    for earlier_step_count in [0, 50] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut plant, path) = install_adopted_policy("", directory.path());
+        let run_process = |plant: &mut Plant, is_shadow, step_count| {
+            plant.use_task(&TASK);
+            let options = AdvisorOptions { is_shadow, ..AdvisorOptions::default() };
+            let mut process = JournaledAdvisor::open_files(&TASK, &plant.reader, &options, &path).unwrap();
+            let decisions = plant.run_steps(step_count, |row| process.decide_row(row));
+            process.save_state().unwrap();
+            decisions
+        };
+        run_process(&mut plant, false, earlier_step_count);
+        plant.is_following = false;
+        run_process(&mut plant, true, 100);
+        plant.stuck_reading = Some((2, 12.05));
+        assert_eq!(run_process(&mut plant, true, STEPS_PER_DAY).last().unwrap().status, Status::Declined);
+        assert_eq!(count_status(&run_process(&mut plant, false, 50), Status::Declined), 50);
+    }
+}
+
+#[test]
+fn two_outages_are_no_sparse_feed() {
+    for row_count in 1..4 {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        plant.run_until_advice(&mut advisor);
+        for _ in 0..2 {
+            plant.run_steps(48, |_| Decision::decline_row(1, None));
+            plant.run_steps(row_count, |row| advisor.decide_row(row));
+        }
+        let [.., unknown_hours, _] = read_allowances(&advisor);
+        assert!(unknown_hours < 0.5, "{row_count} rows between the outages: {unknown_hours} hours");
+        assert_eq!(advisor.get_supervisor_state().get_pause_reason(), None);
+    }
+}
+
+#[test]
+fn two_markers_within_the_settling_time_cause_no_long_pause() {
+    for distance in [14, 30, 55] {
+        let (mut plant, mut advisor) = start_with_price(1.0);
+        plant.run_until_advice(&mut advisor);
+        for step_count in [distance - 1, 17 * STEPS_PER_DAY] {
+            plant.run_steps(1, |row| advisor.decide_row(&replace_reward(row, -20_000.0)));
+            plant.run_steps(step_count, |row| advisor.decide_row(row));
+        }
+        assert!(count_advised_steps(&plant.run_days(3, &mut advisor)) > STEPS_PER_DAY, "{distance} steps apart");
+    }
+}

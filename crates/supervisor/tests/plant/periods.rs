@@ -121,3 +121,39 @@ fn violations_before_the_start_hide_no_rise() {
     let has_rise = |start| ViolationRates::measure_since(&plant.import_log(), None, start)[0].find_rise().is_some();
     assert_eq!([0, 40 * 86_400_000_000].map(has_rise), [false, true]);
 }
+
+fn read_trial_record(policy_path: &Path) -> serde_json::Value {
+    serde_json::from_slice(&std::fs::read(TrialState::get_path(policy_path)).unwrap()).unwrap()
+}
+
+#[test]
+fn the_archived_record_of_another_site_leaves_the_saving() {
+    let directory = tempfile::tempdir().unwrap();
+    let (plant, path) = run_trial(directory.path(), 15);
+    let measure_saving = || measure_log(&plant, &path, |estimator, _| estimator.measure_trial().unwrap().total.mean);
+    let (expected, mut record) = (measure_saving(), read_trial_record(&path));
+    record["schedule"]["site_id"] = "other".into();
+    std::fs::write(path.with_extension("trial.1700000000000.json"), record.to_string()).unwrap();
+    assert_eq!(measure_saving(), expected);
+}
+
+#[test]
+fn a_loop_without_advice_gets_no_record_of_a_loop_that_the_log_lacks() {
+    let directory = tempfile::tempdir().unwrap();
+    let (plant, policy_path) = &run_trial(directory.path(), 15);
+    let (mut log, mut record) = (plant.import_log(), read_trial_record(policy_path));
+    log.series_names = vec![String::new(), "east".into()];
+    for mut segment in log.segments.clone() {
+        segment.series_index = 1;
+        log.segments.push(segment);
+    }
+    let measure_baseline_cost = || {
+        let source = TrialSource { config: None, policy_path, site_id: None, start: None };
+        let assignments = TrialAssignments::load_files(source, &TASK, &log).unwrap().unwrap();
+        SavingsEstimator::fit_log(&log, &assignments, &TimeZone::UTC).unwrap().measure_trial().unwrap().baseline_cost
+    };
+    let expected = measure_baseline_cost();
+    record["series"]["south"] = record["series"][""].clone();
+    std::fs::write(TrialState::get_path(policy_path), record.to_string()).unwrap();
+    assert_eq!(measure_baseline_cost(), expected);
+}
