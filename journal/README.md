@@ -793,9 +793,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [absent-optional-meter-hides-loss](bugs/fixed/supervisor/bug-absent-optional-meter-hides-loss.md): An optional meter without live readings counted as 0
 - [advice-test-timing](bugs/fixed/supervisor/bug-advice-test-timing.md): The advice test depended on timing
 - [advised-periods](bugs/fixed/supervisor/bug-advised-periods.md): A restart erased the advised periods (restart-erases-advised-periods)
+- [archived-foreign-record-erases-savings](bugs/fixed/supervisor/bug-archived-foreign-record-erases-savings.md): An archived record of another site erased the measured saving
 - [bad-quality-on-overrange](bugs/fixed/supervisor/bug-bad-quality-on-overrange.md): A violation cost nothing if its sensor reported `Bad`
 - [clock-ahead-suspends-supervisor](bugs/fixed/supervisor/bug-clock-ahead-suspends-supervisor.md): A timestamp in the future suspended the supervisor
 - [clock-step-ends-fallback](bugs/fixed/supervisor/bug-clock-step-ends-fallback.md): A step of the clock ended the fallback after a violation
+- [cluster-keeps-corrected-month](bugs/fixed/supervisor/bug-cluster-keeps-corrected-month.md): The cluster kept a month that the site had corrected
 - [coarser-live-sensor-declined](bugs/fixed/supervisor/bug-coarser-live-sensor-declined.md): A live sensor that is coarser than its log counts as frozen
 - [constraint-bound-disables-policy](bugs/fixed/supervisor/bug-constraint-bound-disables-policy.md): A usual reading on a constraint's bound disables the policy
 - [control-blocked-by-untrained-optional-action](bugs/fixed/supervisor/bug-control-blocked-by-untrained-optional-action.md): `control` never acted if it read an optional setpoint that the policy lacked (control-blocked-by-untrained-optional-action)
@@ -813,6 +815,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [feed-start-minute-breaks-barrier](bugs/fixed/supervisor/bug-feed-start-minute-breaks-barrier.md): A one-minute feed learned a wrong barrier unless it started at a multiple of the step
 - [file-name-resets-supervisor](bugs/fixed/supervisor/bug-file-name-resets-supervisor.md): A renamed export reset the supervisor
 - [filter-ignores-edited-bound](bugs/fixed/supervisor/bug-filter-ignores-edited-bound.md): The filter kept the bound of the last derivation, not that of `[limits]`
+- [first-baseline-block-skips-handover](bugs/fixed/supervisor/bug-first-baseline-block-skips-handover.md): The first baseline block of a plant without a trial got no handover
 - [former-equipment-hides-violation-rise](bugs/fixed/supervisor/bug-former-equipment-hides-violation-rise.md): The former equipment's rows hid a rise of violations
 - [full-disk-records-policy-blocks](bugs/fixed/supervisor/bug-full-disk-records-policy-blocks.md): A trial recorded blocks in which a failed save declined every step
 - [future-row-resets-supervisor](bugs/fixed/supervisor/bug-future-row-resets-supervisor.md): A resent row with a future timestamp reset the supervisor's budgets
@@ -827,6 +830,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-poll](bugs/fixed/supervisor/bug-late-poll.md): A late poll was recorded as the start of its step (late-poll-backdates-meter)
 - [late-setpoint-opens-row](bugs/fixed/supervisor/bug-late-setpoint-opens-row.md): A late setpoint line became a row without sensors
 - [late-summand-hides-loss](bugs/fixed/supervisor/bug-late-summand-hides-loss.md): A summed reward that followed every fifth row's sensors was never read
+- [leaving-shadow-forgets-frozen-sensor](bugs/fixed/supervisor/bug-leaving-shadow-forgets-frozen-sensor.md): Real advice forgot a sensor that shadow mode had found frozen
 - [live-differs-from-shadow](bugs/fixed/supervisor/bug-live-differs-from-shadow.md): Live advice differed from `control` in shadow mode after a wrong setpoint
 - [live-dry-run-vetoes-policy](bugs/fixed/supervisor/bug-live-dry-run-vetoes-policy.md): Piping the log through `advise --live` vetoed the policy
 - [live-hourly-repeated-hour](bugs/fixed/supervisor/bug-live-hourly-repeated-hour.md): Hourly live rows confused the repeated autumn hour
@@ -837,6 +841,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [live-state-lost-on-restart](bugs/fixed/supervisor/bug-live-state-lost-on-restart.md): A restart of live advice lost part of its state
 - [live-wide-rows-not-held](bugs/fixed/supervisor/bug-live-wide-rows-not-held.md): `hold_seconds` did not hold wide live rows
 - [logged-marker-widens-loss-budget](bugs/fixed/supervisor/bug-logged-marker-widens-loss-budget.md): One wrong hour in the log widened the loss budget 140-fold
+- [loop-without-advice-gets-other-record](bugs/fixed/supervisor/bug-loop-without-advice-gets-other-record.md): A loop that never got advice was measured with another loop's blocks
 - [low-price-widens-loss-budget](bugs/fixed/supervisor/bug-low-price-widens-loss-budget.md): A price far below the log's widened the loss budget
 - [many-series-save-per-row](bugs/fixed/supervisor/bug-many-series-save-per-row.md): Every series' step stored the state of all series
 - [many-series-slow-the-journal](bugs/fixed/supervisor/bug-many-series-slow-the-journal.md): Live advice for many series was eight times slower
@@ -859,6 +864,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [pinned-action-overrides-operator](bugs/fixed/supervisor/bug-pinned-action-overrides-operator.md): A pinned action overrode the operator
 - [piped-history-spends-budgets](bugs/fixed/supervisor/bug-piped-history-spends-budgets.md): History that is piped into `advise --live` spends the plant's budgets
 - [policy-of-a-site-without-a-log](bugs/fixed/supervisor/bug-policy-of-a-site-without-a-log.md): `local` kept the policy of a site whose log was removed
+- [price-change-in-shadow-hides-loss](bugs/fixed/supervisor/bug-price-change-in-shadow-hides-loss.md): A price that fell during shadow mode hid a loss
 - [prorated-sub-step-rows-hide-loss](bugs/fixed/supervisor/bug-prorated-sub-step-rows-hide-loss.md): Prorating rows within a step lost rewards, and hid a loss
 - [punctual-row](bugs/fixed/supervisor/bug-punctual-row.md): One punctual row erased a trial's record (punctual-row-erases-trial-record)
 - [rare-gaps-give-false-saving](bugs/fixed/supervisor/bug-rare-gaps-give-false-saving.md): Unknown steps in a minority of the policy's blocks gave a false saving
@@ -879,6 +885,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [savings-vanish-with-policy](bugs/fixed/supervisor/bug-savings-vanish-with-policy.md): A withdrawal removed a plant's measured saving
 - [savings-wrong-after-step-change](bugs/fixed/supervisor/bug-savings-wrong-after-step-change.md): A trial's saving is wrong after the task's step changes
 - [scheduled-gaps-spend-violation-budget](bugs/fixed/supervisor/bug-scheduled-gaps-spend-violation-budget.md): Gaps on a daily schedule spend the violation budget
+- [second-outage-exhausts-accounts](bugs/fixed/supervisor/bug-second-outage-exhausts-accounts.md): A second outage was charged as advised time
 - [second-process-erases-fallback](bugs/fixed/supervisor/bug-second-process-erases-fallback.md): A second process erased the first one's fallback
 - [sensor-fault-before-a-start](bugs/fixed/supervisor/bug-sensor-fault-before-a-start.md): A sensor that failed before a start passed for a constant or absent one
 - [sensor-fault-drives-setpoint-to-maximum](bugs/fixed/supervisor/bug-sensor-fault-drives-setpoint-to-maximum.md): A short sensor fault drove the setpoint to its maximum
@@ -908,6 +915,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [trial-lost-when-series-is-named](bugs/fixed/supervisor/bug-trial-lost-when-series-is-named.md): A trial's earlier blocks vanish once the live rows name their series
 - [trial-stuck-after-future-timestamp](bugs/fixed/supervisor/bug-trial-stuck-after-future-timestamp.md): One future timestamp stopped a trial for good
 - [trip-cancels-violation](bugs/fixed/supervisor/bug-trip-cancels-violation.md): A trip cancelled a violation
+- [two-separate-markers-pause-for-a-year](bugs/fixed/supervisor/bug-two-separate-markers-pause-for-a-year.md): Two markers over an hour apart exhausted the year's budget
 - [two-wrong-readings-pause-for-a-year](bugs/fixed/supervisor/bug-two-wrong-readings-pause-for-a-year.md): Two wrong readings paused advice for a year
 - [unbounded-trial-harm](bugs/fixed/supervisor/bug-unbounded-trial-harm.md): Nothing bounded a trial's harm
 - [unfollowed-advice](bugs/fixed/supervisor/bug-unfollowed-advice.md): Ignored advice widened the trust region

@@ -18,4 +18,4 @@ entry. The error asks for an entry under both names.
 
 **Tests.** `test_tag_for_the_next_task_keeps_the_installed_policy_and_a_rollback_working` in
 `tests/operations/test_agent_recovery.py`, the tests in `crates/import/src/other_tasks.rs`, and
-`a_point_that_only_another_known_task_reads_is_ignored` in `crates/control/src/config.rs`.
+`a_point_that_only_another_known_task_reads_is_read_too` in `crates/control/src/config.rs`.
