@@ -1,5 +1,9 @@
 //! `pessimist keys`.
 
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
 use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_protocol::Client;
 use pessimist_protocol::pki::{Identity, Role};
@@ -7,8 +11,8 @@ use pessimist_protocol::pki::{Identity, Role};
 use super::nodes::remove_member;
 use crate::output::Output;
 
-/// In the operator's credentials directory. It has one line for each identity that `keys` has last listed.
-pub const REVOCATIONS_FILE: &str = "listed-revocations.txt";
+/// In the operator's credentials directory. It has one line for each revoked identity that `keys` or `status` has seen.
+const REVOCATIONS_FILE: &str = "listed-revocations.txt";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,12 +55,29 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
             eprintln!("If its keys may be stolen, also run `pessimist cluster rotate-authority`.");
         }
     }
-    let identities = client.list_revoked_identities().await?;
-    // A rotation of a stopped cluster reads this copy. The credentials may be read-only.
-    if let Some(directory) = client.get_credentials().get_directory().filter(|_| !identities.is_empty()) {
-        write_atomically(&directory.join(REVOCATIONS_FILE), identities.join("\n").as_bytes(), PRIVATE_MODE).ok();
-    }
+    let identities = refresh_revocations(client).await?;
     output.print_result(&identities, || {
         format!("Revoked: {}.", if identities.is_empty() { "none".into() } else { identities.join(", ") })
     })
+}
+
+/// Returns the revoked identities, and adds them to the copy that a rotation of a stopped cluster reads.
+pub async fn refresh_revocations(client: &Client) -> anyhow::Result<Vec<String>> {
+    let identities = client.list_revoked_identities().await?;
+    if let Some(directory) = client.get_credentials().get_directory() {
+        // The copy keeps a revocation that a recovery has lost.
+        let mut stored_identities = read_stored_revocations(directory);
+        if identities.iter().any(|identity| !stored_identities.contains(identity)) {
+            stored_identities.extend(identities.iter().cloned());
+            let text = Vec::from_iter(stored_identities).join("\n");
+            // The credentials may be read-only.
+            write_atomically(&directory.join(REVOCATIONS_FILE), text.as_bytes(), PRIVATE_MODE).ok();
+        }
+    }
+    Ok(identities)
+}
+
+pub fn read_stored_revocations(credentials_directory: &Path) -> BTreeSet<String> {
+    let text = fs::read_to_string(credentials_directory.join(REVOCATIONS_FILE)).unwrap_or_default();
+    text.lines().map(String::from).collect()
 }

@@ -14,7 +14,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
-use super::keys::{IssuedRole, REVOCATIONS_FILE};
+use super::keys::{IssuedRole, read_stored_revocations};
 use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
@@ -359,8 +359,7 @@ impl ClusterDirectory {
             Some(_) => BTreeSet::from_iter(fetch_revoked_identities(&self.authority, &members.addresses, proxy)?),
             None => {
                 eprintln!("The cluster did not list its revocations. Copy no credentials to a node that is revoked.");
-                let text = fs::read_to_string(self.path.join("operator").join(REVOCATIONS_FILE)).unwrap_or_default();
-                text.lines().map(String::from).collect()
+                read_stored_revocations(&self.path.join("operator"))
             }
         };
         // The machine of a revoked node may be the thief's.

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::archive::{describe_archive, find_archive};
 use super::changes::format_change;
+use super::keys::refresh_revocations;
 use super::nodes::format_nodes;
 use super::released_scores::fetch_released_scores;
 use super::releases::describe_release;
@@ -88,6 +89,8 @@ pub async fn print_status(client: &Client, output: Output) -> anyhow::Result<()>
         output.print_result(&json!({"node_health": node_health}), || format_nodes(&node_health))?;
     }
     let status = result?;
+    // Another administrator may have revoked a node. The status does not depend on this request.
+    refresh_revocations(client).await.ok();
     let (released_score, previous_released_score) =
         if status.release.is_some() { fetch_released_scores(client).await? } else { (None, None) };
     let sites = client.list_sites().await?;
