@@ -166,7 +166,6 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
-- [backup-of-0-4-0-loses-later-records](bugs/open/bug-backup-of-0-4-0-loses-later-records.md): `backup` replaces a later backup of release 0.4.0 (open)
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
@@ -188,7 +187,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
-- [rotation-forgets-revoked-node](bugs/open/bug-rotation-forgets-revoked-node.md): A rotation of a stopped cluster can give a revoked node the new key (open)
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
@@ -216,6 +214,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-erases-task-directory](bugs/fixed/cluster/bug-backup-erases-task-directory.md): A backup replaced its task directory with an empty one
 - [backup-fails-forever-after-lost-model](bugs/fixed/cluster/bug-backup-fails-forever-after-lost-model.md): After a restore that lost an old model, every `backup` exited with 1
 - [backup-fails-on-scratch-files](bugs/fixed/cluster/bug-backup-fails-on-scratch-files.md): `backup` failed if a file of the task directory disappeared
+- [backup-of-0-4-0-loses-later-records](bugs/fixed/cluster/bug-backup-of-0-4-0-loses-later-records.md): `backup` replaced a later backup that release 0.4.0 had written
 - [backup-replaced-after-disk-rollback](bugs/fixed/cluster/bug-backup-replaced-after-disk-rollback.md): `backup` replaced a backup that held a withdrawal which the cluster had lost
 - [backup-replaces-fuller-backup](bugs/fixed/cluster/bug-backup-replaces-fuller-backup.md): A backup of the cluster replaced one that held more
 - [backup-replaces-later-receipts-and-tags](bugs/fixed/cluster/bug-backup-replaces-later-receipts-and-tags.md): A backup replaced one with later receipts and tags
@@ -422,6 +421,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [root-approval](bugs/fixed/cluster/bug-root-approval.md): Root's approval made the policy unreadable (root-approval-blocks-policy)
 - [rotated-keys-unreadable](bugs/fixed/cluster/bug-rotated-keys-unreadable.md): Data directories and backups of 9dd7eef did not open
 - [rotation-after-abandon-discards-all-state](bugs/fixed/cluster/bug-rotation-after-abandon-discards-all-state.md): After an abandoned recovery, a rotation made every replica give up its state
+- [rotation-forgets-revoked-node](bugs/fixed/cluster/bug-rotation-forgets-revoked-node.md): A rotation of a stopped cluster missed another administrator's revocation
 - [rotation-from-outdated-directory](bugs/fixed/cluster/bug-rotation-from-outdated-directory.md): A rotation from an outdated copy of the cluster directory locked out the sites
 - [rotation-gives-key-to-revoked-node](bugs/fixed/cluster/bug-rotation-gives-key-to-revoked-node.md): A rotation wrote the new authority's key for a revoked node
 - [rotation-hides-reverted-disks](bugs/fixed/cluster/bug-rotation-hides-reverted-disks.md): A rotation hid reverted disks

@@ -18,7 +18,9 @@ use pessimist_types::{Hash, Receipt, Release, SiteId, Upload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::records::{KEY_POSITIONS, NOTIFICATIONS, ORIGINS, SITE_CHANGES, SITE_TASKS, UNDECIDED_MODELS, WEBHOOK};
+use crate::records::{
+    KEY_POSITIONS, NOTIFICATIONS, ORIGIN_SUMMARIES, ORIGINS, SITE_CHANGES, SITE_TASKS, UNDECIDED_MODELS, WEBHOOK,
+};
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
 use crate::{
@@ -141,6 +143,7 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         SITE_CHANGES.prefix,
         UNDECIDED_MODELS.prefix,
         KEY_POSITIONS.prefix,
+        ORIGIN_SUMMARIES.prefix,
         WEBHOOK.prefix,
         NOTIFICATIONS.prefix,
         FORMER_NODES.prefix,

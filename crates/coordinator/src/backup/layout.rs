@@ -76,6 +76,12 @@ impl BackupDirectory {
         self.path.join(ENCRYPTED_LEDGER_FILE).exists()
     }
 
+    /// Returns the hash of a backup's ledger file as it is stored, which needs no key.
+    pub fn compute_ledger_checksum(&self) -> io::Result<Hash> {
+        let name = if self.is_encrypted() { ENCRYPTED_LEDGER_FILE } else { LEDGER_FILE };
+        Ok(Hash::digest_bytes(&fs::read(self.path.join(name))?))
+    }
+
     /// Tells whether this is a replica's state, whose log can end with uncommitted entries.
     pub fn has_log(&self) -> bool {
         [self.path.join("consensus"), self.path.clone()].iter().any(|directory| directory.join(LOG_FILE).is_file())

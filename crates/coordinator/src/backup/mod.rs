@@ -199,6 +199,13 @@ fn check_successor(ledger: &impl ReadStore, header: &BackupHeader, directory: &B
                 shared_position >= Some(position),
                 "it is more recent than the state from which the cluster continues"
             );
+        } else if let Some(origin) = ledger.find_origin_summary_after(chain.generation.epoch)? {
+            ensure!(
+                origin.is_complete
+                    || origin.decision_index > chain.index
+                    || origin.ledger_checksum == Some(directory.compute_ledger_checksum()?),
+                "it is of release 0.4.0, and may be more recent than the state from which the cluster continues"
+            );
         }
         return Ok(());
     }

@@ -16,7 +16,7 @@ use pessimist_consensus::{
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
-    BlobKind, Command, DecisionQueries, HistoryQueries, LogPosition, NodeRole, Queries, RecoveryCommand,
+    BlobKind, Command, DecisionQueries, HistoryQueries, LogPosition, NodeRole, OriginSummary, Queries, RecoveryCommand,
     RecoveryQueries, Restrictions, SourceKind, TaskQueries, list_ledger_violations,
 };
 use pessimist_protocol::pki::{Authority, BackupKey, Root};
@@ -24,7 +24,9 @@ use pessimist_protocol::runtime::get_now_ms;
 use pessimist_types::Hash;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::layout::{AUTHORITY_DIRECTORY, BLOB_DIRECTORY, BackupDirectory, LEDGER_FILE, TASK_DIRECTORIES};
+use super::layout::{
+    AUTHORITY_DIRECTORY, BLOB_DIRECTORY, BackupDirectory, BackupHeader, LEDGER_FILE, TASK_DIRECTORIES,
+};
 use super::{BackupSummary, copy_blobs};
 use crate::NodeConfig;
 
@@ -379,7 +381,13 @@ impl RecoverySource {
         let start = Command::Recovery(RecoveryCommand::Start { epoch, wait_ms, source, now_ms });
         let restrictions = self.list_sources().flat_map(|source| &source.unfinished_recoveries).flatten().cloned();
         let offers = restrictions.map(|restrictions| RecoveryCommand::OfferRestrictions { restrictions, now_ms });
-        let records = [RecoveryCommand::RecordOrigin(position)].into_iter().chain(offers).map(Command::Recovery);
+        // A damaged header need not prevent a recovery.
+        let needs_checksum = matches!(self.directory.read_header(), Ok(Some(BackupHeader { position: None, .. })));
+        let ledger_checksum = needs_checksum.then(|| self.directory.compute_ledger_checksum()).transpose()?;
+        let summary =
+            OriginSummary { decision_index: self.ledger.get_state()?.chain.index, is_complete, ledger_checksum };
+        let origin = [RecoveryCommand::RecordOrigin(position), RecoveryCommand::RecordOriginSummary(summary)];
+        let records = origin.into_iter().chain(offers).map(Command::Recovery);
         Ok([start.with_administrator(administrator, now_ms)].into_iter().chain(records).collect())
     }
 }

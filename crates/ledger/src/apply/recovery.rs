@@ -18,7 +18,8 @@ use super::sites::create_site;
 use super::{Failure, Ledger, Outcome, require};
 use crate::queries::get_existing_version;
 use crate::records::{
-    KEY_POSITIONS, ORIGINS, SITE_CHANGES, SITE_HOLDS, SiteChange, TASK_NAME, UNDECIDED_MODELS, compute_progress,
+    KEY_POSITIONS, ORIGIN_SUMMARIES, ORIGINS, SITE_CHANGES, SITE_HOLDS, SiteChange, TASK_NAME, UNDECIDED_MODELS,
+    compute_progress,
 };
 use crate::tables::{
     ABANDONED_ROWS, APPLIED_REVERSALS, DECIDED_STATE, DECISION_RECORDS, GENERATIONS, MANIFESTS, RECOVERY, REGISTRY,
@@ -88,6 +89,9 @@ impl Ledger<'_> {
             },
             RecoveryCommand::RecordOrigin(position) => {
                 Ok(ORIGINS.put_record(self.store, &self.state.epoch, &position)?)
+            }
+            RecoveryCommand::RecordOriginSummary(summary) => {
+                Ok(ORIGIN_SUMMARIES.put_record(self.store, &self.state.epoch, &summary)?)
             }
             RecoveryCommand::SetUndecidedModels { mut hashes } => {
                 if self.state.restore.is_none() {

@@ -31,6 +31,8 @@ pub(crate) const UNDECIDED_MODELS: Table<(), BTreeSet<Hash>> = Table::new(102);
 /// The hash of a site's key from an earlier epoch, and the position of the last entry that had it there. A change of
 /// the status moves the site's entry into the current epoch, but does not outrank a lost replacement of that key.
 pub(crate) const KEY_POSITIONS: Table<SiteId, (Option<Hash>, (Generation, u64))> = Table::new(103);
+/// Has the keys of `ORIGINS`.
+pub(crate) const ORIGIN_SUMMARIES: Table<u64, OriginSummary> = Table::new(104);
 
 /// The end of a replica's log. A log with a later position has every committed entry of one with an earlier position.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +41,17 @@ pub struct LogPosition {
     /// The term and the node ID of the leader that appended the last entry.
     pub leader: (u64, u64),
     pub index: u64,
+}
+
+/// Orders a recovery's source and a backup of release 0.4.0, whose header has no `LogPosition`.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct OriginSummary {
+    /// The index of the source's last decision.
+    pub decision_index: u64,
+    /// The source has every commit of its epoch.
+    pub is_complete: bool,
+    /// The hash of the source's ledger file, if it is such a backup itself.
+    pub ledger_checksum: Option<Hash>,
 }
 
 /// What a recovery starts from.
@@ -95,6 +108,8 @@ pub enum RecoveryCommand {
     RecordOrigin(LogPosition),
     /// Replaces `RecoveryQueries::list_undecided_models`. After the recovery's end, it only removes hashes.
     SetUndecidedModels { hashes: BTreeSet<Hash> },
+    /// Follows `RecordOrigin`.
+    RecordOriginSummary(OriginSummary),
 }
 
 /// What a recovery needs in order to apply a change of a site on top of an entry that returns later.
@@ -262,6 +277,11 @@ pub trait RecoveryQueries: ReadStore {
     /// Returns the position of the source from which the first epoch after `epoch` was recovered, if it is recorded.
     fn find_origin_after(&self, epoch: u64) -> StoreResult<Option<LogPosition>> {
         Ok(ORIGINS.list_after(self, Some(&epoch), 1)?.pop())
+    }
+
+    /// Returns the summary of the same source as `find_origin_after`.
+    fn find_origin_summary_after(&self, epoch: u64) -> StoreResult<Option<OriginSummary>> {
+        Ok(ORIGIN_SUMMARIES.list_after(self, Some(&epoch), 1)?.pop())
     }
 
     /// Lists the models that the last recovery may have lost. `ForgetModel` accepts them after its end too.
