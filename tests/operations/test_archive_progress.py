@@ -22,6 +22,32 @@ class BlobStallingLink(S3Link):
         return True
 
 
+class BlobDelayingLink(S3Link):
+    delay_seconds = 0
+
+    async def admit_chunk(self, connection, direction, data):
+        if data.startswith(b"PUT ") and b"/models/" in data.partition(b"\r\n")[0]:
+            await asyncio.sleep(self.delay_seconds)
+        return True
+
+
+def test_leader_finishes_a_slow_write_while_another_replica_is_down(deployment, s3_server):
+    with BlobDelayingLink(s3_server) as link:
+        deployment.start_cluster("--archive", s3_server.get_url("cluster", link.port))
+        wait_for_archive(deployment, True)
+        deployment.run_command("tasks", "list")
+        leader = deployment.wait_for_leader()
+        deployment.kill_process(next(name for name in "abc" if name != leader))
+        (deployment.root / "task/inputs.bin").write_bytes(os.urandom(20 << 20))
+        # A leader with a failing archive yields after 15 s, and the request's timeout is 45 s.
+        link.delay_seconds = 20
+        deployment.run_process("tasks", "propose", "task")
+        wait_until(lambda: deployment.run_process("releases", "hold").returncode == 0, "a commit")
+        output = "".join(deployment.read_output(name) for name in "abc")
+        assert "replies take over" in output
+        assert "it cannot use the archive" not in output
+
+
 def test_leader_without_the_archive_yields_while_another_replica_is_down(deployment, s3_server):
     with contextlib.ExitStack() as stack:
         links = {name: stack.enter_context(S3Link(s3_server)) for name in "abc"}

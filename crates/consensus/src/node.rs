@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pessimist_ledger::NodeId;
 use tokio::sync::{Notify, watch};
 
-use crate::archive::ArchiveReport;
+use crate::archive::{ArchiveError, ArchiveReport};
 use crate::compaction::LogPins;
 use crate::contact::ContactTable;
 use crate::network::{NodeReport, Transport};
@@ -48,7 +48,7 @@ pub struct Node {
     pub diverged_id: watch::Sender<Option<NodeId>>,
     /// Notified when the archive, or this node's ledger, contradicts the leader.
     pub divergence: Notify,
-    pub archive_error: Mutex<Option<String>>,
+    pub archive_error: Mutex<Option<ArchiveError>>,
     /// The state, and an incarnation that changes whenever the storage is closed.
     state: Mutex<(State, u64)>,
     /// The Raft addresses of the nodes that called while this one was not ready, and when they last did.

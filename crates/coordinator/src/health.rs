@@ -9,7 +9,7 @@ use pessimist_protocol::wire::NodeProblemKind::{self, *};
 use pessimist_protocol::wire::{ArchiveHealth, ErrorCode, NodeHealth, NodeProblem, NodeReport};
 
 use crate::blob::DiskFault;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::peers::{CLOCK_TOLERANCE_MS, Peer};
 use crate::state::Coordinator;
 
@@ -104,10 +104,13 @@ impl Coordinator {
     }
 
     /// A reference check writes its files to the disk, so its failure on a full one says nothing about the task.
-    pub fn attribute_to_full_disk(&self, error: Error) -> Error {
-        match (error.get_code(), self.blobs.find_disk_fault()) {
-            (ErrorCode::InvalidRequest, Some(DiskFault::Full)) => Error::new(ErrorCode::DiskFull, error),
-            _ => error,
+    /// The failed check's files are gone by now, so a disk that only they had filled does not count.
+    pub async fn attribute_to_full_disk<T>(&self, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error) if error.get_code() == ErrorCode::InvalidRequest && self.blobs.probe_disk().await => {
+                Err(Error::new(ErrorCode::DiskFull, error))
+            }
+            result => result,
         }
     }
 

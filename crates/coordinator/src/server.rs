@@ -75,7 +75,9 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::maintain_history_copies(coordinator.clone()));
     tasks.spawn(maintenance::sweep_uploads(coordinator.clone()));
     tasks.spawn(maintenance::sweep_version_blobs(coordinator.clone()));
-    tasks.spawn(coordinator.blobs.clone().probe_disk_periodically());
+    tasks.spawn(
+        coordinator.blobs.clone().probe_disk_periodically(coordinator.config.create_sandbox().scratch_directory),
+    );
     tasks.spawn(maintenance::maintain_credentials(coordinator.clone()));
     tasks.spawn(allocator::release_freed_memory(coordinator.clone()));
     tasks.spawn(maintenance::renew_own_certificate(coordinator.clone()));

@@ -52,6 +52,8 @@ pub struct ArchiveStatus {
     pub is_current: bool,
     /// Why this node's last request failed.
     pub error: Option<String>,
+    /// Whether `error` says only that the requests are slow. None has failed then.
+    pub is_slow: bool,
 }
 
 #[derive(Default)]
@@ -259,8 +261,7 @@ impl Leadership<'_> {
 
 impl Node {
     fn set_archive_error(&self, error: Option<&ArchiveError>) {
-        let message = error.map(ToString::to_string);
-        if std::mem::replace(&mut *self.archive_error.lock().expect("no holder panics"), message).is_none()
+        if std::mem::replace(&mut *self.archive_error.lock().expect("no holder panics"), error.cloned()).is_none()
             && let Some(error) = error
         {
             tracing::warn!(%error, "cannot use the archive");
@@ -352,7 +353,8 @@ impl Consensus {
     pub fn get_archive_status(&self) -> Option<ArchiveStatus> {
         let state = self.find_archive_state().filter(|state| state.mode != Mode::Detached)?;
         let error = self.node.archive_error.lock().expect("no holder panics").clone();
-        Some(ArchiveStatus { location: state.attachment.location, is_current: state.mode.is_gated(), error })
+        let (is_slow, error) = (error == Some(ArchiveError::Slow), error.map(|error| error.to_string()));
+        Some(ArchiveStatus { location: state.attachment.location, is_current: state.mode.is_gated(), error, is_slow })
     }
 
     /// Returns `None` if no archive is attached, or it has no valid copy.

@@ -153,5 +153,5 @@ async fn run_health_check(
     Json(request): Json<HealthCheckRequest>,
 ) -> Result<Json<f64>> {
     let result = coordinator.select_task(request.task).run_health_check(request).await;
-    result.map(Json).map_err(|error| coordinator.attribute_to_full_disk(error))
+    coordinator.attribute_to_full_disk(result).await.map(Json)
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io::Write;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use pessimist_protocol::runtime::run_blocking;
@@ -27,6 +28,8 @@ pub(super) struct DiskHistory {
     last_full_at: Option<Instant>,
     /// From the latest probe, since `statvfs` blocks on a network volume whose server hangs.
     free_bytes: Option<u64>,
+    /// Whether the disk has been full since a probe at which no reference check had files on it.
+    is_full_without_checks: bool,
     probe_started_at: Option<Instant>,
     /// When each recent probe ended, and its duration.
     probes: VecDeque<(Instant, Duration)>,
@@ -44,6 +47,10 @@ impl DiskHistory {
     fn finish_probe(&mut self, now: Instant) {
         self.probes.retain(|(end, _)| now - *end <= LATENCY_WINDOW);
         self.probes.extend(self.probe_started_at.take().map(|start| (now, now - start)));
+    }
+
+    fn record_fullness(&mut self, is_full: bool, has_check_files: bool) {
+        self.is_full_without_checks = is_full && (self.is_full_without_checks || !has_check_files);
     }
 
     fn find_recent_fault(&self) -> Option<DiskFault> {
@@ -112,20 +119,40 @@ impl BlobStore {
         history.find_recent_fault().or(is_full.then_some(DiskFault::Full))
     }
 
-    /// Finds a failing disk between runs, when nothing else writes.
-    pub async fn probe_disk_periodically(self) {
+    /// Never blocks. A reference check's own files do not count, since they would fill every leader's disk alike.
+    pub fn is_full_without_checks(&self) -> bool {
+        self.0.disk_history.lock().is_full_without_checks
+    }
+
+    /// Measures the free space and makes a small durable write. Returns whether the disk is full now.
+    pub async fn probe_disk(&self) -> bool {
+        let store = self.clone();
+        let probe = self.run_file_operation(move || {
+            store.record_free_bytes();
+            let mut file = tempfile::NamedTempFile::new_in(&store.0.staging_directory)?;
+            file.write_all(&[0; 4096])?;
+            Ok(file.as_file().sync_data()?)
+        });
+        matches!(probe.await, Err(BlobError::DiskFull))
+            || self.get_free_bytes().is_some_and(|free_bytes| free_bytes <= self.0.reserved_bytes)
+    }
+
+    /// Finds a failing disk between runs, when nothing else writes. `scratch_directory` has the reference checks' files.
+    pub async fn probe_disk_periodically(self, scratch_directory: PathBuf) {
+        let has_check_files = || {
+            let directory = scratch_directory.clone();
+            run_blocking(move || Ok::<_, BlobError>(std::fs::read_dir(directory)?.next().is_some()))
+        };
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let store = self.clone();
             self.0.disk_history.lock().probe_started_at = Some(Instant::now());
-            let probe = self.run_file_operation(move || {
-                store.record_free_bytes();
-                let mut file = tempfile::NamedTempFile::new_in(&store.0.staging_directory)?;
-                file.write_all(&[0; 4096])?;
-                Ok(file.as_file().sync_data()?)
-            });
-            probe.await.ok();
-            self.0.disk_history.lock().finish_probe(Instant::now());
+            // A check can end or start during the probe.
+            let had_files = has_check_files().await.unwrap_or(false);
+            let is_full = self.probe_disk().await;
+            let has_files = had_files || is_full && has_check_files().await.unwrap_or(false);
+            let mut history = self.0.disk_history.lock();
+            history.record_fullness(is_full, has_files);
+            history.finish_probe(Instant::now());
         }
     }
 }
@@ -169,6 +196,25 @@ mod tests {
         history.finish_probe(to_instant(5000));
         history.probe_started_at = Some(to_instant(6000));
         assert_eq!(find_range_ms(&history, 6001), Some((4000, 4000)));
+    }
+
+    #[test]
+    fn disk_that_only_a_check_has_filled_is_not_full_without_checks() {
+        let mut history = DiskHistory::default();
+        for (is_full, has_check_files, expected) in
+            [(true, true, false), (false, false, false), (true, false, true), (true, true, true), (false, true, false)]
+        {
+            history.record_fullness(is_full, has_check_files);
+            assert_eq!(history.is_full_without_checks, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn probe_ignores_a_disk_that_was_full_a_moment_ago() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BlobStore::open_directory(directory.path(), 0).unwrap();
+        store.run_file_operation(|| Err::<(), _>(BlobError::DiskFull)).await.unwrap_err();
+        assert_eq!((store.find_disk_fault(), store.probe_disk().await), (Some(DiskFault::Full), false));
     }
 
     #[test]

@@ -112,7 +112,7 @@ impl Driver {
         }
         let active_run = self.coordinator.read_ledger(|ledger| ledger.get_state())?.active_run;
         let result = self.plan_and_execute(planner, active_run).await;
-        match (result.map_err(|error| self.coordinator.attribute_to_full_disk(error)), active_run) {
+        match (self.coordinator.attribute_to_full_disk(result).await, active_run) {
             // Retrying cannot fix the run's own inputs, such as a missing reference log or a lost model.
             (Err(error), Some(run)) if matches!(error.get_code(), ErrorCode::InvalidRequest | ErrorCode::NotFound) => {
                 if error.get_code() == ErrorCode::InvalidRequest {

@@ -77,11 +77,13 @@ impl Coordinator {
             return Some(Impairment { cause, shared_kind: None });
         }
         // The reference check needs a copy of the task on this disk.
-        if let Some(DiskFault::Full) = self.blobs.find_disk_fault() {
+        if self.blobs.is_full_without_checks() {
             return Some(Impairment { cause: "its disk is full".into(), shared_kind: Some(DiskFull) });
         }
         // Only the leader writes the archive, and nothing is applied before that while the archive is current.
-        let error = self.consensus.get_archive_status().filter(|archive| archive.is_current)?.error?;
+        // A successor would start a slow write again, and no follower can tell whether it would be faster.
+        let archive = self.consensus.get_archive_status().filter(|archive| archive.is_current && !archive.is_slow)?;
+        let error = archive.error?;
         Some(Impairment { cause: format!("it cannot use the archive: {error}"), shared_kind: Some(ArchiveFailing) })
     }
 
