@@ -21,6 +21,7 @@ const OUTPUT_TAIL_BYTES: u64 = 1024;
 /// How much of the end of each output stream stays on the disk while the command runs.
 const RETAINED_OUTPUT_BYTES: u64 = 1 << 20;
 const SANDBOX_HINT: &str = " (a command can use only installed software, its task and sandbox.allowed_paths)";
+const MOUNT_HINT: &str = " (each of sandbox.allowed_paths is a mount of its own; copy the file, or create it there)";
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A fork inherits the files that another thread is writing, and Linux refuses to execute a file that is open for writing.
@@ -65,6 +66,8 @@ impl ExternalCommand {
         let (stdout, stderr) = (stdout?, stderr?);
         let hint = if ["Permission denied", "Read-only file system"].iter().any(|text| stderr.contains(text)) {
             SANDBOX_HINT
+        } else if stderr.contains("Invalid cross-device link") {
+            MOUNT_HINT
         } else {
             ""
         };

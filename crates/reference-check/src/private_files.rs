@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use pessimist_import::strip_log_extensions;
+use pessimist_site_store::{HISTORY_FILE, STATE_FILE, SiteConfig};
 use pessimist_task::read_text_file;
 use toml::{Table, Value};
 
@@ -16,7 +17,13 @@ const SITE_FILE: &str = "site.toml";
 /// A TOML file of any name with one of these keys configures a site or a node.
 const CONFIG_KEYS: [&str; 2] = ["credentials_directory", "shared_columns"];
 /// The keys of such a file, at any depth, whose values are private paths.
-const PATH_KEYS: [&str; 4] = ["logs", "data_directory", "credentials_directory", "password_file"];
+const PATH_KEYS: [&str; 3] = ["logs", "credentials_directory", "password_file"];
+/// A `data_directory` with one of these is in use by a site or a node. `init` chooses the name `data`, so one without
+/// them can hold a simulator's inputs.
+const STATE_NAMES: [&str; 9] =
+    [STATE_FILE, HISTORY_FILE, "decisions.bin", "released", "latest", "fetched", "recorded", "consensus", "blobs"];
+/// A site can write these into its `data_directory` before any of `STATE_NAMES`.
+const RECORD_NAMES: [&str; 4] = ["signals.json", "import.json", "tasks", "control"];
 /// The start of every enrolment token: its prefix, and `{"` in base64.
 const TOKEN_START: &str = "pessimist-token-1.ey";
 
@@ -33,7 +40,8 @@ impl PrivatePaths {
     /// Follows links. It skips what it cannot read, which the bundle's reader then reports.
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let (mut paths, directory) = (Self::default(), directory.canonicalize()?);
-        let mut named_paths = vec![directory.join("sites")];
+        let mut named_paths = list_linked_paths(&directory.join("sites"), &directory);
+        let site_paths = named_paths.clone();
         let (mut unvisited, mut visited) = (vec![directory.clone()], BTreeSet::new());
         while let Some(parent) = unvisited.pop() {
             if !visited.insert(parent.clone()) {
@@ -46,15 +54,21 @@ impl PrivatePaths {
                     named_paths.push(path.clone());
                 } else if path.is_dir() {
                     unvisited.extend(path.canonicalize());
-                } else if let Some(config) = read_config(path)? {
+                } else if let Some(config) = read_config(path, &site_paths)? {
                     named_paths.push(path.clone());
-                    named_paths.extend(list_named_paths(&config).into_iter().map(|name| parent.join(name)));
+                    for name in list_named_paths(&config) {
+                        named_paths.extend(list_linked_paths(&parent.join(name), &directory));
+                    }
+                    if let Some(name) = config.get("data_directory").and_then(Value::as_str) {
+                        named_paths.extend(list_state_paths(parent.join(name)));
+                    }
                     // A config without `logs` uses those with its own name.
-                    let is_adjacent_log =
-                        |entry: &&PathBuf| find_log_stem(entry).map(AsRef::as_ref) == path.file_stem();
-                    named_paths.extend(
-                        entries.iter().filter(|_| !config.contains_key("logs")).filter(is_adjacent_log).cloned(),
-                    );
+                    let is_adjacent_log = |entry: &&PathBuf| {
+                        find_log_stem(entry).map(AsRef::as_ref).or(entry.file_name()) == path.file_stem()
+                    };
+                    for log in entries.iter().filter(|_| !config.contains_key("logs")).filter(is_adjacent_log) {
+                        named_paths.extend(list_linked_paths(log, &directory));
+                    }
                 }
             }
         }
@@ -78,15 +92,40 @@ fn find_log_stem(path: &Path) -> Option<&str> {
     strip_log_extensions(path.file_name()?.to_str()?)
 }
 
-/// Returns `None` unless `path` configures a site or a node.
-fn read_config(path: &Path) -> Result<Option<Table>> {
+/// Returns the resolved `path`, and the targets of the links beneath it. It enters no ancestor of `task_directory`.
+fn list_linked_paths(path: &Path, task_directory: &Path) -> Vec<PathBuf> {
+    let (mut paths, mut unvisited, mut visited) = (Vec::new(), vec![path.to_owned()], BTreeSet::new());
+    while let Some(entry) = unvisited.pop() {
+        let Ok(resolved_path) = entry.canonicalize() else { continue };
+        if entry == path || entry.is_symlink() {
+            paths.push(resolved_path.clone());
+        }
+        if !task_directory.starts_with(&resolved_path) && visited.insert(resolved_path.clone()) {
+            let entries = fs::read_dir(resolved_path).into_iter().flatten().flatten();
+            unvisited.extend(entries.map(|entry| entry.path()).filter(|path| path.is_symlink() || path.is_dir()));
+        }
+    }
+    paths
+}
+
+fn list_state_paths(data_directory: PathBuf) -> Vec<PathBuf> {
+    if STATE_NAMES.iter().any(|name| data_directory.join(name).exists()) {
+        return vec![data_directory];
+    }
+    RECORD_NAMES.map(|name| data_directory.join(name)).into()
+}
+
+/// Returns `None` unless `path` configures a site or a node. `site_paths` are `sites/` and the targets of its links.
+fn read_config(path: &Path, site_paths: &[PathBuf]) -> Result<Option<Table>> {
     if !path.is_file() || path.extension().is_none_or(|extension| extension != "toml") {
         return Ok(None);
     }
-    let is_site_file = path.ends_with(SITE_FILE);
+    let is_site_file = path.ends_with(SITE_FILE) || site_paths.iter().any(|site_path| path.starts_with(site_path));
+    let has_site_keys = |table: &Table| table.contains_key("data_directory") || !list_named_paths(table).is_empty();
+    let is_site_config = |table: &Table| table.contains_key("logs") && table.clone().try_into::<SiteConfig>().is_ok();
     match read_text_file(path).ok().and_then(|text| text.parse::<Table>().ok()) {
         Some(table) if CONFIG_KEYS.iter().any(|key| table.contains_key(*key)) => Ok(Some(table)),
-        Some(table) => Ok((is_site_file && !list_named_paths(&table).is_empty()).then_some(table)),
+        Some(table) => Ok((is_site_file && has_site_keys(&table) || is_site_config(&table)).then_some(table)),
         // The parser's message would quote a line, which can hold a password.
         None if is_site_file => {
             bail!("{} is no valid TOML, so the logs that it names cannot be left out of the task", path.display())

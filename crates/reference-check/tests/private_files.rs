@@ -19,6 +19,42 @@ fn create_bundle(directory: &Path, files: &[(&str, &str)]) -> anyhow::Result<Tas
     TaskBundle::from_path(&directory.join("task.toml"))
 }
 
+fn list_bundled_files(directory: &Path, files: &[(&str, &str)]) -> Vec<String> {
+    let bytes = create_bundle(directory, files).unwrap().to_archive();
+    let mut archive = tar::Archive::new(&bytes[..]);
+    let files = archive.entries().unwrap().map(Result::unwrap).filter(|entry| entry.header().entry_type().is_file());
+    files.map(|entry| entry.path().unwrap().display().to_string()).collect()
+}
+
+#[test]
+fn bundle_omits_the_targets_of_links_among_the_sites_and_their_logs() {
+    let files = [("site.toml", "logs = ['logs']"), ("exports/2023.csv", ""), ("weather.csv", "")];
+    for (link, target) in [
+        ("sites/north.csv", "../exports/2023.csv"),
+        ("sites/north", "../exports"),
+        ("sites/north/2023.csv", "../../exports/2023.csv"),
+        ("logs/2023.csv", "../exports/2023.csv"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(link);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, path).unwrap();
+        assert_eq!(list_bundled_files(directory.path(), &files), ["task.toml", "weather.csv"], "{link}");
+    }
+}
+
+#[test]
+fn bundle_keeps_a_simulators_config_and_a_data_directory_that_no_site_uses() {
+    let files = [
+        ("site.toml", "data_directory = 'data'\nshared_columns = []"),
+        ("data/signals.json", ""),
+        ("data/weather.txt", ""),
+        ("simulator.toml", "logs = ['data']\nseed = 1"),
+    ];
+    let paths = list_bundled_files(tempfile::tempdir().unwrap().path(), &files);
+    assert_eq!(paths, ["task.toml", "data/weather.txt", "simulator.toml"]);
+}
+
 #[test]
 fn bundle_omits_what_a_site_names_and_every_token_and_key() {
     let public_files = [("check.sh", "echo 1"), ("simulator/site.toml", "latitude = 60"), ("weather.bin", "")];
@@ -27,17 +63,16 @@ fn bundle_omits_what_a_site_names_and_every_token_and_key() {
         &[("site.toml", "logs = ['exports/']"), ("exports/2023/notes", "")][..],
         &[("site.toml", "logs = ['.']"), ("2023.csv", ""), ("old/2022.csv.gz", "")],
         &[("z/north.toml", "shared_columns = []\nlogs = ['../a.dat']"), ("a.dat", "")],
+        &[("sites/north.toml", "logs = ['../exports/north']"), ("exports/north/2023.csv", "")],
+        &[("north.toml", "logs = ['a.dat']"), ("a.dat", "")],
         &[("north.toml", "shared_columns = []"), ("north.parquet", "")],
+        &[("north.toml", "shared_columns = []"), ("north/2023.csv", "")],
         &[("site.toml", source_config), ("data/fetched/rows", ""), ("secret", "")],
         &[("tokens/north.token", "pessimist-token-1.eyJh"), ("mail.txt", "Your token: pessimist-token-1.eyJh")],
         &[("key.pem", "-----BEGIN PRIVATE KEY-----\n")],
     ] {
         let directory = tempfile::tempdir().unwrap();
-        let bytes = create_bundle(directory.path(), &[&public_files, private_files].concat()).unwrap().to_archive();
-        let mut archive = tar::Archive::new(&bytes[..]);
-        let files =
-            archive.entries().unwrap().map(Result::unwrap).filter(|entry| entry.header().entry_type().is_file());
-        let paths: Vec<_> = files.map(|entry| entry.path().unwrap().display().to_string()).collect();
+        let paths = list_bundled_files(directory.path(), &[&public_files, private_files].concat());
         assert_eq!(paths, ["task.toml", "check.sh", "simulator/site.toml", "weather.bin"], "{private_files:?}");
     }
     let error = create_bundle(tempfile::tempdir().unwrap().path(), &[("site.toml", "logs = [")]).unwrap_err();
@@ -89,4 +124,27 @@ fn read_only_directory_of_a_call_is_removed() {
 fn output_of_a_running_command_does_not_fill_the_disk() {
     let script = "head -c 20000000 /dev/zero; while [ $(du -k $TMPDIR/stdout | cut -f1) -gt 2000 ]; do sleep 0.1; done";
     assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &format!("{script}; echo; echo 1"), &[]), 1.0);
+}
+
+/// journal/bugs/open/bug-allowed-path-exposes-shared-memory.md
+#[test]
+#[should_panic(expected = "the command has deleted a file outside its allowed path")]
+fn allowed_path_in_shared_memory_protects_its_siblings() {
+    let (cache, record) =
+        (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
+    let script = format!("rm -f {}; echo 1", record.path().display());
+    assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &script, &[cache.path().to_str().unwrap()]), 1.0);
+    assert!(record.path().exists(), "the command has deleted a file outside its allowed path");
+}
+
+/// journal/bugs/open/bug-sandbox-rename-crosses-mounts.md
+#[test]
+#[should_panic(expected = "the command cannot link a file into its allowed path")]
+fn command_links_its_temporary_file_into_an_allowed_path() {
+    let (directory, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let cache_path = cache.path().to_str().unwrap();
+    let script =
+        format!("touch $TMPDIR/a {cache_path}/b && if ln $TMPDIR/a {cache_path}/a; then echo 1; else echo 0; fi");
+    let score = run_script(directory.path(), &script, &[cache_path]);
+    assert_eq!(score, 1.0, "the command cannot link a file into its allowed path");
 }
