@@ -166,6 +166,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
+- [allowed-path-exposes-shared-memory](bugs/open/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gives a command all of it
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
@@ -187,9 +188,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
+- [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
+- [slow-site-never-merged](bugs/open/bug-slow-site-never-merged.md): A live slow site can be merged in no round, whatever `--straggler-cap` permits
 - [suspended-sites-reuse-version-number](bugs/open/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites can lose its version numbers (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
@@ -224,11 +227,15 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-with-read-only-credentials](bugs/fixed/cluster/bug-backup-with-read-only-credentials.md): With read-only credentials, backups ended with the first certificate
 - [better-version-not-compared](bugs/fixed/cluster/bug-better-version-not-compared.md): A run released nothing if the release had changed after its last merge
 - [blocked-log-output](bugs/fixed/cluster/bug-blocked-log-output.md): A process stopped working while its log output blocked
+- [bundle-includes-log-of-plain-site-config](bugs/fixed/cluster/bug-bundle-includes-log-of-plain-site-config.md): A bundle held the logs that `sites/` named or linked to
+- [bundle-omits-simulator-data-directory](bugs/fixed/cluster/bug-bundle-omits-simulator-data-directory.md): After `init`, a bundle omitted the simulator's directory `data`
 - [burst-overruns-disk-reserve](bugs/fixed/cluster/bug-burst-overruns-disk-reserve.md): A burst of uploads overruns the disk reserve
 - [changed-command-fails-run](bugs/fixed/cluster/bug-changed-command-fails-run.md): A new leader fails the run after another reference command was installed
 - [changed-simulator-keeps-release-score](bugs/fixed/cluster/bug-changed-simulator-keeps-release-score.md): The best version kept its score after an accepted change of the simulator
+- [check-below-reserve-rotates-leadership](bugs/fixed/cluster/bug-check-below-reserve-rotates-leadership.md): A check whose own files took the disk below the reserve rotated the leadership for ever
 - [check-input-change-unnoticed](bugs/fixed/cluster/bug-check-input-change-unnoticed.md): Some changes of a command's inputs kept the baselines
 - [check-outage-skips-first-fit](bugs/fixed/cluster/bug-check-outage-skips-first-fit.md): An outage of the check skipped the first fit
+- [check-that-fills-disk-never-fails](bugs/fixed/cluster/bug-check-that-fills-disk-never-fails.md): A reference command that filled the disk was repeated for ever
 - [conflicting-uploads-fill-disks](bugs/fixed/cluster/bug-conflicting-uploads-fill-disks.md): Conflicting uploads fill the disks
 - [copied-directories](bugs/fixed/cluster/bug-copied-directories.md): A copy of a directory passed for its original
 - [copy-sampler-misses-pending-uploads](bugs/fixed/cluster/bug-copy-sampler-misses-pending-uploads.md): The fault test's sampler missed pending uploads under load
@@ -449,6 +456,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
+- [slow-archive-rotates-leadership](bugs/fixed/cluster/bug-slow-archive-rotates-leadership.md): With one replica down, a slow archive rotated the leadership for ever
 - [slow-command-fails-health-check](bugs/fixed/cluster/bug-slow-command-fails-health-check.md): A reference command that took over 600 s failed every follower's health check
 - [slow-link-replica-never-catches-up](bugs/fixed/cluster/bug-slow-link-replica-never-catches-up.md): A replica on a slow link never caught up
 - [slow-links-block-joining](bugs/fixed/cluster/bug-slow-links-block-joining.md): A wiped replica never rejoined over slow links

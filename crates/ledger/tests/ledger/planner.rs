@@ -215,3 +215,53 @@ fn scheduled_start_interrupts_a_step_of_an_experiment_only() {
     let find_time = |run| Planner::default().find_interruption_time(&ledger.store, &run, ledger.now_ms).unwrap();
     assert_eq!(runs.map(find_time), [None, Some(start_at_ms)]);
 }
+
+/// Returns whether site 4, whose cycle takes 60 s, ends one in time for a merge during 30 rounds of 200 ms.
+fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
+    let mut ledger = Harness::with_sites(5);
+    let mut spec = create_spec("task", 30);
+    spec.timing.straggler_cap_ms = 600_000;
+    let mut start = ledger.create_start(spec);
+    if let Command::StartRun { finish_by_ms, now_ms, .. } = &mut start {
+        *finish_by_ms = duration_ms.map(|duration_ms| *now_ms + duration_ms);
+    }
+    ledger.apply_valid(start);
+    ledger.prepare_run();
+    let (mut planner, mut work_round, mut work_start_ms) = (Planner::default(), 1, ledger.now_ms);
+    for round in 1..=30 {
+        ledger.open_round();
+        if round > work_round + MAX_STALENESS {
+            (work_round, work_start_ms) = (round, ledger.now_ms);
+        }
+        for time_ms in (0..).step_by(100) {
+            ledger.now_ms += 100;
+            if time_ms == 200 {
+                ledger.record_uploads(0..4);
+            }
+            let elapsed_ms = ledger.now_ms - work_start_ms;
+            if elapsed_ms >= 60_000 {
+                return true;
+            }
+            let progress = describe_work(work_round, 0, 60_000)(elapsed_ms).map(|(_, progress)| progress);
+            let activity = BTreeMap::from([(get_site_id(4), SiteActivity { seen_at_ms: ledger.now_ms, progress })]);
+            let input = PlannerInput { now_ms: ledger.now_ms, activity: &activity };
+            if let Action::Propose(_) = planner.plan_next_action(&ledger.store, &input).unwrap() {
+                break;
+            }
+        }
+        ledger.seal_round();
+        // The planner counts a wait when it sees the seal.
+        let input = PlannerInput { now_ms: ledger.now_ms, activity: &BTreeMap::new() };
+        planner.plan_next_action(&ledger.store, &input).unwrap();
+        ledger.publish_version(100.0);
+    }
+    false
+}
+
+/// journal/bugs/open/bug-slow-site-never-merged.md
+#[test]
+#[should_panic(expected = "no round waits for the slow site")]
+fn slow_site_within_the_straggler_cap_is_merged_without_a_finish_by_time() {
+    assert!(is_slow_site_awaited(Some(7_200_000)));
+    assert!(is_slow_site_awaited(None), "no round waits for the slow site");
+}
