@@ -41,3 +41,5 @@ def test_log_directory_that_has_lost_its_files_keeps_the_policy(cluster):
     wait_until(lambda: show_policy(cluster)["installed"]["checked_at_ms"] > checked_at_ms, "a derivation")
     assert show_policy(cluster)["installed"]["problem"]
     assert (directory / "data/released/policy.onnx").read_bytes() == policy
+    result = cluster.run_process("check-log", "../task/task.toml", "--config", "site.toml", machine="north")
+    assert result.returncode == 1 and "remove it from `logs`" in result.stderr

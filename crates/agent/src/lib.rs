@@ -27,6 +27,7 @@ mod decisions;
 mod heartbeat;
 mod host;
 mod log_analysis;
+mod log_paths;
 mod log_source;
 mod policy_command;
 pub mod progress;
@@ -41,6 +42,7 @@ pub use agent::{RestartRequired, create_client, lock_credentials, open_policy_st
 pub use background::get_hosted_site_label;
 pub use heartbeat::SiteRevoked;
 pub use host::host_sites;
+pub use log_paths::check_log_paths;
 pub use policy_command::run_policy_command;
 pub use report::predict_health;
 pub use site_logs::{SiteLog, list_site_logs};

@@ -2,19 +2,19 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use pessimist_files::PRIVATE_MODE;
-use pessimist_import::{ImportError, WarningKind, import_log, list_log_files};
+use pessimist_import::{WarningKind, import_log, list_log_files};
 use pessimist_protocol::runtime::get_now_ms;
-use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, read_record, write_record};
+use pessimist_site_store::{IMPORT_FILE, ImportRecord, SiteConfig, write_record};
 use pessimist_task::disclosure::clip_selective_columns;
 use pessimist_task::{Log, Task};
 use pessimist_types::SiteId;
 
 use crate::background::Problem;
 use crate::log_analysis::{LogAnalysis, check_advice_states, check_transition_count};
+use crate::log_paths::check_log_paths;
 use crate::training_config::restrict_plant_config;
 
 const DAY_MS: i64 = 86_400_000;
@@ -111,28 +111,11 @@ impl LogSource {
         Ok(self.analyze_import(task, import)?.1)
     }
 
-    /// Returns the paths in `logs` that have had a file, and an error if one has none now. It may be a mount point without
-    /// its disk, and the site's other rows alone would give a worse policy.
-    fn check_log_paths(&self) -> (Vec<PathBuf>, Option<ImportError>) {
-        let record = read_record::<ImportRecord>(&self.config.data_directory.join(IMPORT_FILE)).ok().flatten();
-        let earlier_paths = record.map(|record| record.filled_paths).unwrap_or_default();
-        let (mut filled_paths, mut emptied_error) = (Vec::new(), None);
-        for path in self.config.logs.iter().filter_map(|path| std::path::absolute(path).ok()) {
-            match list_log_files(&[&path]) {
-                Err(_) if !earlier_paths.contains(&path) => continue,
-                Err(error) => emptied_error = Some(error.append_message("; mount it again, or remove it from `logs`")),
-                Ok(_) => {}
-            }
-            filled_paths.push(path);
-        }
-        (filled_paths, emptied_error)
-    }
-
     pub(crate) fn import_files(&self, task: &Task) -> Result<Log, Problem> {
         let plant = restrict_plant_config(&self.config, task)?;
         let is_fetch_complete =
             self.config.source.iter().all(|source| source.get_completion_path(&self.config.data_directory).exists());
-        let (filled_paths, emptied_error) = self.check_log_paths();
+        let (inventory, emptied_error) = check_log_paths(&self.config);
         let mut result = emptied_error.map_or_else(|| import_log(task, &self.config.list_log_paths(), &plant), Err);
         if let Ok((_, report)) = &mut result {
             plant.report_ignored_entries(task, report);
@@ -155,7 +138,7 @@ impl LogSource {
             imported_at_ms: get_now_ms(),
             task_hash: task.compute_hash(),
             report: serde_json::json!(report),
-            filled_paths,
+            inventory,
             error: result.as_ref().err().map(ToString::to_string),
         };
         if let Err(error) = write_record(&self.config.data_directory.join(IMPORT_FILE), &record, PRIVATE_MODE) {

@@ -36,8 +36,8 @@ pub use policy_directory::{
 };
 pub use policy_store::{PolicyCommand, PolicyStatus, PolicyStore};
 pub use records::{
-    COST_COLUMNS_FILE, HealthRecord, IMPORT_FILE, ImportRecord, PolicyRecord, SENT_HEALTH_FILE, SENT_UPLOAD_FILE,
-    UploadRecord, read_record, write_record,
+    COST_COLUMNS_FILE, HealthRecord, IMPORT_FILE, ImportRecord, LogInventory, PolicyRecord, SENT_HEALTH_FILE,
+    SENT_UPLOAD_FILE, UploadRecord, read_record, write_record,
 };
 pub use sent_uploads::{list_sent_uploads, record_sent_upload};
 pub use sharing::{

@@ -1,6 +1,7 @@
 //! The JSON files of the data directory. They tell the plant what was read, decided and sent.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -64,10 +65,17 @@ pub struct ImportRecord {
     pub task_hash: String,
     /// What `pessimist check-log --json` prints. Null if the files could not be read.
     pub report: serde_json::Value,
-    /// The paths in `logs` that had a log file, as absolute paths.
     #[serde(default)]
-    pub filled_paths: Vec<PathBuf>,
+    pub inventory: LogInventory,
     pub error: Option<String>,
+}
+
+/// The files in `logs` at the last import that found none of their directories emptied.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LogInventory {
+    /// The directories with a log file at any depth, below the canonical paths of the entries.
+    pub directories: BTreeSet<PathBuf>,
+    pub size_bytes: u64,
 }
 
 /// The first upload that the agent made in the last run. The history has the receipts of all.

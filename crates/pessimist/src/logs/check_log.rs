@@ -100,7 +100,9 @@ fn check_files(
     // An enrolled site's agent would refuse a column that the site does not share.
     let plant =
         if site.is_enrolled() { pessimist_agent::create_training_config(&site, task)? } else { site.get_plant() };
-    let mut result = import_log(task, &select_log_paths(logs, &site), &plant);
+    let is_agents_log = arguments.logs.is_empty() && !site.data_directory.as_os_str().is_empty();
+    let emptied_error = is_agents_log.then(|| pessimist_agent::check_log_paths(&site).1).flatten();
+    let mut result = emptied_error.map_or_else(|| import_log(task, &select_log_paths(logs, &site), &plant), Err);
     if let Ok((_, report)) = &mut result {
         plant.report_ignored_entries(task, report);
         if site.is_enrolled()

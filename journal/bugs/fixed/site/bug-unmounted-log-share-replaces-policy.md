@@ -10,4 +10,4 @@ Case: `unmounted-log-share-replaces-policy`. **Found by** a tester of the client
 
 **Test.** `test_log_directory_that_has_lost_its_files_keeps_the_policy`.
 
-**Cost.** A directory that is emptied on purpose must be removed from `logs`.
+**Cost.** A directory that is emptied on purpose, and not into the rest of the log, must be removed from `logs`.

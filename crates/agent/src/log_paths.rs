@@ -1,0 +1,98 @@
+//! Finds a directory of the log that has lost its files. It may be a mount point without its disk, and the site's other
+//! rows alone would give a worse policy.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use pessimist_import::{ImportError, list_log_files};
+use pessimist_site_store::{IMPORT_FILE, ImportRecord, LogInventory, SiteConfig, read_record};
+
+/// The share of the log's size that must remain when a subdirectory is emptied, as a retention job does routinely.
+const MIN_REMAINING_SHARE: f64 = 0.75;
+
+/// Returns the inventory to record, which stays that of the last import while there is an error.
+pub fn check_log_paths(config: &SiteConfig) -> (LogInventory, Option<ImportError>) {
+    let record = read_record::<ImportRecord>(&config.data_directory.join(IMPORT_FILE)).ok().flatten();
+    compare_inventory(&config.logs, record.map(|record| record.inventory).unwrap_or_default())
+}
+
+fn compare_inventory(logs: &[PathBuf], earlier: LogInventory) -> (LogInventory, Option<ImportError>) {
+    // The import itself refuses a missing entry.
+    let Ok(roots) = logs.iter().map(|path| path.canonicalize()).collect::<Result<BTreeSet<_>, _>>() else {
+        return (earlier, None);
+    };
+    let is_in_logs = |path: &&Path| roots.iter().any(|root| path.starts_with(root));
+    let files = BTreeSet::from_iter(list_log_files(&Vec::from_iter(&roots)).unwrap_or_default());
+    let directories = files.iter().flat_map(|file| file.ancestors().skip(1).take_while(is_in_logs));
+    let current = LogInventory {
+        // JSON cannot hold a path that is not UTF-8.
+        directories: directories.filter_map(Path::to_str).map(PathBuf::from).collect(),
+        size_bytes: files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum(),
+    };
+    let check_directory = |path: &PathBuf| {
+        let (min_share, remedy) =
+            if roots.contains(path) { (1.0, "remove it from `logs`") } else { (MIN_REMAINING_SHARE, "delete it") };
+        // Files that were moved within the log leave its size unchanged.
+        let has_shrunk = (current.size_bytes as f64) < min_share * earlier.size_bytes as f64;
+        let is_lost = has_shrunk && is_in_logs(&path.as_path()) && path.symlink_metadata().is_ok();
+        let error = is_lost.then(|| list_log_files(&[path]).err())??;
+        Some(error.append_message(&format!("; mount it again, or {remedy}")))
+    };
+    let error = earlier.directories.difference(&current.directories).find_map(check_directory);
+    (if error.is_some() { earlier } else { current }, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn write_logs(files: &[(&str, usize)]) -> tempfile::TempDir {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, size_bytes) in files {
+            let path = directory.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "1".repeat(*size_bytes)).unwrap();
+        }
+        directory
+    }
+
+    #[test]
+    fn emptied_subdirectory_is_refused_until_it_is_deleted() {
+        let directory = write_logs(&[("a.csv", 100), ("share/2026/b.csv", 100)]);
+        let logs = [directory.path().into()];
+        let mut inventory = compare_inventory(&logs, LogInventory::default()).0;
+        fs::remove_dir_all(directory.path().join("share/2026")).unwrap();
+        for _ in 0..2 {
+            let error;
+            (inventory, error) = compare_inventory(&logs, inventory);
+            assert!(error.unwrap().to_string().ends_with("mount it again, or delete it"));
+        }
+        fs::remove_dir(directory.path().join("share")).unwrap();
+        assert!(compare_inventory(&logs, inventory).1.is_none());
+    }
+
+    #[test]
+    fn emptied_entry_is_refused_under_any_spelling_until_it_is_removed() {
+        let directory = write_logs(&[("logs/a.csv", 1000), ("share/b.csv", 10)]);
+        let join_paths = |names: &[&str]| Vec::from_iter(names.iter().map(|name| directory.path().join(name)));
+        let inventory = compare_inventory(&join_paths(&["logs", "share"]), LogInventory::default()).0;
+        fs::remove_file(directory.path().join("share/b.csv")).unwrap();
+        let (inventory, error) = compare_inventory(&join_paths(&["logs", "logs/../share"]), inventory);
+        assert!(error.unwrap().to_string().ends_with("remove it from `logs`"));
+        assert!(compare_inventory(&join_paths(&["logs"]), inventory).1.is_none());
+    }
+
+    #[test]
+    fn moved_files_and_an_expired_month_are_accepted() {
+        let directory = write_logs(&[("logs/01/a.csv", 100), ("logs/b.csv", 500), ("inbox/c.csv", 500)]);
+        let logs = ["logs", "inbox"].map(|name| directory.path().join(name));
+        let inventory = compare_inventory(&logs, LogInventory::default()).0;
+        fs::rename(logs[1].join("c.csv"), logs[0].join("c.csv")).unwrap();
+        let (inventory, error) = compare_inventory(&logs, inventory);
+        assert!(error.is_none());
+        fs::remove_file(logs[0].join("01/a.csv")).unwrap();
+        assert!(compare_inventory(&logs, inventory).1.is_none());
+    }
+}
