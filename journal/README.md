@@ -168,6 +168,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [allowed-path-exposes-shared-memory](bugs/open/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gives a command all of it
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
+- [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
@@ -527,6 +528,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [backup-drops-fetched-rows](bugs/fixed/site/bug-backup-drops-fetched-rows.md): `backup` replaced the last copy of fetched rows
 - [backup-omits-parent-path](bugs/fixed/site/bug-backup-omits-parent-path.md): `backup` omitted a log without naming it
 - [cancelled-night-keeps-old-pages](bugs/fixed/site/bug-cancelled-night-keeps-old-pages.md): A cancelled night kept the previous night's plant pages
+- [check-log-accepts-emptied-directory](bugs/fixed/site/bug-check-log-accepts-emptied-directory.md): `check-log` accepted a log that the agent refused
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
@@ -573,9 +575,11 @@ One file for each design decision, measurement and bug, with the options that we
 - [live-advice-keeps-moved-directory](bugs/fixed/site/bug-live-advice-keeps-moved-directory.md): No withdrawal reached a live process after a move of `data_directory`
 - [local-copy-overwrites-original-through-archive](bugs/fixed/site/bug-local-copy-overwrites-original-through-archive.md): A night in a copy of `local`'s output replaced the original's history
 - [local-fails-after-restore](bugs/fixed/site/bug-local-fails-after-restore.md): After a restore of `local`'s cluster, every night failed
+- [local-first-staged-release-fails](bugs/fixed/site/bug-local-first-staged-release-fails.md): A night that staged the first release exited with 1
 - [local-interrupt-keeps-rolled-back-site-policy](bugs/fixed/site/bug-local-interrupt-keeps-rolled-back-site-policy.md): An interrupt after a rollback left the rolled-back site policies
 - [local-keeps-rolled-back-policy](bugs/fixed/site/bug-local-keeps-rolled-back-policy.md): `local` left a rolled-back policy in its output
 - [local-recovery-drops-new-sites](bugs/fixed/site/bug-local-recovery-drops-new-sites.md): `local` dropped new sites in the night after a recovery
+- [local-refuses-earlier-task](bugs/fixed/site/bug-local-refuses-earlier-task.md): After a rollback across a task change, `local`'s sites had no policy
 - [local-renamed-task-fails-every-night](bugs/fixed/site/bug-local-renamed-task-fails-every-night.md): After a change of the task's name, `local` failed with a message about a hash
 - [local-waits-for-staged-release](bugs/fixed/site/bug-local-waits-for-staged-release.md): `local` waited for sites that get no candidate
 - [log-permission-not-retried](bugs/fixed/site/bug-log-permission-not-retried.md): A log is not read again after its permissions are corrected
@@ -583,6 +587,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [lost-state-file-ends-hold](bugs/fixed/site/bug-lost-state-file-ends-hold.md): A lost `state.json` ended a hold
 - [lost-state-file-grants-clearance](bugs/fixed/site/bug-lost-state-file-grants-clearance.md): A lost `state.json` cleared a reversed meter
 - [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
+- [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
@@ -667,6 +672,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
 - [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
+- [unmounted-subdirectory-replaces-policy](bugs/fixed/site/bug-unmounted-subdirectory-replaces-policy.md): An unmounted share below a directory in `logs` replaced the policy
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written
 - [update-time-becomes-merge-key](bugs/fixed/site/bug-update-time-becomes-merge-key.md): The time of an update became the merge key
 - [upgrade-forgets-pending-withdrawal](bugs/fixed/site/bug-upgrade-forgets-pending-withdrawal.md): An upgrade forgot a withdrawal that only memory held

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from local_night import WAIT_FOR_ALL_SITES, Night, run_night
-from operations.deployment import SETTINGS, create_rows, write_log, write_task_directory
+from operations.deployment import SETTINGS, TASK, create_rows, write_log, write_task_directory
 
 OPTIONS = ("--replicas", "1", "--settings", json.dumps(SETTINGS), WAIT_FOR_ALL_SITES, "--rounds")
 
@@ -36,6 +36,7 @@ def test_night_with_a_staged_release_waits_only_for_the_pilots(binary, task, tmp
     commands = [("sites", "tag", "north", "--add", "pilot"), ("releases", "configure", "--first", "pilot")]
     run_during_night(binary, task, output, *[(*command, *credentials) for command in commands])
     night = run_night(binary, task, output, *OPTIONS, "3")
+    assert night.process.returncode == 0, night.read_log()
     assert "did not derive" not in night.read_log()
     assert [(output / "sites" / site / "policy.onnx").exists() for site in ("north", "south")] == [True, False]
 
@@ -82,3 +83,27 @@ def test_task_can_be_renamed_until_it_has_a_release(binary, task, tmp_path):
     assert night.process.returncode == 0, night.read_log()
     night = run_under_name("third")
     assert night.process.returncode == 1 and "second" in night.read_log(), night.read_log()
+
+
+def test_rollback_to_an_earlier_task_that_needs_approval_gives_site_policies(binary, task, tmp_path):
+    output, column = tmp_path / "out", '[[observations]]\nname = "{}"\nmin = -1000\nmax = 1000\nexpression = "{}"\n'
+    for step_count in (12, 24):
+        text = TASK + column.format("deficit", "max(0, 500 - level)")
+        (task / "task.toml").write_text(text + column.format("mean_deficit", f"mean(deficit, {step_count})"))
+        night = run_night(binary, task, output, *OPTIONS, "2", "--release-uncompared")
+        assert night.process.returncode == 0, night.read_log()
+    run_during_night(binary, task, output, ("releases", "rollback", "--credentials", output / "state/operator"))
+    run_night(binary, task, output, *OPTIONS, "2")
+    assert len(list(output.glob("sites/*/policy.onnx"))) == 2
+
+
+def test_moved_output_directory_rebuilds_two_lost_replicas_from_its_archive(binary, task, tmp_path):
+    output, archive, options = tmp_path / "out", tmp_path / "archive", ("--replicas", "3", *OPTIONS[2:])
+    archive.mkdir()
+    command = "archive", "attach", archive.as_uri(), "--credentials", output / "state/operator"
+    run_during_night(binary, task, output, command, options=options)
+    output = output.rename(tmp_path / "moved")
+    for number in (2, 3):
+        shutil.rmtree(output / f"state/replica-{number}/data")
+    night = run_night(binary, task, output, *options, "2")
+    assert night.process.returncode == 0, night.read_log()

@@ -46,4 +46,4 @@ pub use log_paths::check_log_paths;
 pub use policy_command::run_policy_command;
 pub use report::predict_health;
 pub use site_logs::{SiteLog, list_site_logs};
-pub use training_config::create_training_config;
+pub use training_config::{ANY_TASK, create_training_config};

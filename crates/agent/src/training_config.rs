@@ -11,6 +11,9 @@ use pessimist_task::disclosure::{compute_approval_id, find_disclosure_risk};
 
 use crate::background::Problem;
 
+/// The entry of `approved_tasks` that approves every task, for a site whose owner also writes the tasks.
+pub const ANY_TASK: &str = "*";
+
 /// Returns the settings with which the agent of `config` would import `task`, or its reason to refuse that task.
 pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Result<PlantConfig> {
     restrict_plant_config(config, task).map_err(|problem| problem.cause.context(problem.summary))
@@ -18,7 +21,8 @@ pub fn create_training_config(config: &SiteConfig, task: &Task) -> anyhow::Resul
 
 fn check_approval(config: &SiteConfig, task: &Task) -> Result<(), Problem> {
     let approval_id = compute_approval_id(task);
-    let Some(risk) = find_disclosure_risk(task).filter(|_| !config.approved_tasks.contains(&approval_id)) else {
+    let is_approved = config.approved_tasks.iter().any(|entry| *entry == approval_id || entry == ANY_TASK);
+    let Some(risk) = find_disclosure_risk(task).filter(|_| !is_approved) else {
         return Ok(());
     };
     Err(Problem::new(

@@ -24,7 +24,7 @@ On release 0.4.0, the first four decode values with a standard deviation of 33 t
 **The rules.**
 
 - `find_disclosure_risk` reads only the task. It asks the engineer about a selective expression that names a time, or copies a row to more than 8 rows. The templates and examples have neither.
-  `local` approves its task, since one person owns it and the logs.
+  `local` approves every task, since one person owns the tasks and the logs.
 - `clip_selective_columns` bounds a row's share of a selective observation or action, and refuses nothing. It applies to the log and again to the learner's sample, which the run's settings choose.
 - `UploadNoise` adds one width of the column to each sum over the log, a quarter of that to each cluster's sum, and `1 / sqrt(rows)` of itself to each regression coefficient.
   The seed is a hash of the sample and of the tensor, so a repeated upload averages nothing out, and a night stays reproducible. The site's own models stay exact.

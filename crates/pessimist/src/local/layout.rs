@@ -10,13 +10,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use pessimist_agent::SiteLog;
+use pessimist_agent::{ANY_TASK, SiteLog};
 use pessimist_coordinator::{CoordinatorConfig, NodeConfig, SandboxConfig, StorageConfig};
 use pessimist_files::{FileLock, LOCAL_CONFIG_HEADER, PUBLIC_MODE, write_atomically};
 use pessimist_protocol::pki::{Authority, Credentials, DEFAULT_CERTIFICATE_LIFETIME, Identity, Role, Root};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_site_store::{PolicyStore, SiteConfig, list_task_columns, record_cost_columns};
-use pessimist_task::disclosure::compute_approval_id;
 use pessimist_types::SiteId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -225,8 +224,8 @@ impl LayoutWriter<'_> {
         let fits_task = task_columns.is_some();
         let config = SiteConfig {
             shared_columns: site_log.config.shared_columns.clone().or(task_columns),
-            approved_tasks: [&site_log.config.approved_tasks[..], &[compute_approval_id(&self.task_directory.task)]]
-                .concat(),
+            // The release in effect may belong to the task of any earlier night.
+            approved_tasks: vec![ANY_TASK.into()],
             credentials_directory: directory.join(CREDENTIALS_DIRECTORY),
             data_directory: directory.join(DATA_DIRECTORY),
             logs: site_log.list_paths(),

@@ -159,7 +159,9 @@ impl Outputs {
         let format_path = |name: &str| output_directory.join(name).display().to_string();
         let mut lines = Vec::from_iter(self.evaluation.as_ref().map(RunEvaluation::format_costs));
         if let Some(run) = self.snapshot.status.run.as_ref().filter(|run| !self.is_release_from_run(run)) {
-            lines.push(format!("The earlier release stays: {}", run.describe_outcome()));
+            let has_release = self.snapshot.released_version.is_some();
+            let prefix = if has_release { "The earlier release stays" } else { "The fleet has no release yet" };
+            lines.push(format!("{prefix}: {}", run.describe_outcome()));
         }
         if let Some(version) = &self.snapshot.released_version {
             let Manifest { version, run, score, .. } = version.manifest;
@@ -196,7 +198,7 @@ impl Outputs {
         self.snapshot.released_version.as_ref().is_some_and(|version| version.manifest.run == run.run)
     }
 
-    /// Fails unless the run completed with a usable version, and a policy for its task is released.
+    /// Fails unless the run completed with a usable version, and a policy for its task is released or with the pilots.
     pub fn check_outcome(&self) -> Result<()> {
         if let Some(failure) = &self.failure {
             bail!("{failure}");
@@ -208,7 +210,8 @@ impl Outputs {
         if self.is_release_from_run(run) {
             return Ok(());
         }
-        let failure = run.describe_failure().or_else(|| (!self.is_task_released).then(|| run.describe_outcome()));
+        let has_release = self.is_task_released || self.snapshot.status.candidate.is_some();
+        let failure = run.describe_failure().or_else(|| (!has_release).then(|| run.describe_outcome()));
         match (failure, self.snapshot.rounds.iter().rfind(|round| round.reason.is_some())) {
             (None, _) => Ok(()),
             (Some(failure), None) => bail!(failure),

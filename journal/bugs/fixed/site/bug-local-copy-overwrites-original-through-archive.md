@@ -10,4 +10,4 @@ Case: `local-copy-overwrites-original-through-archive`. **Found by** a tester of
 
 **Test.** `test_night_in_a_copy_leaves_the_archive_of_the_original_unchanged`.
 
-**Cost.** A moved directory counts as a copy, and must attach its archive again. That night starts the replicas twice.
+**Cost.** A directory that is moved to another file system counts as a copy, and must attach its archive again. That night starts the replicas twice.
