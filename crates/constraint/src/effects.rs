@@ -8,6 +8,7 @@ use std::f64::consts::TAU;
 
 use nalgebra::{DMatrix, DVector};
 use pessimist_stats::{compute_mean, compute_quantile, compute_standard_deviation};
+use pessimist_task::disclosure::{MIN_KNOWN_ROW_COUNT, clip_column, mark_selective_constraints};
 use pessimist_task::{Log, Role, Task};
 use serde::{Deserialize, Serialize};
 
@@ -155,6 +156,16 @@ fn list_outcomes(sample: &Sample) -> Vec<(Outcome, Vec<f32>)> {
             Outcome::Constraint(index),
             margin.values.iter().map(|&value| margin.bound.scale_margin(value)).collect(),
         ));
+    }
+    // Otherwise one row could determine an uploaded effect. The limits still see every violation.
+    let is_selective = mark_selective_constraints(task);
+    for (outcome, values) in &mut outcomes {
+        let (Outcome::Constraint(index) | Outcome::Source(index)) = *outcome else { continue };
+        if values.iter().filter(|value| value.is_finite()).count() < MIN_KNOWN_ROW_COUNT {
+            values.fill(0.0);
+        } else if is_selective[index] {
+            clip_column(values, 1, 0);
+        }
     }
     for index in sample.list_varying_observations() {
         if task.observations[index].role != Some(Role::Disturbance) {

@@ -1,6 +1,7 @@
 //! The distances of a site's constraints from their bounds, as measured or as a soft sensor estimates them.
 
 use pessimist_stats::compute_quantile;
+use pessimist_task::disclosure::MIN_KNOWN_ROW_COUNT;
 use pessimist_task::formula::{Formula, Operation};
 use pessimist_task::{Constraint, LoggedConstraint};
 use serde::{Deserialize, Serialize};
@@ -167,7 +168,9 @@ impl SoftSensor {
             (self.bound.get_sign() * (self.sources[row] - get_value(row)) - self.reserve) / self.losses[row]
         };
         let constants = (0..self.sources.len()).map(compute_constant).filter(|constant| constant.is_finite());
-        Some(compute_quantile(constants, level)).filter(|&constant| constant > 0.0)
+        // The quantile of a few rows would be one row's value.
+        let has_enough_rows = constants.clone().nth(MIN_KNOWN_ROW_COUNT - 1).is_some();
+        has_enough_rows.then(|| compute_quantile(constants, level)).filter(|&constant| constant > 0.0)
     }
 
     /// Returns the estimate at which the bound is reached if the reserve is not needed.

@@ -24,6 +24,8 @@ const MIXTURE_ROW_COUNT: usize = 3072;
 const GAIN_MODEL_ROW_COUNT: usize = 40_000;
 /// The fewest rows in a cluster's mean.
 const MIN_CLUSTER_ROW_COUNT: f32 = 16.0;
+/// The largest index or count of steps in a tensor of coefficients. Every `f32` from 2^23 on is a whole number.
+const MAX_EXACT_INTEGER: f32 = u16::MAX as f32;
 /// The tensors of coefficients that are linear in a column, or in its moments.
 const COEFFICIENT_NAMES: [&str; 6] = [
     "evaluator.response",
@@ -158,8 +160,8 @@ impl UploadNoise {
         });
     }
 
-    /// One row changes a coefficient by about `1 / sqrt(row_count)` of its standard error. A whole number is an index, a
-    /// flag or a count of steps, and stays exact.
+    /// One row changes a coefficient by about `1 / sqrt(row_count)` of its standard error. A small whole number is an
+    /// index, a flag or a count of steps, and stays exact.
     fn perturb_coefficients(
         &self,
         tensors: &mut TensorMap,
@@ -168,8 +170,8 @@ impl UploadNoise {
     ) {
         let noise = (self.row_count as f32).sqrt().recip();
         self.update_tensor(tensors, name, range, |values, draw_normal| {
-            for value in values.iter_mut().filter(|value| value.fract() != 0.0) {
-                *value *= (noise * draw_normal()).exp();
+            for value in values.iter_mut().filter(|value| value.fract() != 0.0 || value.abs() > MAX_EXACT_INTEGER) {
+                *value = (*value * (noise * draw_normal()).exp()).clamp(f32::MIN, f32::MAX);
             }
         });
     }
@@ -191,5 +193,22 @@ impl UploadNoise {
                 self.perturb_coefficients(tensors, name, ..);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_small_whole_number_stays_exact() {
+        let (observation_widths, action_widths) = (Vec::new(), Vec::new());
+        let noise = UploadNoise { secret: hash_values(&[]), row_count: 600, observation_widths, action_widths };
+        let (values, mut tensors) = ([2.0, 256.0, 0.5, 1e7, -1e12], TensorMap::default());
+        tensors.insert_vector("constraint_effects", values.to_vec());
+        noise.perturb_coefficients(&mut tensors, "constraint_effects", ..);
+        let uploaded_values = read_values(&tensors, "constraint_effects");
+        let is_exact: Vec<_> = values.iter().zip(&uploaded_values).map(|(value, uploaded)| value == uploaded).collect();
+        assert_eq!(is_exact, [true, true, false, false, false]);
     }
 }

@@ -1,28 +1,30 @@
 //! Bounds what a task's expressions can make an upload reveal about one row.
 //!
-//! A polynomial of low degree treats similar rows alike. Any other expression is *selective*: it can be nonzero in a
-//! single row. `journal/decisions/site/row-disclosure.md` has the attacks behind each rule.
+//! A polynomial of low degree with a small rounding error treats similar rows alike. Any other expression is
+//! *selective*: it can be nonzero in a single row.
+//! `journal/decisions/site/row-disclosure.md` has the attacks behind each rule.
 
 use std::collections::BTreeSet;
 
 use crate::expression::{ClockPart, Term};
-use crate::formula::{Formula, Instruction, Operation};
+use crate::polynomial::Polynomial;
 use crate::schema::{Field, Schema, Slot};
 use crate::{Log, Task};
 
-/// The highest degree of a polynomial that is not selective.
-const MAX_DEGREE: u32 = 3;
-/// The degree of an expression that is no polynomial.
-const UNBOUNDED_DEGREE: u32 = u32::MAX;
 /// The most rows of a selective column that one logged row may determine.
 const MAX_AFFECTED_ROW_COUNT: usize = 8;
 /// The number of rows that must reach a value before it counts toward a column's range.
 const RANGE_ROW_COUNT: usize = 2 * MAX_AFFECTED_ROW_COUNT;
 
+/// The largest value of any part of the clock.
+const MAX_CLOCK_VALUE: f64 = 366.0;
+/// The fewest known values with a common range.
+pub const MIN_KNOWN_ROW_COUNT: usize = 2 * RANGE_ROW_COUNT;
+
 /// Why the plant's engineer must approve a task before the site trains on it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum DisclosureRisk {
-    #[error("the expression of {0:?} can select a logged value by day_of_year and hour_of_day")]
+    #[error("the expression of {0:?} can select a logged value by day_of_year and the time of day")]
     SelectsTime(String),
     #[error("the expression of {0:?} can copy one row's value to more than {MAX_AFFECTED_ROW_COUNT} rows")]
     CopiesRow(String),
@@ -31,10 +33,12 @@ pub enum DisclosureRisk {
 /// What a column depends on, directly or through other columns.
 #[derive(Clone, Default, PartialEq)]
 struct Dependencies {
-    degree: u32,
+    polynomial: Polynomial,
     reads_log: bool,
     reads_hour_of_day: bool,
     reads_day_of_year: bool,
+    /// The lowest and the highest offset, in steps, at which it reads the day. Two offsets give the time of day.
+    day_offsets: Option<(isize, isize)>,
     /// The offset and the length, in steps, of each window that it reads. The set stops growing past
     /// [`MAX_AFFECTED_ROW_COUNT`].
     windows: BTreeSet<(isize, usize)>,
@@ -42,7 +46,11 @@ struct Dependencies {
 
 impl Dependencies {
     fn is_selective(&self) -> bool {
-        self.degree > MAX_DEGREE
+        self.polynomial.is_selective()
+    }
+
+    fn can_select_time(&self) -> bool {
+        self.reads_day_of_year && (self.reads_hour_of_day || self.day_offsets.is_some_and(|(min, max)| min < max))
     }
 
     fn shift_windows(&self, offsets: impl Iterator<Item = isize>, added_length: usize) -> Self {
@@ -53,7 +61,7 @@ impl Dependencies {
 
     fn from_term(term: Term, schema: &Schema, columns: &[Self]) -> Self {
         let get_column = |slot| &columns[schema.find_field_index(slot)];
-        match term {
+        let column = match term {
             Term::Lag { slot, step_count } => get_column(slot).shift_windows([step_count as isize].into_iter(), 0),
             Term::Next { slot } => get_column(slot).shift_windows([-1].into_iter(), 0),
             // The mean of a selective column holds one row's value in each of its steps.
@@ -62,49 +70,43 @@ impl Dependencies {
             }
             Term::Mean { slot, step_count } => get_column(slot).shift_windows(0..1, step_count - 1),
             Term::Clock(part) => Self {
-                degree: 1,
+                polynomial: Polynomial::from_variable(1.0, 0.0, MAX_CLOCK_VALUE),
                 reads_hour_of_day: matches!(part, ClockPart::HourOfDay),
                 reads_day_of_year: matches!(part, ClockPart::DayOfYear),
+                day_offsets: (!matches!(part, ClockPart::HourOfDay)).then_some((0, 0)),
                 ..Self::default()
             },
-        }
+        };
+        let (min_shift, max_shift) = match term {
+            Term::Lag { step_count, .. } => (step_count as isize, step_count as isize),
+            Term::Mean { step_count, .. } => (0, step_count as isize - 1),
+            Term::Next { .. } => (-1, -1),
+            Term::Clock(_) => (0, 0),
+        };
+        Self { day_offsets: column.day_offsets.map(|(min, max)| (min + min_shift, max + max_shift)), ..column }
     }
 
     /// A constant counts as a logged column, since a site's config can replace it by a tag.
     fn from_field(field: &Field, schema: &Schema, columns: &[Self]) -> Self {
         let Some(expression) = field.expression.as_ref().filter(|expression| !expression.terms.is_empty()) else {
-            return Self { degree: 1, reads_log: true, windows: [(0, 1)].into(), ..Self::default() };
+            let constant = field.expression.as_ref().map(|expression| expression.compute_value(&[]));
+            let coefficient = constant.filter(|&value| value != 0.0).unwrap_or(1.0);
+            let polynomial = Polynomial::from_variable(coefficient, field.min, field.max);
+            return Self { polynomial, reads_log: true, windows: [(0, 1)].into(), ..Self::default() };
         };
         let terms: Vec<_> = expression.terms.iter().map(|&term| Self::from_term(term, schema, columns)).collect();
-        let variables: Vec<_> = (0..terms.len()).map(|index| Formula(vec![Instruction::Observation(index)])).collect();
-        let degree = expression.build_formula(&variables).and_then(|formula| compute_degree(&formula, &terms));
+        let polynomials: Vec<_> = terms.iter().map(|term| term.polynomial).collect();
         let windows: BTreeSet<_> = terms.iter().flat_map(|term| &term.windows).copied().collect();
+        let day_offsets = terms.iter().filter_map(|term| term.day_offsets);
         Self {
-            degree: degree.filter(|&degree| degree <= MAX_DEGREE).unwrap_or(UNBOUNDED_DEGREE),
+            polynomial: expression.compute_bounds(&polynomials).store_in_field(field),
             reads_log: terms.iter().any(|term| term.reads_log),
             reads_hour_of_day: terms.iter().any(|term| term.reads_hour_of_day),
             reads_day_of_year: terms.iter().any(|term| term.reads_day_of_year),
+            day_offsets: day_offsets.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1))),
             windows: windows.into_iter().take(MAX_AFFECTED_ROW_COUNT + 1).collect(),
         }
     }
-}
-
-fn compute_degree(formula: &Formula, terms: &[Dependencies]) -> Option<u32> {
-    // Each operand is a degree, and a constant's value.
-    let execute = |instruction, operands: &[(u32, Option<f32>)]| match (instruction, operands) {
-        (Instruction::Constant(value), _) => (0, Some(value)),
-        (Instruction::Observation(index), _) => (terms[index].degree, None),
-        (Instruction::Apply(Operation::Add | Operation::Sub), &[(left, _), (right, _)]) => (left.max(right), None),
-        (Instruction::Apply(Operation::Mul), &[(left, _), (right, _)]) => (left.saturating_add(right), None),
-        (Instruction::Apply(Operation::Div), &[(left, _), (_, Some(_))]) => (left, None),
-        (Instruction::Apply(Operation::Pow), &[(base, _), (_, Some(exponent))])
-            if exponent >= 1.0 && exponent.fract() == 0.0 =>
-        {
-            (base.saturating_mul(exponent as u32), None)
-        }
-        _ => (UNBOUNDED_DEGREE, None),
-    };
-    Some(formula.fold_instructions(execute)?.0)
 }
 
 /// Returns the dependencies of each field of `schema`.
@@ -137,9 +139,7 @@ pub fn find_disclosure_risk(task: &Task) -> Option<DisclosureRisk> {
         schema.fields.iter().chain(operands).find_map(|field| {
             match Dependencies::from_field(field, &schema, &columns) {
                 column if !column.is_selective() || !column.reads_log => None,
-                column if column.reads_hour_of_day && column.reads_day_of_year => {
-                    Some(DisclosureRisk::SelectsTime(field.name.clone()))
-                }
+                column if column.can_select_time() => Some(DisclosureRisk::SelectsTime(field.name.clone())),
                 column => (column.windows.len() > MAX_AFFECTED_ROW_COUNT)
                     .then(|| DisclosureRisk::CopiesRow(field.name.clone())),
             }
@@ -168,8 +168,30 @@ pub fn find_common_range(values: &[f32], column_count: usize, column: usize) -> 
     [rank, last_rank - rank].map(|rank| *values.select_nth_unstable_by(rank, f32::total_cmp).1)
 }
 
-/// Clamps each selective observation and action to three times its [`find_common_range`], so that a column which
-/// singles out a few rows becomes constant. An ordinary column stays as it is.
+/// Clamps one column of the row-major `values` to three times the [`find_common_range`] of its known values, so that a
+/// column which singles out a few rows becomes constant. An ordinary column stays as it is, and so does NaN.
+pub fn clip_column(values: &mut [f32], column_count: usize, column: usize) {
+    let known_values = values.iter().skip(column).step_by(column_count).copied().filter(|value| !value.is_nan());
+    let [low, high] = find_common_range(&known_values.collect::<Vec<_>>(), 1, 0);
+    let (min, max) = (low - (high - low), high + (high - low));
+    let known_values = values.iter_mut().skip(column).step_by(column_count).filter(|value| !value.is_nan());
+    known_values.for_each(|value| *value = value.max(min).min(max));
+}
+
+/// Returns, for each constraint of `task`, whether its expression or its soft sensor's source is selective.
+pub fn mark_selective_constraints(task: &Task) -> Vec<bool> {
+    let schema = compile_schema(task);
+    let columns = list_dependencies(&schema);
+    let mut is_selective: Vec<_> =
+        schema.constraint_slots.iter().map(|&slot| columns[schema.find_field_index(slot)].is_selective()).collect();
+    for sensor in &schema.soft_sensors {
+        is_selective[sensor.constraint_index] |=
+            Dependencies::from_field(&sensor.operands[0], &schema, &columns).is_selective();
+    }
+    is_selective
+}
+
+/// Applies [`clip_column`] to each selective observation and action.
 pub fn clip_selective_columns(task: &Task, log: &mut Log) {
     let schema = compile_schema(task);
     for (field, _) in schema.fields.iter().zip(list_dependencies(&schema)).filter(|(_, column)| column.is_selective()) {
@@ -178,8 +200,6 @@ pub fn clip_selective_columns(task: &Task, log: &mut Log) {
             Slot::Action(column) => (&mut log.actions, log.action_count, column),
             _ => continue,
         };
-        let [low, high] = find_common_range(values, column_count, column);
-        let (min, max) = (low - (high - low), high + (high - low));
-        values.iter_mut().skip(column).step_by(column_count).for_each(|value| *value = value.max(min).min(max));
+        clip_column(values, column_count, column);
     }
 }

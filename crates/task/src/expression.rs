@@ -7,6 +7,7 @@ use exmex::{BinOp, Express, FlatEx, FloatOpsFactory, MakeOperators, MatchLiteral
 use regex::{Captures, Regex};
 
 use crate::formula::{Formula, FormulaOperators, Instruction};
+use crate::polynomial::{Polynomial, PolynomialOperators};
 use crate::schema::Slot;
 
 /// The longest history that an expression may read: a week of one-minute steps. Live advice keeps it for each series.
@@ -159,6 +160,12 @@ impl Expression {
             .eval(terms)
             .ok()
             .filter(|formula| formula.0.len() <= MAX_FORMULA_LENGTH && formula.0.iter().all(is_finite))
+    }
+
+    /// `terms` holds the bounds of each of `self.terms`.
+    pub(crate) fn compute_bounds(&self, terms: &[Polynomial]) -> Polynomial {
+        let compiled = FlatEx::<Polynomial, PolynomialOperators, Literal>::parse(self.compiled.unparse());
+        compiled.and_then(|compiled| compiled.eval(terms)).unwrap_or(Polynomial::SELECTIVE)
     }
 
     /// `values` holds one value for each of `self.terms`.

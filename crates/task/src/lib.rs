@@ -10,6 +10,7 @@ pub mod expression;
 pub mod formula;
 mod log;
 mod memory;
+mod polynomial;
 pub mod schema;
 mod signals;
 mod task;

@@ -6,7 +6,7 @@ use crate::expression::{Expression, Scope, Term};
 use crate::{Constraint, RatioEstimate, SoftSensor, Task, Variable};
 
 /// The share of its range by which a value may exceed a bound, through rounding in a unit conversion or a text file.
-const RANGE_TOLERANCE: f64 = 1e-5;
+pub(crate) const RANGE_TOLERANCE: f64 = 1e-5;
 
 /// An empty cell. Another row with the same timestamp, or a held value, may still fill it.
 pub const MISSING: f64 = f64::NAN;

@@ -92,3 +92,59 @@ fn only_a_selective_column_loses_the_values_of_a_few_rows() {
     let get_sine = |row| (row as f32 / 45.0).sin();
     assert_eq!(clip_column("sin(level)", &get_sine), (0..300).map(get_sine).collect::<Vec<_>>());
 }
+
+#[test]
+fn a_polynomial_that_rounds_is_selective() {
+    for helper in [
+        "flow * (lag(level, 1) / 1024 + 1.5 * 2^52 - 1.5 * 2^52)",
+        "flow * (lag(level, 1) / 1e5 / 1e5 / 1e5 / 1e4 + 1 - 1)",
+        "flow * (lag(level, 1) + ((2^24 + 1 - 2^24) * 1e16 + 1) - ((2^24 + 1 - 2^24) * 1e16 + 1))",
+        "flow * (lag(level, 1) * 1e-163 * 1e-163 * 1e163 * 1e163)",
+        "flow / 1e9 + lag(level, 1)^3 - lag(level, 1)^3",
+    ] {
+        let task = create_task(helper, "320 * mean(helper, 320)", "");
+        assert_eq!(find_disclosure_risk(&task), Some(DisclosureRisk::CopiesRow("derived".into())), "{helper}");
+    }
+}
+
+#[test]
+fn a_column_is_selective_if_its_range_or_precision_distorts_it() {
+    let find_risk = |input: &str, observation: &str| {
+        let text = format!(
+            "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
+            inputs = [{{ name = 'flow', min = 0, max = 1e3 }}, {{ name = 'helper', {input} }}]
+            observations = [
+                {{ name = 'level', min = -1e12, max = 1e12, expression = '{observation}' }},
+                {{ name = 'copy', min = -1e12, max = 1e12, expression = 'mean(level, 320)' }},
+            ]
+            actions = [{{ name = 'inflow', min = 0, max = 1e3 }}]"
+        );
+        find_disclosure_risk(&Task::parse_toml(&text).unwrap())
+    };
+    for (input, observation) in [
+        ("min = 0, max = 1e20, expression = '1 - 1e4 * (flow - 512.3)^2'", "helper * lag(inflow, 1)"),
+        ("min = 0, max = 1e3", "flow + 1e10"),
+        ("min = 0, max = 1e16, expression = '1.5 * 2^52'", "flow + helper - helper"),
+        ("min = 0, max = 1, expression = '1e-18'", "flow * helper + 1 - 1"),
+    ] {
+        assert_eq!(find_risk(input, observation), Some(DisclosureRisk::CopiesRow("copy".into())), "{input}");
+    }
+    for (input, observation) in [
+        ("min = 0, max = 1e9", "(helper - lag(helper, 1)) / step_hours"),
+        ("min = 0, max = 1e7, expression = 'flow / 1000'", "helper + 273.15"),
+        ("min = 0, max = 150", "4186 * flow * (helper - lag(helper, 1)) / 3600"),
+        ("min = 0, max = 1e4, expression = '1.8 * flow + 32'", "-helper"),
+    ] {
+        assert_eq!(find_risk(input, observation), None, "{observation}");
+    }
+}
+
+#[test]
+fn the_day_at_two_offsets_selects_a_time() {
+    for mask in ["(abs(288 * mean(helper, 288) - 91900) < 0.5)", "(lag(helper, 80) == 319) * (lag(helper, 81) == 318)"]
+    {
+        let task = create_task("day_of_year", &format!("level * {mask}"), "");
+        assert_eq!(find_disclosure_risk(&task), Some(DisclosureRisk::SelectsTime("derived".into())), "{mask}");
+    }
+    assert_eq!(find_disclosure_risk(&create_task("flow * (day_of_year < 120)", "lag(helper, 1)", "")), None);
+}

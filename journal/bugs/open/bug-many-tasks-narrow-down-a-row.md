@@ -6,6 +6,9 @@
 A narrower `max` of a column needs no expression at all. The noise in an upload also has no budget: many columns or tasks average it out, a covariance shows a large difference between two columns in one row,
 and a selective reward can decide a gradient's sign.
 
+These were only reasoned. Import clamps a logged column to a very wide range, which can single out its highest or lowest row. A constraint's effects repeat its last known value through a gap.
+The gain model's offsets and a soft sensor's calibration are quantiles, and the offsets have no noise. A task's `estimate` can select a row, which `--write-constants` stores as a constant.
+
 **Next step.** Round the count with a secret offset, and keep a budget of changed tasks, beyond which the site asks its engineer.
 
 **Expected failure.** `test_transition_count_does_not_answer_a_test_of_one_row`.

@@ -32,7 +32,17 @@ On release 0.4.0, the first four decode values with a standard deviation of 33 t
 **A wrong guess.** The first version covered the moments, the mixtures and the gain model's means, and passed its tests. A printout of the tensor `statistics` then showed that the profile holds each observation's exact
 root mean square, from which a covered mask decoded again. A test now searches all tensors for exact moments.
 
+**Two more wrong guesses,** which a tester of the fix found.
+
+- *A polynomial is smooth.* In floating point it is not: `x + 1.5 * 2^52 - 1.5 * 2^52` rounds, and gave 24 of 24 setpoints. Underflow, an observation's single precision and the clamping to a wide range do the same.
+  A bound on each literal would miss products of small ones and constant columns. Clipping each derived column would miss a mask that is a sum of dense steps. Asking about the mean of every derived column would include `mean(flow * difference)`.
+  So `Polynomial` propagates coefficients and ranges, and an expression is selective if its rounding error can exceed 1/16 of its smallest coefficient, or its clamping 16 times that coefficient.
+  The first limit was 1/256, which took `x / 1000 + 273.15` for selective. The limits assume that a sensor varies by about one unit or more.
+- *Only observations and actions reach an upload.* Two constraints that were nonzero in one row gave that row as the ratio of their effects. The series of a selective constraint is now clipped for its effects alone, since the limits and reports must see the worst violation.
+  A constraint with fewer than 32 known rows has no effect or calibration. Only whole numbers up to 65,535 are exempt from noise, and the day at two offsets counts as the time of day.
+
 **Cost.** With a width of 5 standard deviations, the noise in a mean is 2% of a standard deviation at 256 rows, and 0.003% at 160,000. Its effect on the saving was not measured, beyond the tests of whole nights.
 `compare` adds the same noise. The mean of a selective column over more than 8 steps, such as daily degree hours, needs approval.
+So does that of a derived column which can leave a range of more than 1.6 million of its sensor's units.
 
 **What remains** is [open](../../bugs/open/bug-many-tasks-narrow-down-a-row.md).
