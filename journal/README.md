@@ -532,6 +532,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
+- [constraint-effects-extract-rows](bugs/fixed/site/bug-constraint-effects-extract-rows.md): The ratio of two constraints' effects gave a row's value
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
 - [control-keeps-replaced-reward-column](bugs/fixed/site/bug-control-keeps-replaced-reward-column.md): `control --task` ignored a changed reward column
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
@@ -647,6 +648,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [revoked-site-ends-every-night](bugs/fixed/site/bug-revoked-site-ends-every-night.md): A revoked site ends every night of `local`
 - [rollback-after-changed-task-lifts-veto](bugs/fixed/site/bug-rollback-after-changed-task-lifts-veto.md): A rollback installed a vetoed release without its veto
 - [rollback-to-task-lost-in-restore](bugs/fixed/site/bug-rollback-to-task-lost-in-restore.md): A rollback to a task whose run a restore lost left the plants without a policy
+- [rounding-polynomial-extracts-rows](bugs/fixed/site/bug-rounding-polynomial-extracts-rows.md): A polynomial that rounds made a site upload exact rows
 - [running-agent-loses-directory](bugs/fixed/site/bug-running-agent-loses-directory.md): A running agent drops its hold and history with its directory
 - [running-control-misses-withdrawal](bugs/fixed/site/bug-running-control-misses-withdrawal.md): A running `control` kept a withdrawn policy whose file could not be removed
 - [savings-files-readable-by-all](bugs/fixed/site/bug-savings-files-readable-by-all.md): Savings reports and `sent-health.json` were readable for every local user
