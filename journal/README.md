@@ -166,7 +166,6 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
-- [allowed-path-exposes-shared-memory](bugs/open/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gives a command all of it
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
@@ -209,6 +208,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [activate-ignores-further-task-proposal](bugs/fixed/cluster/bug-activate-ignores-further-task-proposal.md): `tasks activate` ignored a further task's proposal
 - [activate-selects-other-task](bugs/fixed/cluster/bug-activate-selects-other-task.md): `tasks activate` activated another task's proposal
 - [admitted-node-brings-its-epoch](bugs/fixed/cluster/bug-admitted-node-brings-its-epoch.md): Adding the machine of a backup test stopped or reverted the cluster
+- [allowed-path-exposes-shared-memory](bugs/fixed/cluster/bug-allowed-path-exposes-shared-memory.md): One allowed directory below `/dev/shm` gave a command all of it
 - [archive-recreated-on-own-disk](bugs/fixed/cluster/bug-archive-recreated-on-own-disk.md): The leader created a lost archive again on its own disk
 - [audit-blames-recovery-for-late-upload](bugs/fixed/cluster/bug-audit-blames-recovery-for-late-upload.md): A site's audit reported a late upload that a recovery lost as a violation
 - [audit-excuses-later-loss-after-recovery](bugs/fixed/cluster/bug-audit-excuses-later-loss-after-recovery.md): After a recovery, the later loss of an earlier model was excused

@@ -162,22 +162,34 @@ impl Sandbox {
         let (mut allowed_paths, call_directory) =
             (resolve_paths(self.allowed_paths.clone()), call_directory.canonicalize()?);
         let mut shared_memory = Path::new(SHARED_MEMORY_PATH).canonicalize().ok();
-        // A directory of the call's own would hide the paths that the command needs there.
+        // A directory of the call's own would hide the call's files, and its rule would cover a denied path in it.
         let is_related = |shared: &mut PathBuf| {
-            allowed_paths
-                .iter()
-                .chain([&call_directory])
-                .any(|path| path.starts_with(&*shared) || shared.starts_with(path))
+            let is_needed = |path: &PathBuf| {
+                shared.starts_with(path)
+                    || path.starts_with(&*shared)
+                        && denied_paths.iter().any(|denied| denied.starts_with(path) || path.starts_with(denied))
+            };
+            call_directory.starts_with(&*shared) || allowed_paths.iter().any(is_needed)
         };
         let visible_shared_memory = shared_memory.take_if(is_related);
         allowed_paths.extend(visible_shared_memory);
         let mut mounts = vec![Mount::from_path("/".into(), allowed_paths.contains(&"/".into()))];
-        mounts.extend(allowed_paths.into_iter().map(|path| Mount::from_path(path, true)));
+        mounts.extend(allowed_paths.iter().map(|path| Mount::from_path(path.clone(), true)));
         mounts.extend(denied_paths.into_iter().map(|path| Mount::from_path(path, false)));
         mounts.push(Mount::from_path(call_directory.clone(), true));
         if let Some(target) = shared_memory {
             let source = call_directory.join(".shm");
             fs::create_dir(&source)?;
+            for path in &allowed_paths {
+                let Ok(mount_point) = path.strip_prefix(&target).map(|name| source.join(name)) else { continue };
+                if path.is_dir() {
+                    fs::create_dir_all(&mount_point)?;
+                } else {
+                    fs::create_dir_all(mount_point.parent().expect("it is in `source`"))?;
+                    fs::write(&mount_point, [])?;
+                }
+                mounts.push(Mount { source: path.clone(), target: mount_point, is_writable: true });
+            }
             mounts.push(Mount { source, target, is_writable: true });
         }
         Ok(mounts)

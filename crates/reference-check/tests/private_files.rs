@@ -126,14 +126,17 @@ fn output_of_a_running_command_does_not_fill_the_disk() {
     assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &format!("{script}; echo; echo 1"), &[]), 1.0);
 }
 
-/// journal/bugs/open/bug-allowed-path-exposes-shared-memory.md
 #[test]
-#[should_panic(expected = "the command has deleted a file outside its allowed path")]
 fn allowed_path_in_shared_memory_protects_its_siblings() {
     let (cache, record) =
         (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::NamedTempFile::new_in("/dev/shm").unwrap());
-    let script = format!("rm -f {}; echo 1", record.path().display());
-    assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &script, &[cache.path().to_str().unwrap()]), 1.0);
+    let (input, output_path) = (tempfile::NamedTempFile::new_in("/dev/shm").unwrap(), cache.path().join("output"));
+    fs::write(input.path(), "1").unwrap();
+    let [record_name, input_name, output_name, cache_name] =
+        [record.path(), input.path(), &output_path, cache.path()].map(|path| path.to_str().unwrap());
+    let script = format!("rm -f {record_name}; cp {input_name} {output_name} && cat {output_name}");
+    assert_eq!(run_script(tempfile::tempdir().unwrap().path(), &script, &[cache_name, input_name]), 1.0);
+    assert_eq!(fs::read_to_string(&output_path).unwrap(), "1");
     assert!(record.path().exists(), "the command has deleted a file outside its allowed path");
 }
 
