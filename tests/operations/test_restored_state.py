@@ -1,5 +1,7 @@
 """A site whose state.json is replaced by an earlier one."""
 
+import json
+
 from tools.harness.cluster import wait_until
 
 
@@ -12,10 +14,8 @@ def test_state_file_from_an_ended_withdrawal_removes_no_later_policy(deployment)
     deployment.wait_for_policy("north", deployment.complete_run()["released_version"])
     path = deployment.root / "north/data/state.json"
     deployment.run_command("policy", "hold", machine="north")
-    earlier_state = path.read_text()
     deployment.run_command("releases", "withdraw")
-    wait_until(lambda: not show_policy()["has_policy"] and path.read_text() != earlier_state, "the withdrawal")
-    deployment.wait_for_stored_release("north")
+    wait_until(lambda: json.loads(path.read_text())["withdrawal_release"], "the stored withdrawal")
     earlier_state = path.read_text()
     deployment.run_command("releases", "resume")
     for is_approved in (True, False):
