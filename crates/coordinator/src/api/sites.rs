@@ -58,12 +58,15 @@ async fn register_sites(
     administrator: AdministratorCaller,
     Json(request): Json<RegisterSitesRequest>,
 ) -> Result<StatusCode> {
-    let sites = Vec::from_iter(BTreeSet::from_iter(request.sites));
-    for (step, sites) in sites.chunks(REGISTRATION_BATCH_SIZE).enumerate() {
+    let mut earlier_sites = BTreeSet::new();
+    for (step, batch) in request.sites.chunks(REGISTRATION_BATCH_SIZE).enumerate() {
+        // A site that an earlier step has added would count as a change after the request's revision.
+        let sites = Vec::from_iter(batch.iter().filter(|site| !earlier_sites.contains(site)).cloned());
+        earlier_sites.extend(batch);
         coordinator
             .with_administrator(&administrator)
             .with_step(step)
-            .propose_command(Command::RegisterSites { sites: sites.to_vec() })
+            .propose_command(Command::RegisterSites { sites })
             .await?;
     }
     Ok(StatusCode::NO_CONTENT)
