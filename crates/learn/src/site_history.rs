@@ -78,6 +78,14 @@ impl WeightedSite<'_> {
             None => (observation.mean[column], observation.scale[column]),
         }
     }
+
+    /// Whether the log has other weather or load than at `entry`. Other seasons move every mean without any revision.
+    fn has_other_disturbances(&self, entry: &SiteEntry, roles: &[Role]) -> bool {
+        (0..roles.len()).filter(|&column| roles[column] == Role::Disturbance).any(|column| {
+            let (mean, scale) = self.get_moments(column);
+            scale > 0.0 && (mean - entry.means[column]).abs() > MIN_REVISION * scale
+        })
+    }
 }
 
 impl<'a> FromIterator<WeightedSite<'a>> for SiteHistory {
@@ -153,7 +161,10 @@ impl SiteHistory {
     /// run, in its standard deviations. Only the columns that an operator moves count, and no change that most sites share.
     /// Rewards are not uploaded, so a gradient that has turned toward or away from a distant median counts for them.
     fn measure_revisions(&self, sites: &[WeightedSite], roles: &[Role]) -> Vec<f32> {
-        let find_entry = |site: &WeightedSite| self.entries.get(site.site).filter(|entry| entry.run_count > 0);
+        let find_entry = |site: &WeightedSite| {
+            let entry = self.entries.get(site.site);
+            entry.filter(|entry| entry.run_count > 0 && !site.has_other_disturbances(entry, roles))
+        };
         let returned: Vec<_> =
             (0..).zip(sites).filter_map(|(index, site)| Some((index, site, find_entry(site)?))).collect();
         let column_count = returned.first().map_or(0, |(_, _, entry)| entry.means.len());

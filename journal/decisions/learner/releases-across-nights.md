@@ -65,5 +65,6 @@ The last misses the target of 90% for the site policies. Fleets of 12 and 24 sit
 - Two histories give the same uploads: wrong logs are corrected, or correct ones become wrong by the opposite shift. The rules take the side of the majority's logs. So a fault that moves the best logs toward
   the others' replaces a good release with a more cautious one, and its repair waits 30 runs.
 - A site that leaves for good, and had most of an action's weight, stops the training for 30 runs, unless it is revoked. A forger with that weight can do the same, or force a restart.
+- A log whose disturbances have moved counts as no revision, so a correction that arrives together with other seasons is missed.
 - A release that revoked or flagged sites have spoiled stays until `releases withdraw`.
 - The merge state has format 5, with about 100 bytes more for each site. Earlier formats are read.

@@ -114,6 +114,19 @@ fn policy_stays_while_its_logs_have_moved_away_from_the_others_but_not_when_they
     assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
 }
 
+#[test]
+fn log_of_another_season_is_neither_missing_nor_corrected() {
+    for demand_change in [-15.0, 15.0] {
+        let (mut fleet, mut logs) = (train_fleet(0.0), generate_logs(0.0, 3000));
+        for site in BEST_RUN_SITES {
+            let Log { observations, actions, .. } = &mut logs[site];
+            observations.iter_mut().chain(actions).for_each(|value| *value += demand_change);
+        }
+        fleet.replace_logs(&create_task(), &logs);
+        assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present, "demand_change {demand_change}");
+    }
+}
+
 /// The best-run sites keep the temperature below the demand, and a wrong reward pays for that deficit.
 #[test]
 fn rewards_that_turn_toward_the_other_sites_restart_the_policy_and_the_opposite_keeps_it() {
