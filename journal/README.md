@@ -166,6 +166,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
+- [backfilled-log-releases-costlier-policy](bugs/open/bug-backfilled-log-releases-costlier-policy.md): A completed log can release a costlier shared policy
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
@@ -949,6 +950,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [absence-releases-worse-policy](bugs/fixed/learner/bug-absence-releases-worse-policy.md): A much worse policy replaced the release after the best-run quarter missed a night
 - [absent-sensor-shifts-policies](bugs/fixed/learner/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused
 - [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
+- [added-history-stops-training](bugs/fixed/learner/bug-added-history-stops-training.md): A log that gained other seasons stopped the training
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
 - [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
 - [constant-gain-error-is-not-flagged](bugs/fixed/learner/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (a limit)
@@ -984,6 +986,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-compares-two-checks](bugs/fixed/learner/bug-restore-compares-two-checks.md): A restore chose its best version by scores of different checks
 - [reward-pays-for-undersupply](bugs/fixed/learner/bug-reward-pays-for-undersupply.md): Advice went on while the reward paid for undersupply
 - [ruinous-release-outranks-good-versions](bugs/fixed/learner/bug-ruinous-release-outranks-good-versions.md): A release from wrong logs outranked later versions after their correction
+- [seasonal-window-restarts-policy](bugs/fixed/learner/bug-seasonal-window-restarts-policy.md): A log of one season counted as corrected
 - [sensor-tag-named-like-cost](bugs/fixed/learner/bug-sensor-tag-named-like-cost.md): A sensor's tag with a cost's name stopped training (derived-input-name-stops-training, shared-reward-tag-stops-training)
 - [shared-price-rise-flags-site](bugs/fixed/learner/bug-shared-price-rise-flags-site.md): A price rise at every plant flagged the plant with the largest log
 - [small-constant-stops-training](bugs/fixed/learner/bug-small-constant-stops-training.md): A small constant, or an optional sensor far from zero, stops the training
