@@ -170,6 +170,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
+- [emptied-directory-is-judged-by-bytes](bugs/open/bug-emptied-directory-is-judged-by-bytes.md): An emptied log directory is judged by bytes
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
@@ -177,13 +178,17 @@ One file for each design decision, measurement and bug, with the options that we
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
+- [legend-or-json-detail-is-ignored](bugs/open/bug-legend-or-json-detail-is-ignored.md): Import ignores a detail of a legend or a JSON cell
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
+- [merge-misreads-source-changes](bugs/open/bug-merge-misreads-source-changes.md): The merge of fetched rows misreads some changes
 - [night-ends-before-clearance-applies](bugs/open/bug-night-ends-before-clearance-applies.md): A night without a release ends before its clearances apply
+- [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): Some ordinary tasks need approval
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
+- [recover-gives-key-to-revoked-node](bugs/open/bug-recover-gives-key-to-revoked-node.md): A recovery can give a key to a revoked node
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
@@ -191,7 +196,10 @@ One file for each design decision, measurement and bug, with the options that we
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
 - [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
+- [second-recover-forgets-pending-seal](bugs/open/bug-second-recover-forgets-pending-seal.md): A second recovery forgets the first one's seal
+- [shadow-visit-forgets-frozen-sensor](bugs/open/bug-shadow-visit-forgets-frozen-sensor.md): A short time in shadow mode forgets a frozen sensor
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
+- [site-link-removes-simulator-input](bugs/open/bug-site-link-removes-simulator-input.md): A site's link removes a simulator's input from the bundle
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [slow-site-never-merged](bugs/open/bug-slow-site-never-merged.md): A live slow site can be merged in no round, whatever `--straggler-cap` permits
 - [suspended-sites-reuse-version-number](bugs/open/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites can lose its version numbers (open)
@@ -568,6 +576,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [honest-plant-counts-as-opposed](bugs/fixed/site/bug-honest-plant-counts-as-opposed.md): An honest plant beyond its optimum counts as opposed
 - [identifiable-peers](bugs/fixed/site/bug-identifiable-peers.md): Sites could match a version's peers to plants (K32)
 - [idle-threads-hide-hung-import](bugs/fixed/site/bug-idle-threads-hide-hung-import.md): The agent's idle threads could hide a hung import
+- [inch-marks-lose-stored-rows](bugs/fixed/site/bug-inch-marks-lose-stored-rows.md): Two inch marks joined the rows between them
 - [interrupted-fetch-skips-partial-day](bugs/fixed/site/bug-interrupted-fetch-skips-partial-day.md): An interrupted fetch left the last stored day incomplete
 - [kept-file-conflicts-with-correction](bugs/fixed/site/bug-kept-file-conflicts-with-correction.md): A file that could not be merged kept superseded rows
 - [late-mount-overwrites-pending-row](bugs/fixed/site/bug-late-mount-overwrites-pending-row.md): A late data disk lost the pending row and its violation

@@ -33,7 +33,7 @@ KNOWN_ISSUES_SECTION_PATTERN = re.compile(r"^## Known issues\n.*?(?=^## )", re.M
 KNOWN_ISSUES_HEADER = """## Known issues
 
 <!-- `python -m tools.journal.index` generates this section from journal/bugs/open. -->
-The worst category comes first. Each link gives the cause, and the test that is expected to fail.
+The worst category comes first. Each link gives the cause, and the test that is expected to fail if there is one.
 """
 
 

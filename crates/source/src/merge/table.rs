@@ -43,17 +43,27 @@ pub(super) fn is_time(cell: &[u8]) -> bool {
     (is_unix_time || is_date) && count_characters(b"\"<>{}=") == 0
 }
 
+/// Returns a function that takes a record's bytes in order, and tells whether each is within quotes. A quote that follows
+/// a word or a number, such as an inch mark, opens none.
+fn create_quote_tracker() -> impl FnMut(u8) -> bool {
+    let (mut is_quoted, mut follows_word) = (false, false);
+    move |byte| {
+        is_quoted ^= byte == b'"' && (is_quoted || !follows_word);
+        if !matches!(byte, 0 | b' ') {
+            follows_word = byte.is_ascii_alphanumeric();
+        }
+        is_quoted
+    }
+}
+
 /// Returns the lines that are not blank, each with its end. A quoted cell may have line ends, unless its quote is a stray one.
 fn split_lines(mut text: &[u8]) -> Vec<&[u8]> {
     let mut lines = Vec::new();
     while !text.is_empty() {
         let mut end = text.iter().position(is_line_end).unwrap_or(text.len());
-        if text[..end].iter().filter(|byte| **byte == b'"').count() % 2 == 1 {
-            let mut is_quoted = true;
-            let is_record_end = |byte: &u8| {
-                is_quoted ^= *byte == b'"';
-                !is_quoted && is_line_end(byte)
-            };
+        let mut is_quoted = create_quote_tracker();
+        if text[..end].iter().fold(false, |_, byte| is_quoted(*byte)) {
+            let is_record_end = |byte: &u8| !is_quoted(*byte) && is_line_end(byte);
             end += text[end..].iter().take(MAX_QUOTED_BYTES).position(is_record_end).unwrap_or(0);
         }
         // Zero bytes are the other halves of UTF-16's characters.
@@ -82,11 +92,8 @@ pub(super) fn split_line_end(line: &[u8]) -> (&[u8], &[u8]) {
 }
 
 pub(super) fn split_cells(line: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> {
-    let mut is_quoted = false;
-    split_line_end(line).0.split(move |byte| {
-        is_quoted ^= *byte == b'"';
-        *byte == delimiter && !is_quoted
-    })
+    let mut is_quoted = create_quote_tracker();
+    split_line_end(line).0.split(move |byte| !is_quoted(*byte) && *byte == delimiter)
 }
 
 /// Returns the commonest number of cells above 1, with the number of lines that have it.

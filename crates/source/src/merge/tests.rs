@@ -163,3 +163,12 @@ fn unchanged_reading_keeps_its_stored_unit() {
     let received = stored.replace(",m3/h", ",").replace(",\n", ",l/min\n");
     assert_eq!(merge_texts(stored.as_bytes(), received.as_bytes()), stored.replace(",\n", ",l/min\n").as_bytes());
 }
+
+#[test]
+fn rows_between_two_inch_marks_stay() {
+    let format_row = |step| format!("{},{},{step}.5\n", format_time(step), if step % 9 == 1 { "2\" pipe" } else { "" });
+    let format_rows =
+        |steps: &[usize]| format!("time,note,a\n{}", String::from_iter(steps.iter().copied().map(format_row)));
+    let stored = format_rows(&Vec::from_iter(0..12));
+    assert_eq!(merge_texts(stored.as_bytes(), format_rows(&[0, 1, 2, 9, 10, 11]).as_bytes()), stored.as_bytes());
+}
