@@ -172,3 +172,13 @@ Nine of the last ten sites are ordinary machines, which were last in the queue o
 3. **The default grace** seals a round at 88% of the sites. With `grace_percent` 50, a round takes 3.8 s and merges 99.8%.
 
 [The shards' entry](../decisions/cluster/shards.md) has 50,000 sites on separate machines, with faults.
+
+## Questions for separate machines, after 0.4.0
+
+On separate machines at 40 ms and 0.5% loss, 0.4.0 needed 476 s for this night, against a limit of 201 s. Loopback has no round trip, no loss and no cost for each packet, so it cannot answer these:
+
+1. Does each change of the traffic, the seal and the admission shorten that night, and does it take at most half of 0.4.0's time on the same machines?
+2. Do 30,000 and 40,000 sites keep the throughput, and what does a fault at the peak cost?
+3. How near to their network's limit are 50,000 sites with six shards?
+
+The first two need three replicas of 8 cores and six generators of 4. The third needs six more nodes, and twice the generators.

@@ -66,6 +66,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="ROUND:ACTION:TARGET",
         help=f"at half the round's quorum; one of {', '.join(ACTIONS)}; on leader, follower, a node or a generator",
     )
+    run.add_argument("--interface", default="lo", help="the network interface whose traffic is counted")
     run.add_argument("--profile", action="store_true", help="divide the nodes' CPU time with `perf`")
     run.set_defaults(run_command=run_roles)
 

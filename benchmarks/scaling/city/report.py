@@ -73,11 +73,14 @@ class Night:
     def print_summary(self) -> None:
         run, manifests = self.ledger["run"], self.ledger["manifests"]
         window = [(run["started_at_ms"], run["finished_at_ms"])]
-        seconds = [(item["closed_at_ms"] - item["opened_at_ms"]) / 1000 for item in self.rounds]
+        ends = [*(item["opened_at_ms"] for item in self.rounds[1:]), *(r["closed_at_ms"] for r in self.rounds[-1:])]
+        seconds = [(end - item["opened_at_ms"]) / 1000 for item, end in zip(self.rounds, ends, strict=True)]
+        serial_seconds = [(end - item["sealed_at_ms"]) / 1000 for item, end in zip(self.rounds, ends, strict=True)]
         upload_count = sum(len(site["cycles"]) for site in self.sites)
         cpu_seconds = sum(measure_increase(node, key, window) for node in self.nodes for key in ("user", "system"))
         outcomes = (outcome for site in self.sites for outcome in site["outcomes"] or [])
         merged_counts = [manifest["upload_count"] for manifest in manifests if manifest["round"]]
+        night_seconds = (run["finished_at_ms"] - run["started_at_ms"]) / 1000
         policy_times = [(site["finished_ms"] or math.inf) - run["finished_at_ms"] for site in self.sites]
         rows = {
             "Sites; status; closed and published rounds": [
@@ -86,7 +89,7 @@ class Night:
                 len(seconds),
                 len(merged_counts),
             ],
-            "Night, s": [(run["finished_at_ms"] - run["started_at_ms"]) / 1000],
+            "Night, s": [night_seconds],
             "Then until 50%, 90% and all sites have the release, s": [
                 compute_percentile(policy_times, percent) / 1000 for percent in (50, 90, 100)
             ],
@@ -95,13 +98,24 @@ class Night:
             "Of that, from the quorum to the seal, s": [
                 " ".join(f"{(item['sealed_at_ms'] - item['quorum_at_ms']) / 1000:.1f}" for item in self.rounds)
             ],
-            "Sites merged in a version, %": [100 * statistics.mean(merged_counts or [0]) / len(self.sites)],
+            "From the seal to the next opening: p50, slowest, s": [
+                compute_percentile(serial_seconds, percent) for percent in (50, 100)
+            ],
+            "Sites merged in a version: mean, least, %": [
+                100 * summarize(merged_counts or [0]) / len(self.sites) for summarize in (statistics.fmean, min)
+            ],
+            "In each version, %": [" ".join(f"{100 * count / len(self.sites):.1f}" for count in merged_counts)],
+            "Uploads merged a second": [sum(merged_counts) / night_seconds],
             "Uploads; rejected": [upload_count, dict(collections.Counter(o for o in outcomes if isinstance(o, str)))],
             "Upload and model, bytes": [self.ledger["upload_bytes"], max(site["model_bytes"] for site in self.sites)],
             "Nodes' CPU for an upload, ms": [1000 * cpu_seconds / max(upload_count, 1)],
             "Of that, on each node": [
                 1000 * sum(measure_increase(node, key, window) for key in ("user", "system")) / max(upload_count, 1)
                 for node in self.nodes
+            ],
+            "At the nodes' interfaces for an upload: received bytes, sent bytes, packets": [
+                round(sum(measure_increase(node, key, window) for node in self.nodes) / max(upload_count, 1))
+                for key in ("received_bytes", "sent_bytes", "packet_count")
             ],
             "Polls for an upload": [sum(site["poll_count"] for site in self.sites) / max(upload_count, 1)],
             "Calls that no replica answered": [sum(site["failure_count"] for site in self.sites)],
@@ -146,7 +160,8 @@ class Night:
         ends = [r["opened_at_ms"] + 1000 * self.compute_phase_end(r, "acknowledged_ms", 90) for r in self.later_rounds]
         windows, rows = list(zip(starts, ends, strict=True)), []
         for process in self.nodes + self.generators:
-            seconds = {key: measure_increase(process, key, windows) for key in ("user", "system", "disk_wait", "idle")}
+            keys = "user", "system", "disk_wait", "idle", "stolen"
+            seconds = {key: measure_increase(process, key, windows) for key in keys}
             total = measure_increase(process, "time_ms", windows) / 1000 * process["core_count"]
             profile = collections.Counter[str]()
             for time_ms, amounts in process.get("profile", {}).get("intervals", {}).items():
@@ -154,9 +169,11 @@ class Night:
             scale = (seconds["user"] + seconds["system"]) / (sum(profile.values()) or math.nan)
             other = total - sum(seconds.values())
             amounts = [*seconds.values(), other, *(profile[name] * scale for name in ("computing", "network", "files"))]
-            rows.append([process["name"], *(f"{amount / total:.0%}".replace("nan%", "") for amount in amounts)])
-        columns = ["User", "Kernel", "Idle during disk I/O", "Idle", "Other", "Computing", "Network", "Files"]
-        print_table(["Share of the cores until 90% are acknowledged", *columns], rows)
+            shares = [f"{amount / total:.0%}".replace("nan%", "") for amount in amounts]
+            byte_count = sum(measure_increase(process, key, windows) for key in ("received_bytes", "sent_bytes"))
+            rows.append([process["name"], *shares, round(byte_count / 1e6 / total * process["core_count"])])
+        columns = ["User", "Kernel", "Idle during disk I/O", "Idle", "Stolen", "Other", "Computing", "Network", "Files"]
+        print_table(["Share of the cores until 90% are acknowledged", *columns, "Interface, MB/s"], rows)
 
     def print_stages(self) -> None:
         sums = collections.Counter[str]()

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -17,13 +18,14 @@ from .sampling import Sampler, create_profile_command, summarize_profile
 SAMPLE_INTERVAL_SECONDS = 0.1
 # The other machines must see the last barrier before the cluster loses its quorum.
 EXIT_DELAY_SECONDS = 3
+TOTAL_PATTERN = re.compile(r"\w+_(sum|count|total)[ {]")
 
 
 def run_node(machine: Machine, arguments: argparse.Namespace, name: str, cores: range) -> None:
     results, profile_path = arguments.results_directory, machine.root / f"{name}.perf"
     target, sampler = (
         Target(machine, name, lambda: machine.start_node(name, cores, results / f"node-{name}.log")),
-        Sampler(cores),
+        Sampler(cores, arguments.interface),
     )
     command = create_profile_command(target.process.pid, profile_path)
     profiler = machine.start_process(command, ".", cores, results / f"perf-{name}.log") if arguments.profile else None
@@ -39,7 +41,7 @@ def run_node(machine: Machine, arguments: argparse.Namespace, name: str, cores: 
         "core_count": len(cores),
         "samples": sampler.samples,
         "faults": faults.result(),
-        "metrics": dict(line.rsplit(" ", 1) for line in metrics.splitlines() if "_sum" in line or "_count" in line),
+        "metrics": dict(line.rsplit(" ", 1) for line in metrics.splitlines() if TOTAL_PATTERN.match(line)),
     }
     if profiler:
         profiler.send_signal(signal.SIGINT)
@@ -58,7 +60,7 @@ def run_generator(machine: Machine, arguments: argparse.Namespace, index: str, c
     if not machine.list_shards():
         aliases = [address.replace("127.0.0.1", f"127.0.0.{int(index) + 1}") for address in machine.addresses]
         command += ["--addresses", *aliases]
-    output_path, sampler = arguments.results_directory / f"sites-{index}.jsonl", Sampler(cores)
+    output_path, sampler = arguments.results_directory / f"sites-{index}.jsonl", Sampler(cores, arguments.interface)
     target = Target(machine, index, lambda: machine.start_process(command, ".", cores, output_path))
     with ThreadPoolExecutor() as pool:
         faults = pool.submit(target.inject_faults, [fault for fault in arguments.faults if fault.target == index])

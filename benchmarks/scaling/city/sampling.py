@@ -17,18 +17,23 @@ PROFILE_CATEGORIES = {
 }
 
 
-def read_sample(process_id: int, cores: range) -> dict[str, float]:
-    """Times are cumulative seconds."""
+def read_sample(process_id: int, cores: range, interface: str) -> dict[str, float]:
+    """Times are cumulative seconds. The traffic is that of all processes on `interface`."""
     tick, directory = 1 / os.sysconf("SC_CLK_TCK"), Path(f"/proc/{process_id}")
     fields = (directory / "stat").read_text().rsplit(")", 1)[1].split()
     core_lines = Path("/proc/stat").read_text().splitlines()[1:]
     core_ticks = [list(map(int, core_lines[core].split()[1:])) for core in cores]
+    traffic = re.findall(rf"^\s*{re.escape(interface)}:(.*)", Path("/proc/net/dev").read_text(), re.M)[0].split()
     return {
         "time_ms": time.time() * 1000,
         "user": int(fields[11]) * tick,
         "system": int(fields[12]) * tick,
         "idle": sum(ticks[3] for ticks in core_ticks) * tick,
         "disk_wait": sum(ticks[4] for ticks in core_ticks) * tick,
+        "stolen": sum(ticks[7] for ticks in core_ticks) * tick,
+        "received_bytes": int(traffic[0]),
+        "sent_bytes": int(traffic[8]),
+        "packet_count": int(traffic[1]) + int(traffic[9]),
         "resident_mb": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 1e6,
         "written_mb": int(re.findall(r"^write_bytes: (\d+)", (directory / "io").read_text(), re.M)[0]) / 1e6,
         # Since Linux 6.2, this is the number of entries.
@@ -39,8 +44,8 @@ def read_sample(process_id: int, cores: range) -> dict[str, float]:
 class Sampler:
     """Continues the cumulative values across the restarts of a process."""
 
-    def __init__(self, cores: range) -> None:
-        self.cores, self.process_id = cores, 0
+    def __init__(self, cores: range, interface: str) -> None:
+        self.cores, self.interface, self.process_id = cores, interface, 0
         self.samples: list[dict[str, float]] = []
         self.offsets: dict[str, float] = {}
 
@@ -49,7 +54,7 @@ class Sampler:
             self.offsets = {key: self.samples[-1][key] for key in ("user", "system", "written_mb")}
         self.process_id = process_id
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            sample = read_sample(process_id, self.cores)
+            sample = read_sample(process_id, self.cores, self.interface)
             self.samples.append({key: value + self.offsets.get(key, 0) for key, value in sample.items()})
 
 
