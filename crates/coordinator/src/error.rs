@@ -61,7 +61,7 @@ impl From<BlobError> for Error {
             BlobError::HashMismatch { .. }
             | BlobError::Incomplete { .. }
             | BlobError::WrongOffset { .. }
-            | BlobError::TruncatedSegment => ErrorCode::TransferFailed,
+            | BlobError::MixedRounds => ErrorCode::TransferFailed,
             BlobError::DiskFull => ErrorCode::DiskFull,
             BlobError::Io(_) => ErrorCode::Internal,
         };

@@ -6,22 +6,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::body::Body;
-use bytes::Bytes;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{
-    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, UploadHeader,
+    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, Round, UploadHeader,
 };
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{ErrorCode, UploadQuery};
 use pessimist_round::{UploadFile, create_rejection};
-use pessimist_types::{RejectionReason, SiteId, Upload};
+use pessimist_types::{Hash, RejectionReason, SiteId, Upload};
 
 use crate::api::find_authorized_site;
 use crate::batcher::{Batcher, LONG_PAUSE};
-use crate::blob::{BlobKey, SegmentUploads};
+use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::peers::BlobCopy;
+use crate::peers::{BlobCopy, Peer, SmallUpload};
 use crate::run_context::RunContext;
 use crate::state::{Coordinator, propose_for};
 
@@ -30,9 +29,12 @@ const MAX_COPY_BATCH_COUNT: usize = 64;
 /// The most uploads in one `RecordUploads` log entry.
 const MAX_COMMIT_BATCH_COUNT: usize = 256;
 
+/// The round and the expected holders.
+type CopyTarget = (u64, Vec<Arc<Peer>>);
+
 pub struct IngestBatchers {
-    /// Keyed by the round. The reply is the holders.
-    copies: Batcher<u64, (BlobKey, Bytes), Vec<NodeId>>,
+    /// An item has its placement hash. The reply is the holders.
+    copies: Batcher<CopyTarget, (SmallUpload, Hash), Vec<NodeId>>,
     commits: Batcher<(), ReceivedUpload, ()>,
 }
 
@@ -63,9 +65,10 @@ impl Coordinator {
             Some(upload) => return Err(CommandError::UploadConflict(Box::new(upload)).into()),
             None => {}
         }
-        let round_record =
+        // A closed round lists its missing sites, which thousands of late uploads must not each hold.
+        let Round { run, base_version, base_hash, .. } =
             self.read_ledger(|ledger| ledger.get_round(round))?.ok_or(CommandError::UnknownRound(round))?;
-        let context = self.get_run_context(round_record.run).await?;
+        let context = self.get_run_context(run).await?;
         let UploadQuery { hash, size_bytes, offset, base_round } = query;
         let max_bytes = context.get_max_upload_bytes();
         if size_bytes > max_bytes {
@@ -75,9 +78,12 @@ impl Coordinator {
         }
 
         let (key, start) = (BlobKey::for_upload(self.task, round, hash), Instant::now());
-        let body = match base_round {
-            Some(base_round) => self.expand_upload_patch(&site, base_round, body).await?,
-            None => body,
+        let (body, patch) = match base_round {
+            Some(base_round) => {
+                let (body, patch) = self.expand_upload_patch(&site, key, base_round, body).await?;
+                (body, Some(patch).filter(|patch| (patch.content.len() as u64) < size_bytes))
+            }
+            None => (body, None),
         };
         let mut body = body.into_data_stream();
         let staged =
@@ -86,13 +92,7 @@ impl Coordinator {
         let start = self.metrics.record_upload_stage("receive", start);
 
         let loaded = staged.read_bytes(&self.ingest_buffers).await?;
-        let expected_header = UploadHeader {
-            site,
-            round,
-            base_version: round_record.base_version,
-            base_hash: round_record.base_hash,
-            task_hash: context.spec.task_hash,
-        };
+        let expected_header = UploadHeader { site, round, base_version, base_hash, task_hash: context.spec.task_hash };
         let bytes = loaded.bytes.clone();
         let inspect_bytes = move || inspect_upload(&bytes, expected_header, &context);
         // A small upload takes less time than the switch to a blocking thread.
@@ -105,7 +105,11 @@ impl Coordinator {
         } else if staged.is_in_memory() {
             let coordinator = self.clone();
             let copy_batch = move |_, uploads| coordinator.clone().copy_uploads(uploads);
-            self.ingest_batchers.copies.submit_item(round, (key, loaded.bytes.clone()), copy_batch).await?
+            // A site keeps its holders, so that they have the base of its next patch.
+            let placement_hash = Hash::digest_bytes(header.site.as_str().as_bytes());
+            let target = (round, self.replicator.predict_holders(key, placement_hash)?);
+            let upload = SmallUpload { key, bytes: loaded.bytes.clone(), patch };
+            self.ingest_batchers.copies.submit_item(target, (upload, placement_hash), copy_batch).await?
         } else {
             self.replicator.store_copies(&BlobCopy::from_blob(key, loaded.bytes.clone()), staged.persist_blob()).await?
         };
@@ -124,9 +128,12 @@ impl Coordinator {
         upload.ok_or_else(|| Error::new(ErrorCode::Unavailable, "the node's ledger was replaced during the upload"))
     }
 
-    async fn copy_uploads(self: Arc<Self>, uploads: SegmentUploads) -> Result<Vec<Result<Vec<NodeId>>>> {
-        let (copy, upload_count) = (BlobCopy::from_uploads(&uploads), uploads.len());
-        Ok(vec![Ok(self.replicator.store_copies(&copy, self.blobs.append_to_segment(uploads)).await?); upload_count])
+    async fn copy_uploads(self: Arc<Self>, items: Vec<(SmallUpload, Hash)>) -> Result<Vec<Result<Vec<NodeId>>>> {
+        let (uploads, placement_hashes): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+        let own_copies = uploads.iter().map(|upload| (upload.key, upload.bytes.clone())).collect();
+        let copy = BlobCopy::from_uploads(uploads, placement_hashes[0]);
+        let holders = self.replicator.store_copies(&copy, self.blobs.append_to_segment(own_copies)).await?;
+        Ok(vec![Ok(holders); placement_hashes.len()])
     }
 
     async fn commit_uploads(self: Arc<Self>, uploads: Vec<ReceivedUpload>) -> Result<Vec<Result<()>>> {

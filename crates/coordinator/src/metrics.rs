@@ -219,6 +219,9 @@ impl Coordinator {
             ConstCounter::new(self.blobs.get_error_count()),
         );
         registry.register("fetched_copies", "Blobs copied from other nodes by repair", metrics.fetched_copies.clone());
+        let counters = self.peers.copy_counters.clone();
+        registry.register("sent_copies", "Copies of uploads sent to other nodes", counters.upload_count);
+        registry.register("resent_copies", "Patches that the other node needed whole", counters.missing_base_count);
         let missing_count = metrics.missing_version_blobs.clone();
         registry.register("missing_version_blobs", "Models that the last scrub could not repair", missing_count);
         let missing_count = metrics.missing_history_files.clone();

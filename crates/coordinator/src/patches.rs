@@ -1,4 +1,4 @@
-//! A node's side of `pessimist_protocol::patch`. Only whole files are stored, copied and hashed.
+//! A node's side of `pessimist_protocol::patch`. Only whole files are stored and hashed.
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -8,21 +8,30 @@ use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, SiteId};
 
-use crate::blob::BlobKey;
+use crate::blob::{BlobKey, UploadCopy};
 use crate::error::{Error, Result};
 use crate::state::Coordinator;
 
 impl Coordinator {
-    /// Returns the file that the patch in `body` makes of the upload of `site` for `base_round`.
-    pub async fn expand_upload_patch(&self, site: &SiteId, base_round: u64, body: Body) -> Result<Body> {
+    /// Returns the file that the patch in `body` makes of the upload of `site` for `base_round`. The patch is
+    /// also returned, as the copy of the upload `key`.
+    pub async fn expand_upload_patch(
+        &self,
+        site: &SiteId,
+        key: BlobKey,
+        base_round: u64,
+        body: Body,
+    ) -> Result<(Body, UploadCopy)> {
         let create_missing_error = move || Error::from_missing_item(format!("this node's copy for round {base_round}"));
         let base = self.read_ledger(|ledger| ledger.get_upload(site, base_round))?.ok_or_else(create_missing_error)?;
-        let (key, blobs) = (BlobKey::for_upload(self.task, base_round, base.receipt.hash), self.blobs.clone());
+        let (base, blobs) = (BlobKey::for_upload(self.task, base_round, base.receipt.hash), self.blobs.clone());
         let patch = axum::body::to_bytes(body, 2 * MAX_FILE_BYTES).await;
         let patch = patch.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
         run_blocking(move || {
-            let file = apply_patch(&blobs.read_from_segment(key).ok_or_else(create_missing_error)?, &patch);
-            file.map(Body::from).map_err(|error| Error::new(ErrorCode::TransferFailed, error))
+            let file = apply_patch(&blobs.read_from_segment(base).ok_or_else(create_missing_error)?, &patch);
+            let file = file.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
+            // The copy frees the connection's read buffer, of which `patch` can be a slice.
+            Ok((file.into(), UploadCopy { key, base: Some(base), content: Bytes::copy_from_slice(&patch) }))
         })
         .await
     }

@@ -19,7 +19,7 @@ use crate::blob::{BlobError, BlobKey, BlobStore, BufferPool};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
 use crate::ledger_reader::LedgerReader;
-use crate::peers::{BlobCopy, Peer, Peers, collect_successes};
+use crate::peers::{BlobCopy, Peer, Peers, collect_hedged_successes, collect_successes, wait_until_overdue};
 
 /// With an archive: how long an upload's other holders must be unreachable for it to count as lost, if one holder lacks
 /// it.
@@ -54,16 +54,12 @@ impl BlobReplicator {
         Self { ledger, peers, blobs, read_buffers, version_blobs, fetched_copy_count, failed_store_count }
     }
 
-    /// Makes `copy` durable on f+1 voters, and returns the holders. This node is one if `write_own_copy` succeeds.
+    /// Returns the nodes that may hold `key`, and how many of them must.
     ///
     /// A shard's uploads go to shards, and to voters only in place of shards that do not respond.
-    pub async fn store_copies(
-        &self,
-        copy: &BlobCopy,
-        write_own_copy: impl Future<Output = Result<(), BlobError>>,
-    ) -> Result<Vec<NodeId>> {
-        let mut nodes = self.ledger.read_snapshot(|ledger| ledger.list_nodes())?;
-        let (own_id, key, size_bytes) = (self.ledger.get_node_id()?, copy.key, copy.count_bytes());
+    fn list_candidate_nodes(&self, key: BlobKey) -> Result<(Vec<Node>, usize)> {
+        let (mut nodes, own_id) =
+            (self.ledger.read_snapshot(|ledger| ledger.list_nodes())?, self.ledger.get_node_id()?);
         let is_sharded = self.peers.is_own_node_shard() && key.round.is_some();
         let is_counted =
             |node: &Node| if is_sharded { self.peers.can_hold_uploads(node) } else { node.role == NodeRole::Voter };
@@ -72,6 +68,25 @@ impl BlobReplicator {
         // voters.
         let has_extra_copy = !nodes.iter().all(is_counted);
         let required_count = count_required_copies(&nodes) + usize::from(has_extra_copy);
+        Ok((nodes, required_count))
+    }
+
+    /// Returns the nodes that [`Self::store_copies`] would now ask first, sorted by name.
+    pub fn predict_holders(&self, key: BlobKey, placement_hash: Hash) -> Result<Vec<Arc<Peer>>> {
+        let ((nodes, required_count), own_id) = (self.list_candidate_nodes(key)?, self.ledger.get_node_id()?);
+        let mut peers = self.peers.select_holder_candidates(&nodes, placement_hash, &[own_id], required_count);
+        peers.truncate(required_count);
+        peers.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(peers)
+    }
+
+    /// Makes `copy` durable on f+1 voters, and returns the holders. This node is one if `write_own_copy` succeeds.
+    pub async fn store_copies(
+        &self,
+        copy: &BlobCopy,
+        write_own_copy: impl Future<Output = Result<(), BlobError>>,
+    ) -> Result<Vec<NodeId>> {
+        let ((nodes, required_count), own_id) = (self.list_candidate_nodes(copy.key)?, self.ledger.get_node_id()?);
         let write_own_copy = &Mutex::new(Some(write_own_copy.map(move |result| Ok(result.map(|()| own_id)?))));
 
         let nodes = &nodes;
@@ -83,13 +98,16 @@ impl BlobReplicator {
             let is_member = nodes.iter().any(|node| node.id == node_id && node.name == peer.name);
             is_member.then_some(node_id).ok_or_else(|| peer.create_error(ErrorCode::Unavailable, "it is rejoining"))
         };
-        let attempts =
-            self.peers.select_holder_candidates(nodes, key.hash, &[own_id], required_count).into_iter().map(|peer| {
-                let relay = if peer.health.is_reachable() { None } else { self.peers.find_relay(&peer) };
-                (relay.as_ref().unwrap_or(&peer).health.clone(), move || store_copy(peer.clone()))
-            });
-        let transfers =
-            Box::pin(collect_successes(attempts.collect(), required_count, compute_hedge_delay(size_bytes)));
+        let peers = self.peers.select_holder_candidates(nodes, copy.placement_hash, &[own_id], required_count);
+        let attempts = peers.iter().cloned().map(|peer| {
+            let relay = if peer.health.is_reachable() { None } else { self.peers.find_relay(&peer) };
+            (relay.as_ref().unwrap_or(&peer).health.clone(), move || store_copy(peer.clone()))
+        });
+        let wait_for_hedge = |index: usize| {
+            let alternatives = peers.iter().skip(required_count.max(index + 1)).map(|peer| &peer.copy_backlog);
+            wait_until_overdue(compute_hedge_delay(copy.count_bytes()), alternatives.collect())
+        };
+        let transfers = Box::pin(collect_hedged_successes(attempts.collect(), required_count, &wait_for_hedge));
         match self.run_while_in_quorum(transfers).await? {
             Ok(holders) => Ok(holders),
             Err(causes) => {

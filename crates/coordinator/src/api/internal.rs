@@ -7,12 +7,10 @@ use axum::extract::{Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::join_all;
-use pessimist_ledger::{Queries, encode_value};
+use pessimist_ledger::{Queries, decode_value, encode_value};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::Hash;
-use tokio_util::io::StreamReader;
 
 use super::CoordinatorState;
 use super::access::NodeCaller;
@@ -71,20 +69,22 @@ async fn store_copy(
         let peer = coordinator.peers.list_reachable_peers().into_iter().find(|peer| peer.name == name);
         let peer = peer.ok_or_else(|| Error::new(ErrorCode::Unavailable, format!("it cannot reach node {name}")))?;
         let body = body.into_data_stream();
-        return Ok(Json(CopyReply {
-            node_id: peer.stream_copy(key, CopyQuery { relay_to: None, ..query }, body).await?,
-        }));
+        return Ok(Json(peer.stream_copy(key, CopyQuery { relay_to: None, ..query }, body).await?));
     }
     let node_id = coordinator.get_node_id()?;
-    let mut body = body.into_data_stream().map_err(std::io::Error::other);
-    if query.is_segment {
-        coordinator.blobs.receive_segment(key, StreamReader::new(body)).await?;
+    let missing_indices = if query.is_batch {
+        let body = axum::body::to_bytes(body, query.size_bytes as usize).await;
+        let body = body.map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
+        let copies = decode_value(&body).map_err(|error| Error::new(ErrorCode::TransferFailed, error))?;
+        drop(body);
+        coordinator.blobs.receive_copies(copies).await?
     } else {
         let mut writer = coordinator.blobs.create_writer(key, query.size_bytes).await?;
-        writer.append_body(&mut body, std::future::pending()).await?;
+        writer.append_body(&mut body.into_data_stream(), std::future::pending()).await?;
         writer.finish_writing().await?.persist_blob().await?;
-    }
-    Ok(Json(CopyReply { node_id }))
+        Vec::new()
+    };
+    Ok(Json(CopyReply { node_id, missing_indices }))
 }
 
 async fn ensure_copy(
@@ -94,7 +94,7 @@ async fn ensure_copy(
 ) -> Result<Json<CopyReply>> {
     let node_id = coordinator.get_node_id()?;
     coordinator.replicator.ensure_own_copy(key).await?;
-    Ok(Json(CopyReply { node_id }))
+    Ok(Json(CopyReply { node_id, missing_indices: Vec::new() }))
 }
 
 async fn synchronize_files(

@@ -5,6 +5,7 @@
 //! Small uploads share such files; see `segments`.
 
 mod buffers;
+mod copies;
 mod disk;
 mod partial;
 #[cfg(test)]
@@ -21,11 +22,12 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 pub use buffers::{BufferPool, LoadedBlob};
+pub use copies::UploadCopy;
 pub use disk::DiskFault;
 pub use partial::PartialUploads;
 use pessimist_ledger::TaskId;
 use pessimist_types::Hash;
-pub use segments::{MAX_SEGMENT_UPLOAD_BYTES, SegmentUploads, encode_header};
+pub use segments::MAX_SEGMENT_UPLOAD_BYTES;
 use serde::{Deserialize, Serialize};
 pub use store::BlobStore;
 pub use sweep::RoundUsage;
@@ -101,8 +103,8 @@ pub enum BlobError {
     Incomplete { offset: u64, size_bytes: u64 },
     #[error("the transfer cannot resume at offset {requested}, because this node has {available} bytes")]
     WrongOffset { requested: u64, available: u64 },
-    #[error("the body is not a complete segment of uploads")]
-    TruncatedSegment,
+    #[error("a batch of copies must have uploads of exactly one round")]
+    MixedRounds,
     #[error("the node's disk is full")]
     DiskFull,
     #[error("blob storage failed: {0}")]

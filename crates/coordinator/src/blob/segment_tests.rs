@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, stream};
+use pessimist_protocol::patch::create_patch;
 use pessimist_types::Hash;
 use tempfile::TempDir;
 
@@ -163,20 +164,45 @@ async fn failed_segment_fails_all_its_uploads_and_leaves_no_copy() {
 }
 
 #[tokio::test]
-async fn segment_from_another_node_is_stored_whole_or_not_at_all() {
-    let (fixture, uploads) = (Fixture::new(), [0, 1, 2].map(create_upload));
-    let mut segment = super::encode_header(&uploads);
-    uploads.iter().for_each(|(_, bytes)| segment.extend(bytes));
-    for index in 0..segment.len() {
-        let mut damaged = segment.clone();
-        damaged[index] ^= 0x80;
-        for body in [&segment[..index], &damaged] {
-            fixture.store.receive_segment(uploads[0].0, body).await.unwrap_err();
+async fn batch_with_a_damaged_copy_is_not_stored() {
+    let fixture = Fixture::new();
+    let copies = [0, 1, 2].map(create_upload).map(|(key, content)| UploadCopy { key, base: None, content });
+    let oversized = Bytes::from(vec![0; MAX_SEGMENT_UPLOAD_BYTES as usize + 1]);
+    for (index, UploadCopy { key, content, .. }) in copies.iter().cloned().enumerate() {
+        let mut flipped = content.to_vec();
+        flipped[index] ^= 0x80;
+        for (key, content) in [
+            (key, content.slice(1..)),
+            (key, flipped.into()),
+            (BlobKey { hash: Hash::digest_bytes(&oversized), ..key }, oversized.clone()),
+            (BlobKey::for_upload(ROUND.task, ROUND.number + 1, key.hash), content.clone()),
+            (BlobKey::for_version(key.hash), content),
+        ] {
+            let mut damaged = copies.to_vec();
+            damaged[index] = UploadCopy { key, base: None, content };
+            fixture.store.receive_copies(damaged).await.unwrap_err();
         }
     }
+    fixture.store.receive_copies(Vec::new()).await.unwrap_err();
     assert_eq!(fixture.list_readable_uploads(3).await, [0; 0]);
-    fixture.store.receive_segment(uploads[0].0, &segment[..]).await.unwrap();
+    assert_eq!(fixture.store.receive_copies(copies.into()).await.unwrap(), [0; 0]);
     assert_eq!(fixture.list_readable_uploads(3).await, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn patch_is_stored_whole_or_reported_as_missing() {
+    let mut fixture = Fixture::new();
+    fixture.store_uploads([0]).await;
+    // The declared upload, the upload that the patch gives, and the base.
+    let copies = [(1, 1, 0), (2, 2, 9), (3, 8, 0), (4, 4, 0)].map(|(declared, actual, base)| {
+        let [(key, _), (_, bytes), (base_key, base_bytes)] = [declared, actual, base].map(create_upload);
+        UploadCopy { key, base: Some(base_key), content: create_patch(&base_bytes, &bytes).unwrap().into() }
+    });
+    assert_eq!(fixture.store.receive_copies(copies[1..3].into()).await.unwrap(), [0, 1]);
+    assert_eq!(fixture.store.receive_copies(copies.into()).await.unwrap(), [1, 2]);
+    fixture.store.remove_upload(ROUND, create_upload(0).0.hash).unwrap();
+    fixture.reopen_store();
+    assert_eq!(fixture.list_readable_uploads(5).await, [1, 4]);
 }
 
 #[tokio::test]

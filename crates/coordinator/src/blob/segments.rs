@@ -3,7 +3,6 @@
 //! A segment is staged, fsynced and renamed like any blob, and never changes afterwards. So a crash or a failed fsync
 //! leaves no partial segment. It holds the number of uploads, then each one's hash and size, and then their contents.
 //! Numbers are 8 bytes, little-endian. The index is rebuilt from these headers at each start.
-//! A batch of copies travels between nodes in the same format.
 //! See journal/decisions/cluster/upload-segments.md.
 
 use std::collections::HashMap;
@@ -18,7 +17,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pessimist_types::Hash;
 use tempfile::NamedTempFile;
-use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::{BlobError, BlobKey, BlobStore, RoundKey};
@@ -42,7 +40,7 @@ pub(super) struct Location {
 }
 
 /// At least one small upload. All belong to one round.
-pub type SegmentUploads = Vec<(BlobKey, Bytes)>;
+type SegmentUploads = Vec<(BlobKey, Bytes)>;
 
 struct QueuedWrite {
     uploads: SegmentUploads,
@@ -132,7 +130,7 @@ fn read_header(path: &Path) -> io::Result<Vec<(Hash, u64)>> {
     (0..entry_count).map(read_entry).collect()
 }
 
-pub fn encode_header(uploads: &[(BlobKey, Bytes)]) -> Vec<u8> {
+fn encode_header(uploads: &[(BlobKey, Bytes)]) -> Vec<u8> {
     let mut header = (uploads.len() as u64).to_le_bytes().to_vec();
     for (key, bytes) in uploads {
         header.extend(key.hash.0.into_iter().chain((bytes.len() as u64).to_le_bytes()));
@@ -141,36 +139,6 @@ pub fn encode_header(uploads: &[(BlobKey, Bytes)]) -> Vec<u8> {
 }
 
 impl BlobStore {
-    /// Verifies and stores the uploads of a segment from another node. `first_key` is that of its first upload.
-    pub async fn receive_segment(&self, first_key: BlobKey, mut body: impl AsyncRead + Unpin) -> Result<(), BlobError> {
-        let (mut entries, mut uploads) = (Vec::new(), Vec::new());
-        let convert_error = |_| BlobError::TruncatedSegment;
-        for _ in 0..body.read_u64_le().await.map_err(convert_error)? {
-            let mut hash = Hash([0; _]);
-            body.read_exact(&mut hash.0).await.map_err(convert_error)?;
-            entries.push((hash, body.read_u64_le().await.map_err(convert_error)?));
-        }
-        for (expected, size_bytes) in entries {
-            if size_bytes > MAX_SEGMENT_UPLOAD_BYTES {
-                return Err(BlobError::TooLong { size_bytes: MAX_SEGMENT_UPLOAD_BYTES });
-            }
-            let mut bytes = Vec::with_capacity(size_bytes as usize);
-            (&mut body).take(size_bytes).read_to_end(&mut bytes).await.map_err(convert_error)?;
-            if bytes.len() as u64 != size_bytes {
-                return Err(BlobError::TruncatedSegment);
-            }
-            let actual = Hash::digest_bytes(&bytes);
-            if actual != expected {
-                return Err(BlobError::HashMismatch { expected, actual });
-            }
-            uploads.push((BlobKey { hash: actual, ..first_key }, bytes.into()));
-        }
-        if uploads.is_empty() || first_key.round.is_none() {
-            return Err(BlobError::TruncatedSegment);
-        }
-        self.append_to_segment(uploads).await
-    }
-
     /// Returns once `uploads`, whose hashes the caller has verified, are durable in a segment.
     pub async fn append_to_segment(&self, uploads: SegmentUploads) -> Result<(), BlobError> {
         let (segments, (reply, mut receiver), key) = (&self.0.segments, oneshot::channel(), uploads[0].0);

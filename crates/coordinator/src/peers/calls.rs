@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use pessimist_ledger::{NodeId, decode_value};
+use pessimist_ledger::{NodeId, decode_value, encode_value};
 use pessimist_protocol::wire::{ApiError, ErrorCode};
 use pessimist_types::Hash;
 use reqwest::header::CONTENT_LENGTH;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use super::{
     CopyQuery, CopyReply, FileSet, HealthCheckRequest, Peer, PingReply, Progress, ScoreBatch, ScoreOutcome, ScoreReply,
 };
-use crate::blob::{BlobKey, SegmentUploads, encode_header};
+use crate::blob::{BlobKey, UploadCopy};
 use crate::error::{Error, Result};
 use crate::heartbeats::{HeartbeatCursor, HeartbeatPage};
 
@@ -30,27 +30,42 @@ const MAX_PERMITS_PER_COPY: usize = 256 << 10;
 /// The unit in which a copy shows progress.
 const CHUNK_BYTES: usize = 64 << 10;
 
-/// What one request copies: a blob, or a segment of small uploads under the key of the first.
+/// A small upload, and the patch in which its site sent it.
 #[derive(Clone)]
+pub struct SmallUpload {
+    pub key: BlobKey,
+    pub bytes: Bytes,
+    pub patch: Option<UploadCopy>,
+}
+
+impl SmallUpload {
+    fn to_whole_copy(&self) -> UploadCopy {
+        UploadCopy { key: self.key, base: None, content: self.bytes.clone() }
+    }
+}
+
+/// What one request copies: a blob, or a batch of small uploads under the key of the first.
 pub struct BlobCopy {
     pub key: BlobKey,
-    parts: Vec<Bytes>,
-    is_segment: bool,
+    /// Determines the holders.
+    pub placement_hash: Hash,
+    body: Bytes,
+    /// Empty for a blob.
+    uploads: Vec<SmallUpload>,
 }
 
 impl BlobCopy {
     pub fn from_blob(key: BlobKey, bytes: Bytes) -> Self {
-        Self { key, parts: vec![bytes], is_segment: false }
+        Self { key, placement_hash: key.hash, body: bytes, uploads: Vec::new() }
     }
 
-    pub fn from_uploads(uploads: &SegmentUploads) -> Self {
-        let parts =
-            std::iter::once(encode_header(uploads).into()).chain(uploads.iter().map(|(_, bytes)| bytes.clone()));
-        Self { key: uploads[0].0, parts: parts.collect(), is_segment: true }
+    pub fn from_uploads(uploads: Vec<SmallUpload>, placement_hash: Hash) -> Self {
+        let copies = uploads.iter().map(|upload| upload.patch.clone().unwrap_or_else(|| upload.to_whole_copy()));
+        Self { key: uploads[0].key, placement_hash, body: encode_value(&Vec::from_iter(copies)).into(), uploads }
     }
 
     pub fn count_bytes(&self) -> u64 {
-        self.parts.iter().map(|part| part.len() as u64).sum()
+        self.body.len() as u64
     }
 }
 
@@ -67,21 +82,34 @@ impl Peer {
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.
     pub async fn send_copy(&self, copy: &BlobCopy, relay_to: Option<String>) -> Result<NodeId> {
-        let BlobCopy { key, parts, is_segment } = copy.clone();
+        let (BlobCopy { key, body, uploads, .. }, _pending_copy) = (copy, self.copy_backlog.add_copy());
         // A round's publication must not wait behind the next round's uploads.
         let _permits = if key.round.is_some() {
-            let largest_bytes = parts.iter().map(Bytes::len).max().unwrap_or(0);
+            let largest_bytes = uploads.iter().map(|upload| upload.bytes.len()).max().unwrap_or(body.len());
             let permits = self.copy_permits.acquire_many(largest_bytes.min(MAX_PERMITS_PER_COPY) as u32);
-            self.run_until_idle(&self.copy_progress, permits.map(|permits| Ok(permits.ok()))).await?
+            let permits = self.run_until_idle(&self.copy_progress, permits.map(|permits| Ok(permits.ok()))).await?;
+            self.copy_counters.upload_count.inc_by(uploads.len().max(1) as u64);
+            permits
         } else {
             None
         };
-        let query = CopyQuery { size_bytes: copy.count_bytes(), relay_to, is_segment };
-        let chunks = parts.into_iter().flat_map(|part| {
-            let starts = (0..part.len()).step_by(CHUNK_BYTES);
-            starts.map(move |start| Ok(part.slice(start..part.len().min(start + CHUNK_BYTES))))
-        });
-        self.stream_copy(key, query, futures::stream::iter(chunks)).await
+        let send_body = |body: Bytes| {
+            let query =
+                CopyQuery { size_bytes: body.len() as u64, relay_to: relay_to.clone(), is_batch: !uploads.is_empty() };
+            let starts = (0..body.len()).step_by(CHUNK_BYTES);
+            let chunks = starts.map(move |start| Ok(body.slice(start..body.len().min(start + CHUNK_BYTES))));
+            self.stream_copy(*key, query, futures::stream::iter(chunks))
+        };
+        let CopyReply { node_id, missing_indices } = send_body(body.clone()).await?;
+        if !missing_indices.is_empty() {
+            let missing_uploads = missing_indices.iter().filter_map(|&index| uploads.get(index));
+            let whole_copies = Vec::from_iter(missing_uploads.map(SmallUpload::to_whole_copy));
+            self.copy_counters.missing_base_count.inc_by(whole_copies.len() as u64);
+            if send_body(encode_value(&whole_copies).into()).await?.node_id != node_id {
+                return Err(self.create_error(ErrorCode::Unavailable, "its disk was replaced during the copy"));
+            }
+        }
+        Ok(node_id)
     }
 
     /// Like [`Self::send_copy`], but starts at once, since a relay's sender is already connected.
@@ -90,13 +118,13 @@ impl Peer {
         key: BlobKey,
         query: CopyQuery,
         chunks: impl Stream<Item = Result<Bytes, axum::Error>> + Send + 'static,
-    ) -> Result<NodeId> {
+    ) -> Result<CopyReply> {
         let progress = Progress::default();
         let observers = [progress.clone(), self.copy_progress.clone()];
         let body = Body::wrap_stream(chunks.inspect(move |_| observers.iter().for_each(Progress::record_progress)));
         let request = self.build_untimed_request(Method::PUT, "blob").query(&key).query(&query);
         let reply = self.fetch_json::<CopyReply>(request.header(CONTENT_LENGTH, query.size_bytes).body(body));
-        Ok(self.run_until_idle(&progress, reply).await?.node_id)
+        self.run_until_idle(&progress, reply).await
     }
 
     /// Makes the node verify its copy, or fetch one if it has none, and returns the node's current ID.

@@ -81,16 +81,28 @@ pub async fn collect_successes<T, E, F: Future<Output = Result<T, E>>>(
     required_count: usize,
     hedge_delay: Duration,
 ) -> Result<Vec<T>, Vec<E>> {
-    let mut waiting = attempts.iter();
+    collect_hedged_successes(attempts, required_count, &|_| tokio::time::sleep(hedge_delay)).await
+}
+
+/// Like [`collect_successes`], but an attempt is overdue when `wait_until_overdue` returns for its index.
+pub async fn collect_hedged_successes<T, E, F: Future<Output = Result<T, E>>, Overdue: Future>(
+    attempts: Vec<(Arc<Health>, impl Fn() -> F)>,
+    required_count: usize,
+    wait_until_overdue: &impl Fn(usize) -> Overdue,
+) -> Result<Vec<T>, Vec<E>> {
+    let mut waiting = attempts.iter().enumerate();
     let (mut on_time, mut overdue) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut values, mut errors, mut retries) = (Vec::new(), Vec::new(), FuturesUnordered::new());
     while values.len() < required_count {
-        for (health, attempt) in waiting.by_ref().take((required_count - values.len()).saturating_sub(on_time.len())) {
+        for (index, (health, attempt)) in
+            waiting.by_ref().take((required_count - values.len()).saturating_sub(on_time.len()))
+        {
             on_time.push(async move {
                 let mut attempt = Box::pin(async move { attempt().await.map_err(|error| (error, health, attempt)) });
                 tokio::select! {
                     result = &mut attempt => return Either::Left(result),
-                    _ = tokio::time::timeout(hedge_delay, health.wait_until_unreachable()) => health.add_penalty(),
+                    _ = wait_until_overdue(index) => health.add_penalty(),
+                    () = health.wait_until_unreachable() => health.add_penalty(),
                 }
                 Either::Right(attempt)
             });

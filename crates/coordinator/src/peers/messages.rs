@@ -27,13 +27,16 @@ pub struct CopyQuery {
     pub size_bytes: u64,
     /// The name of another node that is to store the copy.
     pub relay_to: Option<String>,
-    pub is_segment: bool,
+    /// The body is a list of `UploadCopy`.
+    pub is_batch: bool,
 }
 
 /// Confirms a durable copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CopyReply {
     pub node_id: NodeId,
+    /// The patches of a batch that the node could not apply. It has not stored those uploads.
+    pub missing_indices: Vec<usize>,
 }
 
 /// The files that every replica keeps.

@@ -2,6 +2,7 @@
 //!
 //! This module knows the Raft membership, but no task and no ledger.
 
+mod backlog;
 mod calls;
 mod clock;
 mod health;
@@ -17,9 +18,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-pub use calls::BlobCopy;
+use backlog::CopyBacklog;
+pub use backlog::wait_until_overdue;
+pub use calls::{BlobCopy, SmallUpload};
 pub use clock::{CLOCK_TOLERANCE_MS, ClockReading, maintain_cluster_time};
-pub use health::{Health, collect_successes};
+pub use health::{Health, collect_hedged_successes, collect_successes};
 pub use messages::*;
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
@@ -29,6 +32,7 @@ use pessimist_protocol::pki::Credentials;
 use pessimist_protocol::tls::create_http_client_builder;
 use pessimist_protocol::wire::NodeHealth;
 use progress::Progress;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::CoordinatorConfig;
@@ -60,6 +64,16 @@ pub struct PeerPool {
     ping_http: reqwest::Client,
     /// Keyed by (name, address). Both stay when a node rejoins under a new ID.
     peers: Mutex<HashMap<(String, String), Arc<Peer>>>,
+    pub copy_counters: CopyCounters,
+}
+
+/// Counts for all peers together.
+#[derive(Clone, Default)]
+pub struct CopyCounters {
+    /// The copies of uploads whose transfer has started.
+    pub upload_count: Counter,
+    /// Those that were sent as a patch, and then again whole.
+    pub missing_base_count: Counter,
 }
 
 pub struct Peer {
@@ -75,6 +89,8 @@ pub struct Peer {
     scoring_thread_count: AtomicUsize,
     /// Limits the concurrent copies of uploads. Dozens of connections on a slow link starve each other and the pings.
     copy_permits: Semaphore,
+    pub copy_backlog: CopyBacklog,
+    copy_counters: CopyCounters,
     /// The progress of all copies to the peer.
     copy_progress: Progress,
     /// The progress of all replies from the peer.
@@ -158,7 +174,12 @@ impl PeerPool {
                 .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
                 .build()
         };
-        Ok(Self { http: create_client()?, ping_http: create_client()?, peers: Mutex::default() })
+        Ok(Self {
+            http: create_client()?,
+            ping_http: create_client()?,
+            peers: Mutex::default(),
+            copy_counters: CopyCounters::default(),
+        })
     }
 
     pub fn get_peer(&self, name: &str, address: &str) -> Arc<Peer> {
@@ -172,6 +193,8 @@ impl PeerPool {
             scoring_slots: Mutex::default(),
             scoring_thread_count: AtomicUsize::new(0),
             copy_permits: Semaphore::new(calls::COPY_PERMIT_COUNT),
+            copy_backlog: CopyBacklog::default(),
+            copy_counters: self.copy_counters.clone(),
             copy_progress: Progress::default(),
             reply_progress: Progress::default(),
         };

@@ -5,7 +5,7 @@ use pessimist_protocol::patch::{apply_patch, create_patch};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, UploadStatus};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, get_site_id, wait_until};
 use crate::uploads::{format_upload_path, put_upload};
 
 #[tokio::test]
@@ -53,4 +53,38 @@ async fn model_is_a_patch_only_against_a_version_in_use() {
         let manifest = cluster.administrator.get_version(version).await.unwrap().manifest;
         assert_eq!(cluster.sites[0].download_model(&manifest).await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn patch_becomes_two_whole_copies_with_or_without_the_second_base() {
+    let cluster = Cluster::start_with(3, 0, 1, |_| {}).await;
+    cluster.start_run(4).await;
+    let mut base: Option<Vec<u8>> = None;
+    for number in 1..=3 {
+        let file = cluster.create_tensors(0, &cluster.wait_until_opened(number).await).await.to_bytes();
+        if number == 3 {
+            for config in &cluster.configs[1..] {
+                std::fs::remove_dir_all(config.data_directory.join("blobs/uploads/2")).ok();
+            }
+        }
+        let path = format_upload_path(0, number, &file);
+        let upload = match &base {
+            Some(base) => {
+                let path = format!("{path}&base_round={}", number - 1);
+                put_upload(&cluster, 0, 0, &path, &create_patch(base, &file).unwrap()).await
+            }
+            None => put_upload(&cluster, 0, 0, &path, &file).await,
+        };
+        assert!(cluster.list_holders(&upload.unwrap()).len() >= 2, "round {number}");
+        wait_until("the first node has the next base", async || {
+            let upload = cluster.sites[0].get_upload(&get_site_id(0), number).await.ok()?;
+            cluster.find_upload_path(0, &upload)
+        })
+        .await;
+        base = Some(file);
+    }
+    let metrics = cluster.call_available_node(&cluster.administrator, 0, "GET", "/metrics", Bytes::new()).await;
+    let metrics = String::from_utf8(metrics.unwrap().into()).unwrap();
+    let resent_count = metrics.lines().find_map(|line| line.strip_prefix("pessimist_resent_copies_total "));
+    assert_ne!(resent_count.unwrap(), "0");
 }

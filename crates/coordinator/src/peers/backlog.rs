@@ -1,0 +1,84 @@
+//! Tells a slow peer from a saturated link, on which a second copy would only delay all others.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// A copy is overdue when it is this many times as old as the oldest copy to an alternative node.
+const OVERDUE_AGE_RATIO: u32 = 3;
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The unacknowledged copies to one peer.
+#[derive(Default)]
+pub struct CopyBacklog {
+    start_times: Mutex<BTreeSet<(Instant, u64)>>,
+    next_number: AtomicU64,
+}
+
+/// Counts in the backlog until it is dropped.
+pub struct PendingCopy<'a> {
+    backlog: &'a CopyBacklog,
+    entry: (Instant, u64),
+}
+
+impl CopyBacklog {
+    pub fn add_copy(&self) -> PendingCopy<'_> {
+        let entry = (Instant::now(), self.next_number.fetch_add(1, Ordering::Relaxed));
+        self.start_times.lock().insert(entry);
+        PendingCopy { backlog: self, entry }
+    }
+
+    fn measure_oldest_age(&self) -> Duration {
+        self.start_times.lock().first().map_or(Duration::ZERO, |(start, _)| start.elapsed())
+    }
+}
+
+impl Drop for PendingCopy<'_> {
+    fn drop(&mut self) {
+        self.backlog.start_times.lock().remove(&self.entry);
+    }
+}
+
+/// Returns after at least `hedge_delay`, once one of `alternatives` would probably finish sooner than a copy that
+/// started with this call. Without alternatives, it returns after `hedge_delay`.
+pub async fn wait_until_overdue(hedge_delay: Duration, alternatives: Vec<&CopyBacklog>) {
+    let start = Instant::now();
+    sleep(hedge_delay).await;
+    let measure_least_age = || alternatives.iter().map(|backlog| backlog.measure_oldest_age()).min();
+    while measure_least_age().is_some_and(|age| age * OVERDUE_AGE_RATIO > start.elapsed()) {
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// Each alternative takes one copy after another for 30 s, and needs the given seconds for each.
+    async fn measure_overdue_seconds(copy_seconds: &[u64]) -> u64 {
+        let (backlogs, start) = (Vec::from_iter(copy_seconds.iter().map(|_| CopyBacklog::default())), Instant::now());
+        let send_copies = backlogs.iter().zip(copy_seconds).map(async |(backlog, &seconds)| {
+            while start.elapsed().as_secs() < 30 {
+                let _copy = backlog.add_copy();
+                sleep(Duration::from_secs(seconds)).await;
+            }
+        });
+        let measure_wait = async {
+            wait_until_overdue(Duration::from_secs(2), backlogs.iter().collect()).await;
+            start.elapsed().as_secs()
+        };
+        tokio::join!(join_all(send_copies), measure_wait).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_copy_is_overdue_only_if_an_alternative_is_faster() {
+        for (copy_seconds, expected) in [(&[][..], 2), (&[1], 2), (&[10], 10), (&[40], 40), (&[40, 1], 2)] {
+            assert_eq!(measure_overdue_seconds(copy_seconds).await, expected, "{copy_seconds:?}");
+        }
+    }
+}
