@@ -40,6 +40,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [round-latency](decisions/cluster/round-latency.md): The round's critical path, and lockstep against overlapped rounds
 - [runtime-record](decisions/cluster/runtime-record.md): Publishing whenever a majority runs
 - [scoring](decisions/cluster/scoring.md): Where and when uploads are scored
+- [seal-follows-arrivals](decisions/cluster/seal-follows-arrivals.md): A large fleet's round is sealed by the count of its arrivals
 - [several-tasks](decisions/cluster/several-tasks.md): Several tasks in one cluster
 - [shards](decisions/cluster/shards.md): Shards
 - [shared-uplink](decisions/cluster/shared-uplink.md): Hosted sites share one uplink
@@ -201,7 +202,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [site-link-removes-simulator-input](bugs/open/bug-site-link-removes-simulator-input.md): A site's link removes a simulator's input from the bundle
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
-- [slow-site-never-merged](bugs/open/bug-slow-site-never-merged.md): A live slow site can be merged in no round, whatever `--straggler-cap` permits
 - [suspended-sites-reuse-version-number](bugs/open/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites can lose its version numbers (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
@@ -475,6 +475,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [slow-simulators-block-other-tasks](bugs/fixed/cluster/bug-slow-simulators-block-other-tasks.md): Slow reference commands of some tasks blocked the merges of all
 - [slow-site-changes-sizes](bugs/fixed/cluster/bug-slow-site-changes-sizes.md): A site that misses the first round changes the sizes for the whole night
 - [slow-site-lengthens-night](bugs/fixed/cluster/bug-slow-site-lengthens-night.md): One slow site makes the night several times as long (bounded by the finish-by time)
+- [slow-site-never-merged](bugs/fixed/cluster/bug-slow-site-never-merged.md): A live slow site was merged in no round, although the operator had raised `--straggler-cap`
 - [sole-replica-waits-for-removed-replicas](bugs/fixed/cluster/bug-sole-replica-waits-for-removed-replicas.md): The last replica waited for the removed ones
 - [stale-archive-ignores-surviving-replica](bugs/fixed/cluster/bug-stale-archive-ignores-surviving-replica.md): A recovery from a stale archive ignored a surviving replica
 - [stale-archive-reuses-version-number](bugs/fixed/cluster/bug-stale-archive-reuses-version-number.md): A recovery from a stale archive gave a version number a second hash

@@ -3,6 +3,7 @@
 //! [`faults`] and [`stragglers`] run the real ledger, planner and agent decisions on a simulated clock, network and
 //! disks. A seed of the former can also run the real storage, and ends in a recovery. They assume one agreed log, and [`recovery`] model-checks the part of that assumption that is not plain Raft.
 
+pub mod arrivals;
 mod checker;
 mod cluster;
 mod disaster;

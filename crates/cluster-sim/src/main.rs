@@ -5,6 +5,7 @@
 //! ```text
 //! faults --first-seed 300 --seeds 3000
 //! stragglers --first-seed 300 --seeds 10
+//! arrivals --first-seed 300 --seeds 4 --sites 15000
 //! recovery --replicas 3 --campaigns 2 --entries 2 --crashes --liveness
 //! membership a ab abc acd --elections 1
 //! archive --entries 2 --branches 3
@@ -18,6 +19,7 @@ use std::process::ExitCode;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use pessimist_cluster_sim::PlantedBug;
+use pessimist_cluster_sim::arrivals::{Shape, measure_coverage};
 use pessimist_cluster_sim::faults::{simulate_faults, simulate_storage_faults};
 use pessimist_cluster_sim::recovery::archive::ArchiveModel;
 use pessimist_cluster_sim::recovery::chain::ChainModel;
@@ -53,6 +55,13 @@ enum Command {
         #[arg(long, default_value_t = RoundTiming::default().grace_percent)]
         grace_percent: u32,
     },
+    /// Measure which share of a large fleet each version merges, and print the worst value over the seeds.
+    Arrivals {
+        #[command(flatten)]
+        seeds: Seeds,
+        #[arg(long = "sites", default_value_t = 1500)]
+        site_count: usize,
+    },
     /// Model-check restart recovery.
     Recovery(RecoveryModel),
     /// Model-check membership changes with old disks.
@@ -82,6 +91,10 @@ fn main() -> ExitCode {
         Command::Faults { seeds, planted_bug, storage } => check_faults(seeds.to_range(), planted_bug, storage),
         Command::Stragglers { seeds, grace_percent } => {
             print_straggler_table(seeds.to_range(), RoundTiming { grace_percent, ..RoundTiming::default() });
+            true
+        }
+        Command::Arrivals { seeds, site_count } => {
+            print_arrival_table(seeds.to_range(), site_count);
             true
         }
         Command::Recovery(model) => print_verdict(check_model(model, rayon::current_num_threads())),
@@ -132,6 +145,22 @@ fn print_straggler_table(seeds: Range<u64>, timing: RoundTiming) {
             -find_max(|measurement| -measurement.min_effort),
             find_max(|measurement| measurement.wasted_share),
             find_max(|measurement| measurement.refused_count.into()),
+        );
+    }
+}
+
+fn print_arrival_table(seeds: Range<u64>, site_count: usize) {
+    println!("shape           night_s  min_share  mean_share  unmerged");
+    for &shape in Shape::value_variants() {
+        let measure_seed = |seed| measure_coverage(shape, site_count, 30, seed).expect("the ledger is consistent");
+        let results: Vec<_> = seeds.clone().into_par_iter().map(measure_seed).collect();
+        println!(
+            "{:<14} {:>8.0} {:>10.3} {:>11.3} {:>9}",
+            format!("{shape:?}"),
+            results.iter().map(|result| result.run_seconds).fold(0.0, f64::max),
+            results.iter().map(|result| result.min_share).fold(1.0, f64::min),
+            results.iter().map(|result| result.mean_share).fold(1.0, f64::min),
+            results.iter().map(|result| result.unmerged_count).max().unwrap_or(0),
         );
     }
 }

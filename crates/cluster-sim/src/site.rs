@@ -1,6 +1,6 @@
 //! A site: the real agent's decisions and progress estimates, on a simulated disk, link and CPU.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use pessimist_protocol::wire::{PollRequest, SiteView};
 use pessimist_site_store::Record;
 use pessimist_types::{Hash, SiteId, Upload};
 
+use crate::arrivals::UploadQueue;
 use crate::scheduler::{Signal, Task};
 use crate::world::World;
 
@@ -49,6 +50,8 @@ pub struct Site {
     pub training_ms: RefCell<BTreeMap<u64, u64>>,
     /// On the wall clock.
     pub first_cycle_end_ms: Cell<u64>,
+    /// Where its uploads wait for the cluster's capacity.
+    pub queue: OnceCell<Rc<UploadQueue>>,
 }
 
 impl Site {
@@ -62,6 +65,7 @@ impl Site {
             is_hang_busy: Cell::new(false),
             training_ms: RefCell::default(),
             first_cycle_end_ms: Cell::new(u64::MAX),
+            queue: OnceCell::new(),
         })
     }
 
@@ -289,6 +293,9 @@ impl Agent {
             }
         }
         self.world.scheduler.sleep_for(upload_ms % PROGRESS_INTERVAL_MS).await;
+        if let Some(queue) = self.site.queue.get() {
+            queue.wait_for_service(&self.world).await;
+        }
         match self.world.send_upload(&header, hash).await? {
             Ok(upload) => self.append_record(Record::Upload(upload)),
             Err(_) => self.state.borrow_mut().discard_outbox(),

@@ -87,6 +87,20 @@ fn draw_speed(world: &World, scenario: Scenario, index: usize) -> SiteSpeed {
     SiteSpeed { download_ms, preparation_ms: 3 * training_ms, training_ms, upload_ms }
 }
 
+/// Registers `sites`, and lets their agents connect.
+pub(crate) fn start_cluster(world: &Rc<World>, pool: &mut LocalPool, sites: &[Rc<Site>]) {
+    world.scheduler.spawn_task(elect_leaders(world.clone())).forget();
+    world.scheduler.run_step(pool);
+    let membership = world.cluster.borrow().create_membership();
+    let registry = Command::RegisterSites { sites: sites.iter().map(|site| site.id.clone()).collect() };
+    for command in [membership, registry] {
+        world.commit_command(&command).expect("the first leader is elected at once");
+    }
+    while world.scheduler.get_now_ms() < 5000 {
+        world.scheduler.run_step(pool);
+    }
+}
+
 pub fn measure_run(scenario: Scenario, seed: u64, timing: RoundTiming) -> StoreResult<Measurement> {
     measure_run_within(scenario, seed, timing, None)
 }
@@ -109,16 +123,7 @@ pub fn measure_run_within(
     let mut sites: Vec<_> =
         (0..SITE_COUNT).map(|index| Site::new(index, draw_speed(&world, scenario, index))).collect();
     sites.iter().for_each(|site| site.start_agent(&world).forget());
-    world.scheduler.spawn_task(elect_leaders(world.clone())).forget();
-    world.scheduler.run_step(&mut pool);
-    let membership = world.cluster.borrow().create_membership();
-    let registry = Command::RegisterSites { sites: sites.iter().map(|site| site.id.clone()).collect() };
-    for command in [membership, registry] {
-        world.commit_command(&command).expect("the first leader is elected at once");
-    }
-    while world.scheduler.get_now_ms() < 5000 {
-        world.scheduler.run_step(&mut pool);
-    }
+    start_cluster(&world, &mut pool, &sites);
     let mut start = world.create_start_command(create_spec("task", ROUND_COUNT, timing));
     if let Command::StartRun { finish_by_ms, now_ms, .. } = &mut start {
         *finish_by_ms = duration_ms.map(|duration_ms| *now_ms + duration_ms);

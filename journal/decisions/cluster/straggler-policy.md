@@ -141,7 +141,7 @@ A site's *cycle* is its time to download, train and upload. Each heartbeat carri
 4. The wait for a slower site is spread over the three rounds that can merge its work, or over two if it lags a third
    of the run's rounds. No round waits longer than `straggler_cap_ms`, or for a site that would need more.
 5. With a finish-by time, a wait beyond the grace takes at most a quarter of the time that the remaining rounds can spare.
-6. The slowest site of every 200 is awaited only in the second half of a run that has not merged it yet.
+6. A fleet of more than 125 sites [has further rules](seal-follows-arrivals.md).
 
 A very slow site thus lengthens the night, or with a near finish-by time is merged less often. No pace avoids both.
 

@@ -3,11 +3,14 @@
 //! The planner does no I/O, so the coordinator and the simulation run the same code. It affects only progress:
 //! `apply_command` checks every command again.
 
+mod coverage;
 mod stragglers;
 
 use std::collections::BTreeMap;
 
+use coverage::ArrivalTimer;
 use pessimist_types::SiteId;
+use stragglers::SealPlan;
 pub use stragglers::{SiteActivity, SiteProgress, should_train};
 
 use crate::queries::find_policy;
@@ -71,12 +74,15 @@ struct RoundClock {
     sealed_at_ms: Option<u64>,
     /// The time from the previous round's seal to this round's opening.
     merge_ms: u64,
-    /// The time of the run's earlier rounds from each quorum to its seal.
+    arrivals: ArrivalTimer,
+    /// The time of the run's earlier rounds from each quorum to its seal, without that of their `arrivals`.
     waited_ms: u64,
     /// The rest of the time of those rounds.
     unpaced_ms: u64,
-    /// The last computed seal time, and when it is computed again.
-    seal_plan: (u64, u64),
+    /// The number of those rounds.
+    observed_round_count: u64,
+    /// The last computed plan, and when it is computed again.
+    seal_plan: (SealPlan, u64),
 }
 
 /// A driver creates one each time that it becomes the leader.
@@ -211,13 +217,13 @@ impl Planner {
         if is_sealed {
             return Ok(Action::Merge { round: round.round });
         }
-        let (seal_at_ms, expiry_ms) = self.clock.seal_plan;
-        if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < round.active_site_count {
+        let (SealPlan { seal_at_ms, target_count }, expiry_ms) = self.clock.seal_plan;
+        if now_ms < seal_at_ms.min(expiry_ms) && round.reported_count < target_count {
             return Ok(Action::Wait { until_ms: Some(seal_at_ms.min(expiry_ms)) });
         }
-        let seal_at_ms =
+        let plan @ SealPlan { seal_at_ms, .. } =
             stragglers::compute_seal_time(store, &round, run, self.find_finish_time(run), &self.clock, input)?;
-        self.clock.seal_plan = (seal_at_ms, now_ms + u64::from(round.active_site_count / SCANNED_SITES_PER_MS));
+        self.clock.seal_plan = (plan, now_ms + u64::from(round.active_site_count / SCANNED_SITES_PER_MS));
         Ok(if now_ms < seal_at_ms {
             Action::Wait { until_ms: Some(seal_at_ms.min(now_ms + REPLAN_INTERVAL_MS)) }
         } else {
@@ -248,12 +254,14 @@ impl Planner {
             let first_quorum_at_ms = clock.first_quorum_at_ms.filter(|_| is_same_run);
             let wait_ms =
                 sealed_at_ms.zip(clock.quorum_at_ms).map_or(0, |(end_ms, start_ms)| end_ms.saturating_sub(start_ms));
+            let wait_ms = wait_ms.saturating_sub(clock.arrivals.arrival_ms);
             let other_ms = now_ms.saturating_sub(clock.opened_at_ms).saturating_sub(wait_ms);
             let (waited_ms, unpaced_ms) =
                 if is_same_run { (clock.waited_ms + wait_ms, clock.unpaced_ms + other_ms) } else { (0, 0) };
             *clock = RoundClock {
                 waited_ms,
                 unpaced_ms,
+                observed_round_count: if is_same_run { clock.observed_round_count + 1 } else { 0 },
                 round: round.round,
                 first_quorum_at_ms,
                 opened_at_ms: now_ms,
@@ -263,6 +271,10 @@ impl Planner {
         }
         clock.quorum_at_ms = round.has_quorum().then(|| clock.quorum_at_ms.unwrap_or(now_ms));
         clock.first_quorum_at_ms = clock.first_quorum_at_ms.or(clock.quorum_at_ms);
+        if let Some(quorum_at_ms) = clock.quorum_at_ms.filter(|_| coverage::is_large_fleet(round)) {
+            let elapsed_ms = clock.sealed_at_ms.unwrap_or(now_ms).saturating_sub(quorum_at_ms);
+            clock.arrivals.record_arrivals(round, quorum_at_ms - clock.opened_at_ms, elapsed_ms);
+        }
         if round.status == RoundStatus::Sealed {
             clock.sealed_at_ms.get_or_insert(now_ms);
         }

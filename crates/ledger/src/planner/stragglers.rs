@@ -12,6 +12,7 @@ use pessimist_types::{Judgement, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::coverage::{compute_target_count, count_outliers, is_large_fleet, is_site_expected};
 use super::{PlannerInput, RoundClock};
 use crate::tables::{SITES, WAITING};
 use crate::{MAX_STALENESS, ReadStore, Round, RoundStatus, Run, SiteStatus, StoreResult, is_stale};
@@ -25,14 +26,18 @@ const ROUNDS_PER_MERGE: u32 = 3;
 const UNPACED_ROUND_PERCENT: u64 = 20;
 /// The largest percentage of the active sites whose first cycles those early rounds do not wait for.
 const UNPACED_SITE_PERCENT: u32 = 10;
-/// The number of active sites for each outlier, which is one of the slowest sites. A round waits for an outlier only in
-/// the second half of a run that has not merged it.
-const SITES_PER_OUTLIER: u32 = 200;
+/// The most rounds at the end of a run in which a site's first merge is due. They span two cycles, since the first may
+/// have begun too early.
+const DUE_ROUND_COUNT: u64 = 2 * ROUNDS_PER_CYCLE;
+/// A large fleet's round may always wait `1 / RESERVED_WAIT_DIVISOR` of its other time for its target count.
+const RESERVED_WAIT_DIVISOR: u64 = 2;
 /// A round's wait for stragglers may use `1 / SPARE_TIME_DIVISOR` of the time that the run can spare before its
 /// finish-by time.
 const SPARE_TIME_DIVISOR: u64 = 4;
 /// The least time that a run without a finish-by time can spare. A short run would otherwise wait for nobody.
 const MIN_SPARE_MS: u64 = 30_000;
+/// That time is at least `1 / STRAGGLER_CAP_DIVISOR` of `straggler_cap_ms` once a site's first merge is due.
+const STRAGGLER_CAP_DIVISOR: u64 = 4;
 /// A run's first round includes the sites' preparation, which makes it about this many times as long as a later one.
 const FIRST_ROUND_FACTOR: u64 = 4;
 
@@ -99,6 +104,13 @@ fn find_longest_wait(mut waits: Vec<(u64, bool)>, outlier_count: usize) -> u64 {
     awaited.next().map_or(0, |(_, (wait_ms, _))| wait_ms)
 }
 
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct SealPlan {
+    pub seal_at_ms: u64,
+    /// The `reported_count` at which the plan is outdated.
+    pub target_count: u32,
+}
+
 /// Returns when to seal `round`, if nothing changes until then.
 pub(super) fn compute_seal_time(
     store: &(impl ReadStore + ?Sized),
@@ -107,7 +119,7 @@ pub(super) fn compute_seal_time(
     finish_by_ms: Option<u64>,
     clock: &RoundClock,
     input: &PlannerInput,
-) -> StoreResult<u64> {
+) -> StoreResult<SealPlan> {
     let to_round_time = |time_ms: u64| time_ms.saturating_sub(clock.opened_at_ms);
     let quorum_ms = to_round_time(clock.quorum_at_ms.unwrap_or(input.now_ms));
     let reported: BTreeSet<_> = WAITING.list_all(store)?.into_iter().map(|receipt| receipt.site).collect();
@@ -124,18 +136,34 @@ pub(super) fn compute_seal_time(
     // leaves half of that for the merges that become due.
     let is_second_half = 2 * round.index_in_run >= *round_count;
     let remaining_round_count = u64::from(round_count - round.index_in_run);
-    let remaining_ms = (quorum_ms + clock.merge_ms).saturating_mul(remaining_round_count);
-    let allowed_ms =
-        clock.unpaced_ms.saturating_add(remaining_ms / if round.index_in_run == 0 { FIRST_ROUND_FACTOR } else { 1 });
-    // Each round has its grace even when nothing is left, so that share is reserved.
-    let allowed_ms = allowed_ms.saturating_mul(100u64.saturating_sub(timing.grace_percent.into())) / 100;
+    let is_due_round = is_second_half && remaining_round_count <= DUE_ROUND_COUNT;
+    let arrival_ms = clock.arrivals.arrival_ms;
+    let round_ms = quorum_ms + arrival_ms + clock.merge_ms;
+    // One round that a fault has delayed says nothing about the later ones.
+    let later_round_ms = clock.unpaced_ms.checked_div(clock.observed_round_count).unwrap_or(u64::MAX).min(round_ms);
+    let later_ms = later_round_ms.saturating_mul(remaining_round_count - 1);
+    let divisor = if round.index_in_run == 0 { FIRST_ROUND_FACTOR } else { 1 };
+    let allowed_ms = clock.unpaced_ms.saturating_add(round_ms.saturating_add(later_ms) / divisor);
+    // Each round has its grace and its wait for the target count even when nothing is left, so those are reserved.
+    let reserved_ms = allowed_ms.saturating_mul(timing.grace_percent.into()) / 100
+        + if is_large_fleet(round) { later_ms / divisor / RESERVED_WAIT_DIVISOR } else { 0 };
+    let min_spare_ms = MIN_SPARE_MS.max(if is_due_round { timing.straggler_cap_ms / STRAGGLER_CAP_DIVISOR } else { 0 });
+    let spare_ms = allowed_ms.saturating_sub(reserved_ms).max(min_spare_ms).saturating_sub(clock.waited_ms)
+        / if is_second_half { 1 } else { 2 };
     let max_wait_ms = match finish_by_ms {
         Some(time_ms) => to_round_time(time_ms).saturating_sub(needed_ms) / SPARE_TIME_DIVISOR,
         None if needs_voter => u64::MAX,
-        None => allowed_ms.max(MIN_SPARE_MS).saturating_sub(clock.waited_ms) / if is_second_half { 1 } else { 2 },
+        None => arrival_ms + spare_ms,
     };
-    let cap_ms =
-        quorum_ms.saturating_add(timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(max_wait_ms)));
+    let limit_wait = |wait_ms: u64| {
+        quorum_ms.saturating_add(timing.straggler_cap_ms.min(grace_ms.max(timing.min_grace_ms).max(wait_ms)))
+    };
+    let cap_ms = limit_wait(max_wait_ms);
+    let target_wait_ms = arrival_ms + spare_ms.max(round_ms / RESERVED_WAIT_DIVISOR);
+    let target_end_ms = limit_wait(finish_by_ms.map_or(target_wait_ms, |_| target_wait_ms.min(max_wait_ms)));
+    // The congestion that lengthens a round delays the heartbeats too.
+    let live_since_ms = input.now_ms.saturating_sub(timing.liveness_timeout_ms.max(2 * round_ms));
+    let mut live_count = round.reported_count;
     let min_grace_end_ms = quorum_ms.saturating_add(timing.min_grace_ms);
 
     let (mut seal_ms, mut first_cycles, mut stragglers) = (0, Vec::new(), Vec::new());
@@ -148,6 +176,7 @@ pub(super) fn compute_seal_time(
             continue; // Its upload was rejected, and it cannot send another.
         }
         let activity = input.activity.get(&site.id);
+        live_count += u32::from(is_site_expected(&site, activity, round, clock, live_since_ms));
         // A site without a heartbeat has one liveness timeout to send it, unless its uploads show that it is live.
         let has_recent_upload = site.statistics.last_upload_round.is_some_and(|last| last + 1 >= round.round);
         let assumed_ms = clock.first_quorum_at_ms.filter(|_| !has_recent_upload).unwrap_or(input.now_ms);
@@ -166,7 +195,7 @@ pub(super) fn compute_seal_time(
             seal_ms = seal_ms.max(if needs_voter && has_uploaded { expiry_ms } else { min_grace_end_ms });
             continue;
         };
-        let is_merge_due = is_second_half && site.statistics.last_merged_version <= Some(first_base_version);
+        let is_merge_due = is_due_round && site.statistics.last_merged_version <= Some(first_base_version);
         let remaining_ms = progress.remaining_ms.unwrap_or(0).max(heartbeat_age_ms);
         let cycle_ms = progress.elapsed_ms.saturating_add(remaining_ms);
         // Work with so long a cycle would go stale even if every round lasted until `cap_ms`.
@@ -218,8 +247,13 @@ pub(super) fn compute_seal_time(
         };
         (wait_end_ms.min(straggler.expiry_ms), straggler.is_merge_due)
     });
-    let outlier_count = (round.active_site_count / SITES_PER_OUTLIER) as usize;
+    let outlier_count = count_outliers(round);
     let seal_ms = seal_ms.max(find_longest_wait(waits.collect(), outlier_count));
     let first_cycle_ms = find_longest_wait(first_cycles, outlier_count);
-    Ok(clock.opened_at_ms.saturating_add(seal_ms.max(first_cycle_ms / 2).min(cap_ms)))
+    let seal_ms = seal_ms.max(first_cycle_ms / 2).min(cap_ms);
+    let (seal_ms, target_count) = match compute_target_count(live_count) {
+        target_count if round.reported_count < target_count => (seal_ms.max(target_end_ms), target_count),
+        _ => (seal_ms, round.active_site_count),
+    };
+    Ok(SealPlan { seal_at_ms: clock.opened_at_ms.saturating_add(seal_ms), target_count })
 }

@@ -258,9 +258,7 @@ fn is_slow_site_awaited(duration_ms: Option<u64>) -> bool {
     false
 }
 
-/// journal/bugs/open/bug-slow-site-never-merged.md
 #[test]
-#[should_panic(expected = "no round waits for the slow site")]
 fn slow_site_within_the_straggler_cap_is_merged_without_a_finish_by_time() {
     assert!(is_slow_site_awaited(Some(7_200_000)));
     assert!(is_slow_site_awaited(None), "no round waits for the slow site");

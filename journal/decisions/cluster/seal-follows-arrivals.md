@@ -1,0 +1,23 @@
+# A large fleet's round is sealed by the count of its arrivals
+
+## Problem
+
+With 15,000 sites, the worst version of a night had 64 to 77% of them, and the target is 95% in each. [The straggler policy](straggler-policy.md) waits for a site by its own estimate.
+A large fleet's uploads wait in the cluster's queues, which a site cannot foresee, and its heartbeats are 3 to 5 s apart. So a round ended with its grace, while a third of the uploads were in flight.
+The opposite happened too: all but the slowest site of every 200 could set the pace, and five rounds once waited 369 s.
+
+## Options
+
+- **A longer grace.** At 50% it gave a mean of 97%, and still 69% in the worst version.
+- **Seal when the arrival rate falls.** Rejected without a measurement: a stalled disk or an election stops all arrivals for seconds, and such a round would be sealed at its quorum.
+- **Wait for a count, within the run's bound on waits** (chosen). It needs no estimate from any site.
+
+## The rule
+
+1. A round waits until at most 4% of the live sites are missing, or 50 if that is more. The quorum of 125 sites leaves out no more, so smaller fleets are unaffected.
+2. A site counts as live if it works and was seen within the liveness timeout, or twice the round's time if that is longer. An upload for the previous round counts as a heartbeat at the opening, since a slow node also delays its sites' heartbeats.
+3. The waits of a run together take at most as long as the rest of it. Time in which uploads arrive at the rate before the quorum is no wait. Each round keeps a wait of half its other time, whatever earlier rounds have used.
+4. The slowest 4% set no pace. They are awaited only in the last six rounds of a run that has not merged them. That was the whole second half, but a first cycle proceeds meanwhile, so a later wait is shorter.
+5. The run's duration is projected from the shorter of this round and the mean of the earlier ones. One round that a fault had delayed used to permit minutes of waiting.
+
+Where 95% and the bound conflict, the bound wins. A slow replica's third of the sites and a third of slow sites look alike, so both get about twice the time of the others' round.
