@@ -40,7 +40,10 @@ impl PrivatePaths {
     /// Follows links. It skips what it cannot read, which the bundle's reader then reports.
     pub fn from_directory(directory: &Path) -> Result<Self> {
         let (mut paths, directory) = (Self::default(), directory.canonicalize()?);
-        let mut named_paths = list_linked_paths(&directory.join("sites"), &directory);
+        // Each entry of `sites/` names a site's logs or config, whatever it links to.
+        let site_entries = fs::read_dir(directory.join("sites")).into_iter().flatten().flatten();
+        let site_entries = site_entries.map(|entry| entry.path()).chain([directory.join("sites")]);
+        let mut named_paths: Vec<_> = site_entries.flat_map(|path| list_linked_paths(&path, &directory)).collect();
         let site_paths = named_paths.clone();
         let (mut unvisited, mut visited) = (vec![directory.clone()], BTreeSet::new());
         while let Some(parent) = unvisited.pop() {
@@ -92,12 +95,18 @@ fn find_log_stem(path: &Path) -> Option<&str> {
     strip_log_extensions(path.file_name()?.to_str()?)
 }
 
-/// Returns the resolved `path`, and the targets of the links beneath it. It enters no ancestor of `task_directory`.
+/// Returns the resolved `path`, and the logs, configs and directories that the links beneath it lead to. A link back to
+/// `task_directory` or its ancestors names no log.
 fn list_linked_paths(path: &Path, task_directory: &Path) -> Vec<PathBuf> {
     let (mut paths, mut unvisited, mut visited) = (Vec::new(), vec![path.to_owned()], BTreeSet::new());
     while let Some(entry) = unvisited.pop() {
         let Ok(resolved_path) = entry.canonicalize() else { continue };
-        if entry == path || entry.is_symlink() {
+        let is_site_file = |path: &PathBuf| find_log_stem(path).is_some() || path.extension() == Some("toml".as_ref());
+        let is_private = match resolved_path.is_dir() {
+            true => !task_directory.starts_with(&resolved_path),
+            false => is_site_file(&entry) || is_site_file(&resolved_path),
+        };
+        if entry == path || entry.is_symlink() && is_private {
             paths.push(resolved_path.clone());
         }
         if !task_directory.starts_with(&resolved_path) && visited.insert(resolved_path.clone()) {

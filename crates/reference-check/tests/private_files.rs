@@ -44,6 +44,24 @@ fn bundle_omits_the_targets_of_links_among_the_sites_and_their_logs() {
 }
 
 #[test]
+fn bundle_keeps_the_target_of_a_sites_link_unless_it_can_be_a_log() {
+    let files = [("check.sh", ""), ("weather.csv", "")];
+    for (link, target, expected) in [
+        ("sites/north/task", "../..", &["task.toml", "check.sh", "weather.csv"][..]),
+        ("sites/north/script", "../../check.sh", &["task.toml", "check.sh", "weather.csv"]),
+        ("sites/north/2023.csv", "../../check.sh", &["task.toml", "weather.csv"]),
+        ("sites/north/log", "../../weather.csv", &["task.toml", "check.sh"]),
+        ("sites/north", "..", &["task.toml", "check.sh"]),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(link);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, path).unwrap();
+        assert_eq!(list_bundled_files(directory.path(), &files), expected, "{link}");
+    }
+}
+
+#[test]
 fn bundle_keeps_a_simulators_config_and_a_data_directory_that_no_site_uses() {
     let files = [
         ("site.toml", "data_directory = 'data'\nshared_columns = []"),
