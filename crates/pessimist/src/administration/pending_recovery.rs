@@ -1,6 +1,7 @@
 //! A recovery takes effect only when its replicas start. Until then the earlier cluster may return, so the cluster
 //! directory keeps the files that the recovery has replaced.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -20,15 +21,17 @@ use super::setup::lock_cluster_directory;
 const DIRECTORY_PREFIX: &str = "before-epoch-";
 /// The name of the kept files from the decision to abandon the recovery until all of them are back.
 const ABANDONMENT_DIRECTORY: &str = "abandonment";
-/// Among the kept files, the URL of the archive that the recovery has sealed.
+/// Among the kept files, one line with the URL of each archive that the recovery, or an interrupted one before it,
+/// has sealed.
 const SEALED_ARCHIVE_FILE: &str = "sealed-archive.txt";
-/// The epoch of a recovery that has not installed its files yet, and the URL of the archive that it may have sealed.
+/// One line for each recovery that has not installed its files yet: its epoch, and the URL of the archive that it may
+/// have sealed.
 const PENDING_SEAL_FILE: &str = "pending-seal.txt";
 /// `root` is not kept, since it serves every epoch.
 const REPLACED_DIRECTORIES: [&str; 4] = ["nodes", "monitor", "operator", "authority"];
 
 /// Copies what the recovery to `epoch` replaces in the cluster directory `path` into `staging_path`, and
-/// records the `archive` that it seals.
+/// records the `archive` that it seals. It takes over the seals of interrupted recoveries.
 pub fn keep_replaced_files(
     path: &Path,
     staging_path: &Path,
@@ -42,8 +45,10 @@ pub fn keep_replaced_files(
             let data_paths: Vec<_> = fs::read_dir(&source)?.flatten().map(|node| node.path().join("data")).collect();
             copy_directory(&source, &kept_path.join(name), &data_paths)?;
         }
-        if let Some(location) = archive {
-            fs::write(kept_path.join(SEALED_ARCHIVE_FILE), location.to_string())?;
+        let pending_locations = list_pending_seals(path)?.into_iter().map(|(_, location)| location);
+        let urls = BTreeSet::from_iter(pending_locations.chain(archive.cloned()).map(|location| location.to_string()));
+        if !urls.is_empty() {
+            fs::write(kept_path.join(SEALED_ARCHIVE_FILE), Vec::from_iter(urls).join("\n"))?;
         }
     }
     Ok(())
@@ -54,9 +59,29 @@ pub fn record_pending_seal(path: &Path, archive: &Location, source_epoch: u64, e
     // With later credentials, the seal is that of an earlier recovery, which still needs it.
     let operator = Credentials::load_directory(&path.join("operator"));
     if operator.is_ok_and(|operator| operator.get_generation().epoch <= source_epoch) {
-        write_atomically(&path.join(PENDING_SEAL_FILE), format!("{epoch} {archive}").as_bytes(), PRIVATE_MODE)?;
+        let seals = list_pending_seals(path)?.into_iter().chain([(epoch, archive.clone())]);
+        let lines = Vec::from_iter(seals.map(|(epoch, location)| format!("{epoch} {location}")));
+        write_atomically(&path.join(PENDING_SEAL_FILE), lines.join("\n").as_bytes(), PRIVATE_MODE)?;
     }
     Ok(())
+}
+
+/// Lists the epoch and the archive of each recovery that was interrupted before it installed its files.
+fn list_pending_seals(path: &Path) -> anyhow::Result<Vec<(u64, Location)>> {
+    let mut seals = Vec::new();
+    for line in fs::read_to_string(path.join(PENDING_SEAL_FILE)).unwrap_or_default().lines() {
+        let (epoch, url) = line.split_once(' ').with_context(|| format!("{PENDING_SEAL_FILE} is damaged"))?;
+        let (epoch, location): (u64, Location) = (epoch.parse()?, url.parse().map_err(anyhow::Error::msg)?);
+        if Root::load_directory(&path.join("root"))?.get_last_epoch() < epoch {
+            seals.push((epoch, location));
+        }
+    }
+    Ok(seals)
+}
+
+async fn remove_seal(path: &Path, location: &Location, epoch: u64) -> anyhow::Result<()> {
+    let result = RecoverySource::unseal_archive(location, &path.join("root"), epoch).await;
+    result.with_context(|| format!("cannot remove the seal of the archive {location}"))
 }
 
 pub fn remove_pending_seal(path: &Path) -> std::io::Result<()> {
@@ -64,17 +89,18 @@ pub fn remove_pending_seal(path: &Path) -> std::io::Result<()> {
     if seal_path.try_exists()? { fs::remove_file(seal_path) } else { Ok(()) }
 }
 
-/// Removes the seal of a recovery that was interrupted before it installed its files. Returns false if there is none.
+/// Removes the seals of the recoveries that were interrupted before they installed their files.
+///
+/// Returns false if there is none.
 async fn abandon_interrupted_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Result<bool> {
-    let Ok(text) = fs::read_to_string(path.join(PENDING_SEAL_FILE)) else { return Ok(false) };
-    let (epoch, url) = text.split_once(' ').with_context(|| format!("{PENDING_SEAL_FILE} is damaged"))?;
-    let (epoch, location): (u64, Location) = (epoch.parse()?, url.parse().map_err(anyhow::Error::msg)?);
-    if Root::load_directory(&path.join("root"))?.get_last_epoch() >= epoch {
+    let seals = list_pending_seals(path)?;
+    if seals.is_empty() {
         return Ok(false);
     }
     ensure!(has_running_majority(&fetch_healths(path, proxy).await), "the earlier cluster is not running");
-    let result = RecoverySource::unseal_archive(&location, &path.join("root"), epoch).await;
-    result.with_context(|| format!("cannot remove the seal of the archive {location}"))?;
+    for (epoch, location) in seals {
+        remove_seal(path, &location, epoch).await?;
+    }
     remove_pending_seal(path)?;
     Ok(true)
 }
@@ -153,10 +179,10 @@ pub async fn abandon_recovery(path: &Path, proxy: Option<&str>) -> anyhow::Resul
     let name = kept_path.file_name().unwrap_or_default().to_string_lossy();
     let first_epoch =
         name.trim_start_matches(DIRECTORY_PREFIX).parse().with_context(|| format!("{name} names no epoch"))?;
-    for url in list_kept_directories(path).iter().flat_map(|kept| fs::read_to_string(kept.join(SEALED_ARCHIVE_FILE))) {
-        let location = url.parse().map_err(anyhow::Error::msg)?;
-        let result = RecoverySource::unseal_archive(&location, &path.join("root"), first_epoch).await;
-        result.with_context(|| format!("cannot remove the seal of the archive {location}"))?;
+    for urls in list_kept_directories(path).iter().flat_map(|kept| fs::read_to_string(kept.join(SEALED_ARCHIVE_FILE))) {
+        for url in urls.lines() {
+            remove_seal(path, &url.parse().map_err(anyhow::Error::msg)?, first_epoch).await?;
+        }
     }
     fs::rename(kept_path, path.join(ABANDONMENT_DIRECTORY))?;
     sync_directory(path)?;
