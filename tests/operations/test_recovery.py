@@ -128,7 +128,9 @@ def test_restore_removes_a_replica_that_was_revoked_after_the_backup(cluster):
     cluster.add_site("north")
     cluster.complete_run()
     create_backup(cluster)
-    cluster.run_command("keys", "revoke", "node", "c")
+    # `recover` would refuse a replica whose revocation the cluster directory stores.
+    cluster.run_command("cluster", "issue", "alice", "--credentials", "alice")
+    cluster.run_command("keys", "revoke", "node", "c", "--credentials", "alice")
     release = cluster.run_command("releases", "create", 2)["release"]["release"]
     cluster.wait_for_health("north", "release", lambda installed: installed == release)
     cluster.stop_process("north")

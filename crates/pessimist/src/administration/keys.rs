@@ -6,9 +6,10 @@ use std::path::Path;
 
 use pessimist_files::{PRIVATE_MODE, write_atomically};
 use pessimist_protocol::Client;
-use pessimist_protocol::pki::{Identity, Role};
+use pessimist_protocol::pki::{Credentials, Identity, Role};
 
 use super::nodes::remove_member;
+use super::setup::list_credentials_directories;
 use crate::output::Output;
 
 /// In the operator's credentials directory. It has one line for each revoked identity that `keys` or `status` has seen.
@@ -61,7 +62,7 @@ pub async fn run_command(command: Command, client: &Client, output: Output) -> a
     })
 }
 
-/// Returns the revoked identities, and adds them to the copy that a rotation of a stopped cluster reads.
+/// Returns the revoked identities, and adds them to the copy that a recovery and a rotation of a stopped cluster read.
 pub async fn refresh_revocations(client: &Client) -> anyhow::Result<Vec<String>> {
     let identities = client.list_revoked_identities().await?;
     if let Some(directory) = client.get_credentials().get_directory() {
@@ -77,7 +78,19 @@ pub async fn refresh_revocations(client: &Client) -> anyhow::Result<Vec<String>>
     Ok(identities)
 }
 
-pub fn read_stored_revocations(credentials_directory: &Path) -> BTreeSet<String> {
+/// Returns the revocations that any credentials in the cluster directory `path` have stored. A node that runs there
+/// stores each one at once.
+pub fn list_known_revocations(path: &Path) -> anyhow::Result<BTreeSet<String>> {
+    let mut identities = BTreeSet::new();
+    for directory in list_credentials_directories(path)?.into_iter().map(|directory| path.join(directory)) {
+        identities.extend(read_stored_revocations(&directory));
+        identities
+            .extend(Credentials::load_directory(&directory).iter().flat_map(Credentials::list_revoked_identities));
+    }
+    Ok(identities)
+}
+
+fn read_stored_revocations(credentials_directory: &Path) -> BTreeSet<String> {
     let text = fs::read_to_string(credentials_directory.join(REVOCATIONS_FILE)).unwrap_or_default();
     text.lines().map(String::from).collect()
 }

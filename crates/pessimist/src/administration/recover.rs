@@ -11,6 +11,7 @@ use pessimist_ledger::{MAX_EPOCH, Queries};
 use pessimist_protocol::pki::{Authority, Credentials, Generation, Identity, Role, Root};
 use serde_json::json;
 
+use super::keys::list_known_revocations;
 use super::members::{fetch_state, list_api_addresses};
 use super::pending_recovery::{abandon_recovery, keep_replaced_files, record_pending_seal, remove_pending_seal};
 use super::setup::{
@@ -202,7 +203,9 @@ fn select_replicas(source: &RecoverySource, listed: &[NodeAddress], path: &Path)
         let config = CoordinatorConfig::load_file(&path.join("nodes").join(&replica.name).join("coordinator.toml"));
         replica.zone = config.ok().and_then(|config| config.zone);
     }
-    let revoked_identities = source.ledger.list_revoked_identities()?;
+    // SOURCE can precede a revocation, and each replica gets the new authority's key.
+    let mut revoked_identities = list_known_revocations(path)?;
+    revoked_identities.extend(source.ledger.list_revoked_identities()?);
     for NodeAddress { name, .. } in &replicas {
         ensure!(
             !revoked_identities.contains(&Identity::new(Role::Node, name).to_string()),

@@ -14,7 +14,7 @@ use pessimist_protocol::pki::{Authority, Credentials, Identity, Role, Root};
 use pessimist_reference_check::TaskBundle;
 use serde_json::json;
 
-use super::keys::{IssuedRole, read_stored_revocations};
+use super::keys::{IssuedRole, list_known_revocations};
 use super::members::{Members, fetch_last_decision, fetch_revoked_identities, find_members, list_api_addresses};
 use super::pending_recovery::{complete_abandonment, describe_earlier_cluster, find_earlier_cluster};
 use super::values::{NodeAddress, parse_duration};
@@ -201,7 +201,7 @@ pub(super) fn lock_cluster_directory(path: &Path) -> anyhow::Result<fs::File> {
 }
 
 /// Returns the holders' directories, relative to the cluster directory `path`.
-fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
+pub(super) fn list_credentials_directories(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let mut directories = vec![PathBuf::from("operator"), PathBuf::from("monitor")];
     for entry in fs::read_dir(path.join("nodes")).into_iter().flatten() {
         directories.push(Path::new("nodes").join(entry?.file_name()).join("credentials"));
@@ -359,7 +359,7 @@ impl ClusterDirectory {
             Some(_) => BTreeSet::from_iter(fetch_revoked_identities(&self.authority, &members.addresses, proxy)?),
             None => {
                 eprintln!("The cluster did not list its revocations. Copy no credentials to a node that is revoked.");
-                read_stored_revocations(&self.path.join("operator"))
+                list_known_revocations(&self.path)?
             }
         };
         // The machine of a revoked node may be the thief's.
