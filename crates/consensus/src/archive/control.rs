@@ -106,6 +106,18 @@ impl Leadership<'_> {
         self.update_progress(|progress| progress.error.replace(error)).is_some()
     }
 
+    /// Reports a write in progress as slow, unless the store has failed a request since the last progress. Otherwise
+    /// writes that keep timing out would appear merely slow.
+    pub fn record_delay(&self) {
+        let has_failed_request = self.update_progress(|progress| match &progress.error {
+            Some(ArchiveError::Store(error)) => !matches!(error, pessimist_archive::Error::AlreadyExists(_)),
+            _ => false,
+        });
+        if !has_failed_request {
+            self.record_failure(ArchiveError::Slow);
+        }
+    }
+
     pub async fn time_request(
         &self,
         is_write: bool,

@@ -170,7 +170,7 @@ impl Leadership<'_> {
         // The timeout of a large blob is minutes, and every later entry waits for it unless the archive is suspended.
         let report_delay = async {
             sleep(BLOB_DELAY_LIMIT).await;
-            self.record_failure(ArchiveError::Slow);
+            self.record_delay();
             pending::<Infallible>().await
         };
         let blob_bytes = tokio::select! {
