@@ -6,6 +6,7 @@ One file for each design decision, measurement and bug, with the options that we
 ## Decisions: cluster
 
 - [admission](decisions/cluster/admission.md): 10,000 sites: admission control and connections
+- [archive-outage-witnesses](decisions/cluster/archive-outage-witnesses.md): The sites witness an outage of the archive
 - [archive](decisions/cluster/archive.md): An archive decides what the history is
 - [batched-admission](decisions/cluster/batched-admission.md): Batched admission
 - [blob-durability](decisions/cluster/blob-durability.md): Copies, hedging and deletion of blobs
@@ -173,12 +174,12 @@ One file for each design decision, measurement and bug, with the options that we
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [emptied-directory-is-judged-by-bytes](bugs/open/bug-emptied-directory-is-judged-by-bytes.md): An emptied log directory is judged by bytes
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
+- [experiment-version-number-after-stale-archive](bugs/open/bug-experiment-version-number-after-stale-archive.md): An experiment that starts as the archive fails can lose its first version's number (open)
 - [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
-- [initial-version-number-after-stale-archive](bugs/open/bug-initial-version-number-after-stale-archive.md): An initial version's number can return after a recovery from a stale archive (open)
 - [legend-or-json-detail-is-ignored](bugs/open/bug-legend-or-json-detail-is-ignored.md): Import ignores a detail of a legend or a JSON cell
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
 - [merge-misreads-source-changes](bugs/open/bug-merge-misreads-source-changes.md): The merge of fetched rows misreads some changes
@@ -189,20 +190,17 @@ One file for each design decision, measurement and bug, with the options that we
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
 - [quarter-errs-near-the-policy](bugs/open/bug-quarter-errs-near-the-policy.md): A quarter that errs only near the policy leads it (X2, partly open)
-- [recover-gives-key-to-revoked-node](bugs/open/bug-recover-gives-key-to-revoked-node.md): A recovery can give a key to a revoked node
 - [reference-error-pauses-harmless-advice](bugs/open/bug-reference-error-pauses-harmless-advice.md): The reference's error pauses harmless advice (open)
 - [remaining-units-and-meters](bugs/open/bug-remaining-units-and-meters.md): Some stated units are ignored, and some meters are merged
 - [replaced-authority-at-offline-site](bugs/open/bug-replaced-authority-at-offline-site.md): A site that missed a rotation trusts the replaced authority (J30, open)
 - [residual-violations](bugs/open/bug-residual-violations.md): Policy files still add some violations (partly open)
 - [restore-loses-upload-records](bugs/open/bug-restore-loses-upload-records.md): A recovery from a backup loses the later upload records (partly open)
+- [rotation-misses-unrecorded-revocation](bugs/open/bug-rotation-misses-unrecorded-revocation.md): A rotation of a stopped cluster misses a revocation that its machine has not stored (open)
 - [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [second-recover-forgets-pending-seal](bugs/open/bug-second-recover-forgets-pending-seal.md): A second recovery forgets the first one's seal
 - [shadow-visit-forgets-frozen-sensor](bugs/open/bug-shadow-visit-forgets-frozen-sensor.md): A short time in shadow mode forgets a frozen sensor
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
-- [site-link-removes-simulator-input](bugs/open/bug-site-link-removes-simulator-input.md): A site's link removes a simulator's input from the bundle
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
-- [suspended-sites-reuse-version-number](bugs/open/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites can lose its version numbers (open)
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
 - [trial-needs-a-night](bugs/open/bug-trial-needs-a-night.md): A trial at a plant without variation saves nothing before the next night (open)
 - [upload-on-unreachable-replica-is-lost](bugs/open/bug-upload-on-unreachable-replica-is-lost.md): An upload is rejected as lost although an unreachable replica has it (open)
@@ -302,6 +300,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [idle-connections-starve-sites](bugs/fixed/cluster/bug-idle-connections-starve-sites.md): Idle connections kept sites out
 - [impaired-leader](bugs/fixed/cluster/bug-impaired-leader.md): A leader that could not work kept its term
 - [init-units](bugs/fixed/cluster/bug-init-units.md): `init` drafted limits and units that were wrong
+- [initial-version-number-after-stale-archive](bugs/fixed/cluster/bug-initial-version-number-after-stale-archive.md): An initial version's number could return after a recovery from a stale archive
 - [intact-shard-uploads-rejected-as-lost](bugs/fixed/cluster/bug-intact-shard-uploads-rejected-as-lost.md): An upload with two intact copies was rejected as lost
 - [interrupted-abandon-deletes-authority](bugs/fixed/cluster/bug-interrupted-abandon-deletes-authority.md): An interrupted `recover --abandon` deleted the cluster directory's keys
 - [interrupted-recover-leaves-seal](bugs/fixed/cluster/bug-interrupted-recover-leaves-seal.md): `--abandon` could not remove the seal of an interrupted `recover URL`
@@ -371,6 +370,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [raft-log-exposes-archive-key](bugs/fixed/cluster/bug-raft-log-exposes-archive-key.md): A replica's Raft log gave the archive's key to every local user
 - [ramp-moves-twice-after-declined-row](bugs/fixed/cluster/bug-ramp-moves-twice-after-declined-row.md): An absolute ramp moved twice after a declined row
 - [recover-accepts-cluster-with-hung-minority](bugs/fixed/cluster/bug-recover-accepts-cluster-with-hung-minority.md): `recover` accepted a working cluster with a hung minority
+- [recover-gives-key-to-revoked-node](bugs/fixed/cluster/bug-recover-gives-key-to-revoked-node.md): A recovery gave the new authority's key to a revoked node
 - [recover-ignores-proxy-and-seals-working-archive](bugs/fixed/cluster/bug-recover-ignores-proxy-and-seals-working-archive.md): `recover` ignored the proxy, and stopped a healthy cluster
 - [recover-seals-working-cluster-after-abandon](bugs/fixed/cluster/bug-recover-seals-working-cluster-after-abandon.md): After `--abandon` or during a rotation, `recover` accepted a working cluster
 - [recover-to-new-addresses-seals-working-archive](bugs/fixed/cluster/bug-recover-to-new-addresses-seals-working-archive.md): `recover` to new addresses stopped a working cluster
@@ -452,6 +452,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [runtime-record-deleted-across-namespaces](bugs/fixed/cluster/bug-runtime-record-deleted-across-namespaces.md): A node deleted the runtime records of nodes in other mount namespaces
 - [runtime-record-test](bugs/fixed/cluster/bug-runtime-record-test.md): The runtime record's corruption test failed now and then
 - [second-forced-restore-reuses-versions](bugs/fixed/cluster/bug-second-forced-restore-reuses-versions.md): A second forced restore, from a newer backup, reused version numbers
+- [second-recover-forgets-pending-seal](bugs/fixed/cluster/bug-second-recover-forgets-pending-seal.md): A second recovery forgot the first one's seal
 - [second-restore-adopts-abandoned-branch](bugs/fixed/cluster/bug-second-restore-adopts-abandoned-branch.md): A second restore adopted versions that the first had abandoned
 - [second-restore-drops-late-sites-decisions](bugs/fixed/cluster/bug-second-restore-drops-late-sites-decisions.md): A second restore drops a late site's withdrawal and revocation
 - [second-restore-loses-withdrawal](bugs/fixed/cluster/bug-second-restore-loses-withdrawal.md): A second restore lost a withdrawal that was made during the first
@@ -464,6 +465,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [site-audit-erases-heartbeat](bugs/fixed/cluster/bug-site-audit-erases-heartbeat.md): A site's `audit` replaced its heartbeat with an empty one
 - [site-backup-hides-cluster-backup](bugs/fixed/cluster/bug-site-backup-hides-cluster-backup.md): A site's backup hid the cluster's backup in the same directory
 - [site-can-grow-files-without-limit](bugs/fixed/cluster/bug-site-can-grow-files-without-limit.md): A site's holds, a command's output and a viewer's downloads had no bound
+- [site-link-removes-simulator-input](bugs/fixed/cluster/bug-site-link-removes-simulator-input.md): A site's link removed a simulator's input from the bundle
 - [sites-read-others-evidence](bugs/fixed/cluster/bug-sites-read-others-evidence.md): A site reads the other sites' weights and flags (E23)
 - [slow-archive-blocks-cluster-during-large-blob](bugs/fixed/cluster/bug-slow-archive-blocks-cluster-during-large-blob.md): A slow archive blocked every commit for as long as a large file took
 - [slow-archive-rotates-leadership](bugs/fixed/cluster/bug-slow-archive-rotates-leadership.md): With one replica down, a slow archive rotated the leadership for ever
@@ -482,6 +484,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [stale-best-score-after-drift](bugs/fixed/cluster/bug-stale-best-score-after-drift.md): After a drift, a stale score let a worse version replace the release
 - [stale-replica-addresses](bugs/fixed/cluster/bug-stale-replica-addresses.md): Stored replica addresses go stale when all replicas are replaced
 - [stale-summary-after-failure](bugs/fixed/cluster/bug-stale-summary-after-failure.md): A night that failed early left the previous night's summary
+- [stalled-blob-writes-keep-leader](bugs/fixed/cluster/bug-stalled-blob-writes-keep-leader.md): A leader whose blob writes timed out never yielded
 - [stalled-json-body](bugs/fixed/cluster/bug-stalled-json-body.md): A JSON body that stalled got a final error
 - [stalled-poll-backdates-meter](bugs/fixed/cluster/bug-stalled-poll-backdates-meter.md): A poll that stalled after it had read the clock was recorded as its step's start (stalled-poll-backdates-meter)
 - [status-during-restore](bugs/fixed/cluster/bug-status-during-restore.md): During a restore, `status` and the dashboard misreported the release and the wait
@@ -489,6 +492,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [status-false-after-restore](bugs/fixed/cluster/bug-status-false-after-restore.md): After a restore, `status` said that no site was merged
 - [status-misreports-undone-releases](bugs/fixed/cluster/bug-status-misreports-undone-releases.md): `status` omitted a plant with a withdrawn policy, and named one with the released policy
 - [suspended-archive-permits-stale-reads](bugs/fixed/cluster/bug-suspended-archive-permits-stale-reads.md): Disks from a suspension of the archive answered stale reads
+- [suspended-sites-reuse-version-number](bugs/fixed/cluster/bug-suspended-sites-reuse-version-number.md): A run without the suspended sites lost its version numbers
 - [suspension-during-recovery-revives-old-key](bugs/fixed/cluster/bug-suspension-during-recovery-revives-old-key.md): A suspension during a recovery made a revoked key valid again
 - [task-bundle-includes-logs-and-tokens](bugs/fixed/cluster/bug-task-bundle-includes-logs-and-tokens.md): A task's bundle held raw logs and enrolment tokens
 - [task-comparison-omits-live-replica](bugs/fixed/cluster/bug-task-comparison-omits-live-replica.md): One missed ping left a replica out of the comparison of tasks

@@ -118,6 +118,7 @@ fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
         registry_change_limit: 0,
         has_lying_site: false,
         has_outdated_root: false,
+        has_archive: false,
         flaw: None,
     }
 }
@@ -126,6 +127,7 @@ fn create_chain_model(version_limit: u8, recovery_limit: u8) -> ChainModel {
 fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
     let lying = ChainModel { has_lying_site: true, ..create_chain_model(1, 1) };
     let enrolling = ChainModel { enrolled_count: 2, registry_change_limit: 1, ..create_chain_model(1, 1) };
+    let archived = ChainModel { has_archive: true, registry_change_limit: 1, ..create_chain_model(2, 1) };
     for (model, flaw) in [
         (create_chain_model(1, 1), ChainFlaw::NoMajority),
         (create_chain_model(1, 1), ChainFlaw::NoSkip),
@@ -134,6 +136,8 @@ fn recovery_from_the_chain_is_correct_and_needs_each_of_its_rules() {
         (create_chain_model(1, 2), ChainFlaw::NoEpochRank),
         (lying, ChainFlaw::NoRotationRank),
         (enrolling, ChainFlaw::BackupRegistry),
+        (archived, ChainFlaw::NoOutageWitnesses),
+        (archived, ChainFlaw::SingleOutageWitness),
     ] {
         assert_eq!(check_model(model, 4).violation, None, "{flaw:?}");
         assert!(check_model(ChainModel { flaw: Some(flaw), ..model }, 4).violation.is_some(), "{flaw:?} is harmless");

@@ -1,6 +1,6 @@
 //! The state of a node and of each task on it, and their access to the ledger.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
@@ -10,7 +10,7 @@ use pessimist_consensus::Consensus;
 use pessimist_ledger::{Command, FORMAT_VERSION, NodeId, Queries, Response, StoreResult, TaskId, Version};
 use pessimist_protocol::pki::{Authority, Credentials};
 use pessimist_protocol::wire::{DriverPhase, ErrorCode};
-use pessimist_types::Hash;
+use pessimist_types::{Hash, SiteId};
 use tokio::sync::watch;
 
 use crate::CoordinatorConfig;
@@ -78,6 +78,9 @@ pub struct NodeState {
     pub slow_disk_cause: Mutex<Option<String>>,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
+    /// The witnesses of the archive's outage that have polled this node, with their last decisions, until it proposes
+    /// them.
+    pub outage_witnesses: watch::Sender<BTreeMap<SiteId, u64>>,
     pub metrics: Metrics,
     pub scoring_pool: Arc<ScoringPool>,
     /// The handle of each task, which that task's background loops keep alive. See `task_handles.rs`.
@@ -127,6 +130,7 @@ impl Coordinator {
             read_buffers: Arc::new(BufferPool::new(READ_BUDGET_BYTES)),
             heartbeats: Arc::default(),
             slow_disk_cause: Mutex::default(),
+            outage_witnesses: watch::Sender::default(),
             record_offers: Default::default(),
             metrics,
             scoring_pool: Arc::new(scoring_pool),

@@ -19,7 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::records::{
-    KEY_POSITIONS, NOTIFICATIONS, ORIGIN_SUMMARIES, ORIGINS, SITE_CHANGES, SITE_TASKS, UNDECIDED_MODELS, WEBHOOK,
+    ARCHIVE_OUTAGE, AWAITED_WITNESSES, KEY_POSITIONS, NOTIFICATIONS, ORIGIN_SUMMARIES, ORIGINS, SITE_CHANGES,
+    SITE_TASKS, UNDECIDED_MODELS, WEBHOOK,
 };
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
@@ -144,6 +145,8 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
         UNDECIDED_MODELS.prefix,
         KEY_POSITIONS.prefix,
         ORIGIN_SUMMARIES.prefix,
+        ARCHIVE_OUTAGE.prefix,
+        AWAITED_WITNESSES.prefix,
         WEBHOOK.prefix,
         NOTIFICATIONS.prefix,
         FORMER_NODES.prefix,

@@ -69,4 +69,4 @@ barriers. I had estimated 0.4 s by counting only the commits. Running the read c
 - With the archive and one replica both silent, the others wait. In one history both are dead. In the other, they have continued with an old disk of a running
   replica, from a memory snapshot or a second copy.
 - While suspended, the cluster has the guarantees of one without an archive, for the smallest membership since the archive was last written.
-- An archive that failed cannot know it. If all replicas are lost then, a recovery continues the numbers unless a reporting site has seen later ones.
+- An archive that failed cannot know it, so [the sites witness its outage](archive-outage-witnesses.md).

@@ -3,6 +3,9 @@
 //! Every earlier cluster keeps running, and a recovery may start from any backup. With three sites, each keeps every
 //! registry entry, so enrolments and revocations are records like the others. The ledger's tests cover what a losing
 //! chain contributes.
+//!
+//! With an archive, the first cluster publishes without a quorum, as it does an initial version or a round without the
+//! suspended sites, and a recovery starts from the archive.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +35,10 @@ pub enum ChainFlaw {
     EarlyRound,
     /// The recovery waits for the sites of its backup, and not for those of the winning chain.
     BackupRegistry,
+    /// During an outage of the archive, a version needs no witness.
+    NoOutageWitnesses,
+    /// During an outage of the archive, one witness suffices.
+    SingleOutageWitness,
 }
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -52,6 +59,9 @@ pub struct ChainModel {
     /// A recovery may use an epoch again, as with an outdated copy of the root's directory.
     #[arg(long = "outdated-root")]
     pub has_outdated_root: bool,
+    /// The first cluster has an archive, which can become unreachable and then still appears complete.
+    #[arg(long = "archive")]
+    pub has_archive: bool,
     #[arg(long)]
     pub flaw: Option<ChainFlaw>,
 }
@@ -72,6 +82,8 @@ pub enum Decision {
     /// Enrols or revokes the site.
     ToggleSite(u8),
     Rotate,
+    /// Any decision without a version.
+    StartRun,
     FinishRecovery {
         next_version: u8,
     },
@@ -108,6 +120,8 @@ pub struct State {
     version_count: u8,
     registry_change_count: u8,
     has_rotated: bool,
+    /// The length of the archive, once it is unreachable or sealed.
+    archived_length: Option<usize>,
     /// The versions that honest sites have seen.
     seen_versions: BTreeSet<Record>,
     /// What honest sites that were over half of the enrolled sites have stored.
@@ -141,6 +155,7 @@ pub enum Action {
         length: usize,
         is_forged: bool,
     },
+    SuspendArchive,
     AbandonRecovery,
     FinishRecovery,
 }
@@ -205,11 +220,27 @@ impl ChainModel {
         registry != 0 && 5 * list_sites(registry).filter(is_current).count() >= 3 * registry.count_ones() as usize
     }
 
+    fn has_outage_witnesses(&self, state: &State) -> bool {
+        let Some(archived_length) = state.archived_length else { return true };
+        let (chain, registry) = (&state.clusters[0], self.get_registry(&state.clusters[0][..archived_length]));
+        let is_witness =
+            |site: &u8| count_common_records(&state.sites[usize::from(*site)].chain, chain) > archived_length;
+        let witness_count = list_sites(registry).filter(is_witness).count();
+        2 * witness_count >= registry.count_ones() as usize
+            || witness_count > 0 && self.has_flaw(ChainFlaw::SingleOutageWitness)
+            || self.has_flaw(ChainFlaw::NoOutageWitnesses)
+    }
+
     fn list_cluster_actions(&self, state: &State, cluster: usize, actions: &mut Vec<Action>) {
         let chain = &state.clusters[cluster];
         let mut add_decision = |decision| actions.push(Action::Decide { cluster, decision });
-        if state.version_count < self.version_limit && self.has_quorum(state, chain) {
+        let is_archived = self.has_archive && cluster == 0;
+        let may_publish = if is_archived { self.has_outage_witnesses(state) } else { self.has_quorum(state, chain) };
+        if state.version_count < self.version_limit && may_publish {
             add_decision(Decision::Publish { version: get_next_version(chain) });
+        }
+        if is_archived && chain.iter().all(|(_, decision)| *decision != Decision::StartRun) {
+            add_decision(Decision::StartRun);
         }
         if state.registry_change_count < self.registry_change_limit {
             (0..SITE_COUNT).map(Decision::ToggleSite).for_each(&mut add_decision);
@@ -226,8 +257,12 @@ impl ChainModel {
             let lengths = (min_length..=chain.len()).map(Some).chain([None]);
             actions.extend(lengths.map(|length| Action::Poll { cluster, site, length }));
         }
+        if is_archived && state.archived_length.is_none() {
+            actions.push(Action::SuspendArchive);
+        }
         if state.recovery.is_none() && state.recovery_count < self.recovery_limit {
-            for backup_length in 0..=chain.len() {
+            let is_source = |length: &usize| !self.has_archive || is_archived && state.archived_length == Some(*length);
+            for backup_length in (0..=chain.len()).filter(is_source) {
                 let epochs = match self.has_outdated_root {
                     true => get_authority(&chain[..backup_length]).epoch + 1..=state.highest_epoch + 1,
                     false => state.highest_epoch + 1..=state.highest_epoch + 1,
@@ -309,7 +344,8 @@ impl ChainModel {
     fn finish_recovery(&self, state: &mut State, recovery: Recovery) {
         let has_all_sites = self.get_awaited_registry(&recovery) & !recovery.reported_sites == 0;
         let Recovery { authority, best_chain: mut chain, highest_version, .. } = recovery;
-        let is_continued = (has_all_sites || self.has_flaw(ChainFlaw::NoSkip))
+        let is_source_complete = state.archived_length.is_some_and(|length| chain == state.clusters[0][..length]);
+        let is_continued = (has_all_sites || is_source_complete || self.has_flaw(ChainFlaw::NoSkip))
             && (highest_version < get_next_version(&chain) || self.has_flaw(ChainFlaw::NoReportedNumbers));
         let next_version = if is_continued { get_next_version(&chain) } else { authority.epoch * EPOCH_STRIDE + 1 };
         state.has_lost_stable_record |= state.stable_records.iter().any(|record| !chain.contains(record));
@@ -376,6 +412,7 @@ impl Model for ChainModel {
                 chain.extend(std::iter::repeat_n((get_authority(&chain), Decision::Forge), forged_count));
                 self.record_report(&mut state, LYING_SITE, chain, 0)?;
             }
+            Action::SuspendArchive => state.archived_length = Some(state.clusters[0].len()),
             Action::AbandonRecovery => state.recovery = None,
             Action::FinishRecovery => {
                 let recovery = state.recovery.take()?;

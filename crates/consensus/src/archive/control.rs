@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use pessimist_archive::{Location, Store};
+use pessimist_ledger::{ArchiveOutageQueries, Command, RecoveryCommand};
 use pessimist_protocol::runtime::get_system_time_ms;
 use pessimist_types::Hash;
 use tokio::time::{sleep, timeout};
@@ -19,7 +20,7 @@ use super::state::{ArchiveCommand, ArchiveState, Attachment, Mode};
 use super::{ArchiveError, ArchiveResult};
 use crate::node::Node;
 use crate::session::Session;
-use crate::types::TypeConfig;
+use crate::types::{Proposal, TypeConfig};
 use crate::{Consensus, Error};
 
 /// How often the leader checks whether the archive's mode must change.
@@ -224,10 +225,36 @@ impl Leadership<'_> {
                     .map(|mode| ArchiveCommand::SetMode { changed_index, mode })
             };
             if let Some(command) = command {
-                self.session.raft.client_write_ff(command.to_proposal(), None).await.ok();
+                // The next step repeats a change that fails.
+                self.propose_change(command).await.ok();
             }
             sleep(STEP_INTERVAL).await;
         }
+    }
+
+    /// Appends `command` to the log, after the command that tells the ledger of the outage's beginning or end.
+    async fn propose_change(&self, command: ArchiveCommand) -> ArchiveResult<()> {
+        let outage_command = match command {
+            // The applied state is archived, since the gate has held back every later entry.
+            ArchiveCommand::SetMode { mode: Mode::Suspended, .. } => {
+                let view = self.session.storage.state_machine.create_view()?;
+                Some(RecoveryCommand::BeginArchiveOutage(view.summarize_archived_state()?))
+            }
+            ArchiveCommand::SetMode { mode: Mode::Active | Mode::Detached, .. } => {
+                Some(RecoveryCommand::EndArchiveOutage)
+            }
+            _ => None,
+        };
+        let outage_proposal = outage_command.map(|command| Proposal {
+            origin_index: self.get_committed_index(),
+            nonce: rand::random(),
+            command: pessimist_ledger::encode_value(&Command::Recovery(command)).into(),
+        });
+        for proposal in outage_proposal.into_iter().chain([command.to_proposal()]) {
+            let result = self.session.raft.client_write_ff(proposal, None).await;
+            result.map_err(|error| ArchiveError::Other(error.to_string()))?;
+        }
+        Ok(())
     }
 
     fn choose_mode(&self, applied: &ArchiveState, committed: &ArchiveState) -> Option<Mode> {
@@ -427,7 +454,10 @@ impl Consensus {
         while let Some(ArchiveState { changed_index, mode, .. }) = self.find_archive_state() {
             let mode = match mode {
                 Mode::Detached => break,
-                Mode::Suspended => Mode::Detached,
+                Mode::Suspended => {
+                    self.propose_command(Command::Recovery(RecoveryCommand::EndArchiveOutage)).await?;
+                    Mode::Detached
+                }
                 Mode::Active | Mode::Suspending => Mode::Detaching,
                 Mode::Detaching => {
                     sleep(STEP_INTERVAL).await;

@@ -5,9 +5,9 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use pessimist_ledger::{
-    ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState, LostDecision, Queries,
-    RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, Statement, StoreResult, TaskQueries,
-    decode_value,
+    ArchiveOutageQueries, ChainHead, ChainRank, Command, DecisionQueries, DecisionRecord, Generation, LedgerState,
+    LostDecision, Queries, RECORD_PAGE_BYTES, ReadStore, RecordMark, RecoveryCommand, RecoveryQueries, Statement,
+    StoreResult, TaskQueries, decode_value,
 };
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
 use pessimist_protocol::wire::{
@@ -56,6 +56,9 @@ impl Coordinator {
     pub(super) fn check_cursor(&self, site: &SiteId, key_hash: Hash, cursor: &DecisionCursor) -> Result<()> {
         let head = (cursor.generation, cursor.index, cursor.hash);
         let is_required = self.read_ledger(|ledger| {
+            if ledger.is_new_outage_witness(site, cursor.index)? && ledger.has_decision(cursor.index, cursor.hash)? {
+                self.outage_witnesses.send_modify(|witnesses| _ = witnesses.insert(site.clone(), cursor.index));
+            }
             Ok(ledger.is_report_due(site, key_hash)? || lacks_decision(ledger, &ledger.get_state()?, head)?)
         })?;
         if is_required { Err(Error::new(ErrorCode::DecisionsRequired, "return the decisions first")) } else { Ok(()) }

@@ -16,8 +16,8 @@ use pessimist_consensus::{
 };
 use pessimist_files::{FileLock, PRIVATE_MODE, write_atomically};
 use pessimist_ledger::{
-    BlobKind, Command, DecisionQueries, HistoryQueries, LogPosition, NodeRole, OriginSummary, Queries, RecoveryCommand,
-    RecoveryQueries, Restrictions, SourceKind, TaskQueries, list_ledger_violations,
+    ArchiveOutageQueries, BlobKind, Command, DecisionQueries, HistoryQueries, LogPosition, NodeRole, OriginSummary,
+    Queries, RecoveryCommand, RecoveryQueries, Restrictions, SourceKind, TaskQueries, list_ledger_violations,
 };
 use pessimist_protocol::pki::{Authority, BackupKey, Root};
 use pessimist_protocol::runtime::get_now_ms;
@@ -197,22 +197,17 @@ impl RecoverySource {
                 tracing::warn!("a disk has later decisions than the archive, which therefore counts as a backup")
             }
             Ok(()) if !source.unfinished_recoveries.is_empty() => {}
-            // An unreachable archive cannot record that it is behind. The sites that report reveal a later run, but
-            // not the next version of an active one, which a single site may have seen.
-            Ok(()) if self.has_active_run()? => {
-                tracing::warn!("a run was active, so the version numbers continue only if all sites report")
+            // An unreachable archive cannot record that it is behind. The witnesses of its outage reveal a later run,
+            // but not a version that needs no further decision, which a single site may have seen.
+            Ok(()) if !self.ledger.summarize_archived_state()?.publishing_runs.is_empty() => {
+                tracing::warn!(
+                    "a run was active, or the last one was an experiment, so the version numbers continue only if all \
+                     sites report"
+                )
             }
             result => return result.map(|()| true).context("cannot seal the archive"),
         }
         Ok(false)
-    }
-
-    fn has_active_run(&self) -> anyhow::Result<bool> {
-        let mut has_active_run = false;
-        for task in self.ledger.list_task_ids()? {
-            has_active_run |= self.ledger.select_task(task).get_state()?.active_run.is_some();
-        }
-        Ok(has_active_run)
     }
 
     async fn read_blob(&self, hash: Hash) -> anyhow::Result<Option<Bytes>> {

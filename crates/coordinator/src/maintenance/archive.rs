@@ -1,4 +1,4 @@
-//! Runs the archive's writer, and gives it the blobs that log entries name.
+//! Runs the archive's writer, gives it the blobs that log entries name, and records the witnesses of its outages.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::BlobSource;
+use pessimist_ledger::{Command, RecoveryCommand};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::Hash;
 
@@ -53,5 +54,18 @@ pub async fn maintain_archive(coordinator: Arc<Coordinator>) {
             tokio::time::sleep(RETRY_DELAY).await;
         }
     };
-    tokio::join!(attach_first_archive, coordinator.consensus.maintain_archive(&*coordinator));
+    let maintain_archive = coordinator.consensus.maintain_archive(&*coordinator);
+    tokio::join!(attach_first_archive, maintain_archive, confirm_outage_witnesses(&coordinator));
+}
+
+/// Proposes the witnesses in batches. The next poll of each site repeats a confirmation that fails.
+async fn confirm_outage_witnesses(coordinator: &Coordinator) {
+    let mut witnesses = coordinator.outage_witnesses.subscribe();
+    while witnesses.wait_for(|witnesses| !witnesses.is_empty()).await.is_ok() {
+        let decision_indexes = coordinator.outage_witnesses.send_replace(Default::default());
+        let command = Command::Recovery(RecoveryCommand::ConfirmOutageWitnesses { decision_indexes });
+        if let Err(error) = coordinator.propose_command(command).await {
+            tracing::debug!(%error, "cannot record the witnesses of the archive's outage");
+        }
+    }
 }

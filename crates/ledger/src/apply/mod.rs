@@ -3,6 +3,7 @@
 //! Each handler finishes its checks before its first write, which is why a refused command changes nothing. Only
 //! the refusal of an `AdministratorRequest` is recorded.
 
+mod archive_outage;
 mod candidates;
 mod chain;
 mod changes;
@@ -149,6 +150,7 @@ impl Ledger<'_> {
             (_, Some(lost)) => Err(CommandError::Outdated(lost.to_string()).into()),
             // During a recovery, a record that a site returns could overwrite the schedule or the task.
             (SetSchedule { .. } | Task(_), _) if self.state.restore.is_some() => Err(CommandError::Restoring.into()),
+            (Command::PublishInitialVersion { .. } | Command::OpenRound { .. }, _) => self.require_outage_witnesses(),
             _ => Ok(()),
         }
     }

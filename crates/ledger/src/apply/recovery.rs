@@ -93,6 +93,11 @@ impl Ledger<'_> {
             RecoveryCommand::RecordOriginSummary(summary) => {
                 Ok(ORIGIN_SUMMARIES.put_record(self.store, &self.state.epoch, &summary)?)
             }
+            RecoveryCommand::BeginArchiveOutage(archived) => self.begin_archive_outage(archived),
+            RecoveryCommand::ConfirmOutageWitnesses { decision_indexes } => {
+                self.confirm_outage_witnesses(decision_indexes)
+            }
+            RecoveryCommand::EndArchiveOutage => self.end_archive_outage(),
             RecoveryCommand::SetUndecidedModels { mut hashes } => {
                 if self.state.restore.is_none() {
                     hashes = &hashes & &self.store.list_undecided_models()?;
@@ -108,6 +113,7 @@ impl Ledger<'_> {
         self.run_in_each_task(|ledger| ledger.interrupt_task(now_ms))?;
         self.create_registry(0)?;
         REPORTS.take_all(self.store)?;
+        self.end_archive_outage()?;
         // If an earlier recovery is unfinished, the new one keeps its best head and its committed count.
         let unfinished = RECOVERY.get_record(self.store, &())?.filter(|_| self.state.restore.is_some());
         let (committed_count, disk_position) = match source {

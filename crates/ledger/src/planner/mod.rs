@@ -14,10 +14,11 @@ use stragglers::SealPlan;
 pub use stragglers::{SiteActivity, SiteProgress, should_train};
 
 use crate::queries::find_policy;
+use crate::records::MISSING_WITNESSES_DETAIL;
 use crate::tables::{ROUNDS, RUNS, RUNS_BY_TRIGGER};
 use crate::{
-    Command, LedgerState, Queries, ReadStore, RecoveryCommand, RefusalReason, Round, RoundStatus, Run, RunStatus,
-    RunTrigger, Schedule, ScheduledStart, StoreResult, TaskId, compute_progress,
+    ArchiveOutageQueries, Command, LedgerState, Queries, ReadStore, RecoveryCommand, RefusalReason, Round, RoundStatus,
+    Run, RunStatus, RunTrigger, Schedule, ScheduledStart, StoreResult, TaskId, compute_progress,
 };
 
 /// While a round waits for stragglers, the plan is revised this often, so heartbeats need not wake the driver.
@@ -92,7 +93,7 @@ pub struct Planner {
     /// When this driver saw that over half of the sites had reported to a recovery.
     majority_at_ms: Option<u64>,
     next_assessment_ms: u64,
-    /// The last (run, round) after which this driver found no active site, and since when.
+    /// The last (run, round) after which this driver found too few sites to open a round, and since when.
     without_sites_since: ((u64, u64), u64),
     /// How far `now_ms` may be ahead of the true time. A scheduled start and a finish-by time apply that much later.
     pub max_clock_lead_ms: u64,
@@ -188,6 +189,9 @@ impl Planner {
         run: &Run,
         input: &PlannerInput,
     ) -> StoreResult<Action> {
+        if state.active_round.is_none() && store.lacks_outage_witnesses()? {
+            return Ok(self.plan_run_without_sites(state, run, input.now_ms, MISSING_WITNESSES_DETAIL));
+        }
         if run.baselines.is_none() {
             return Ok(match find_policy(store, state, run)? {
                 Some((previous, best)) => Action::ScoreBaselines { run: run.run, previous, best },
@@ -197,7 +201,8 @@ impl Planner {
         let now_ms = input.now_ms;
         let Some(round) = state.active_round else {
             if state.active_site_count == 0 {
-                return Ok(self.plan_run_without_sites(state, run, now_ms));
+                let detail = "the task had no active site within the quorum timeout; enrol or resume one";
+                return Ok(self.plan_run_without_sites(state, run, now_ms, detail));
             }
             return Ok(Action::Propose(Command::OpenRound { run: run.run, round: state.last_round + 1, now_ms }));
         };
@@ -232,7 +237,7 @@ impl Planner {
     }
 
     /// No round can open, but the quorum's timeout still applies.
-    fn plan_run_without_sites(&mut self, state: &LedgerState, run: &Run, now_ms: u64) -> Action {
+    fn plan_run_without_sites(&mut self, state: &LedgerState, run: &Run, now_ms: u64, detail: &str) -> Action {
         if self.without_sites_since.0 != (run.run, state.last_round) {
             self.without_sites_since = ((run.run, state.last_round), now_ms);
         }
@@ -240,7 +245,7 @@ impl Planner {
         if now_ms < timeout_at_ms {
             return Action::Wait { until_ms: Some(timeout_at_ms) };
         }
-        let detail = Some("the task had no active site within the quorum timeout; enrol or resume one".into());
+        let detail = Some(detail.into());
         Action::Propose(Command::FinishRun { run: run.run, status: RunStatus::Failed, detail, now_ms })
     }
 

@@ -1,5 +1,6 @@
 //! What the ledger stores. The same types appear as JSON in the HTTP API.
 
+mod archive_outage;
 mod change;
 mod cluster;
 mod decision;
@@ -17,6 +18,7 @@ mod upload;
 mod version;
 mod webhook;
 
+pub use archive_outage::*;
 pub use change::*;
 pub use cluster::*;
 pub use decision::*;

@@ -11,8 +11,8 @@ use crate::tables::{
     GENERATIONS, RECOVERY, REGISTRY, REPORTS, RETURNED_REGISTRY, RUNS, Table, UNRECORDED_ROWS, is_restriction_key,
 };
 use crate::{
-    Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore, RecordMark,
-    RegistryEntry, Row, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries, Version,
+    ArchivedState, Blob, ChainHead, DecisionQueries, Generation, LedgerState, LostDecision, Queries, ReadStore,
+    RecordMark, RegistryEntry, Row, RunStatus, SiteStatus, StoreResult, TaskId, TaskQueries, Version,
 };
 
 /// After a recovery that may have missed a number, versions, rounds and releases continue at `epoch * EPOCH_STRIDE`. At
@@ -110,6 +110,12 @@ pub enum RecoveryCommand {
     SetUndecidedModels { hashes: BTreeSet<Hash> },
     /// Follows `RecordOrigin`.
     RecordOriginSummary(OriginSummary),
+    /// Follows every entry that the archive can have while it still appears current, and precedes its suspension.
+    BeginArchiveOutage(ArchivedState),
+    /// Records the last decision that each of these sites has stored.
+    ConfirmOutageWitnesses { decision_indexes: BTreeMap<SiteId, u64> },
+    /// The archive has recorded its suspension, or is being detached.
+    EndArchiveOutage,
 }
 
 /// What a recovery needs in order to apply a change of a site on top of an entry that returns later.

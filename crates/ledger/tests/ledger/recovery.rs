@@ -1,5 +1,6 @@
 //! The chain of decisions, and recovery from it. The node's verification of signatures is tested with real processes.
 
+mod archive_outage;
 mod disks;
 mod earlier_releases;
 mod further_tasks;

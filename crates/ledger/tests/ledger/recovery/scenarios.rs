@@ -52,21 +52,6 @@ fn complete_source_continues_the_numbers_with_a_majority_unless_a_site_has_more(
     }
 }
 
-/// See `journal/bugs/open/bug-initial-version-number-after-stale-archive.md`.
-#[test]
-#[should_panic(expected = "the number is free again")]
-fn initial_version_that_only_a_silent_site_has_seen_keeps_its_number() {
-    let mut ledger = create_backup();
-    let (mut lost, copies) = (ledger.clone(), poll_sites(&ledger, 0..2));
-    lost.start_run("other task", 1);
-    assert_eq!(lost.get_state().latest_version, Some(3));
-    let source = SourceKind::SealedArchive;
-    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
-    ledger.return_copies(&copies, true);
-    ledger.finish_recovery(false);
-    assert!(ledger.get_state().next_version > 3, "the number is free again");
-}
-
 #[test]
 fn witness_returns_a_hold_unless_the_plant_has_ended_it() {
     let backup = create_backup();
@@ -389,24 +374,6 @@ fn late_revocation_of_a_site_without_a_key_follows_its_returned_suspension() {
     lost.set_site_status(0, SiteStatus::Revoked);
     ledger.return_copies(&poll_sites(&lost, [2]), false);
     assert_eq!(get_site(&ledger, 0).status, SiteStatus::Revoked);
-}
-
-/// See `journal/bugs/open/bug-suspended-sites-reuse-version-number.md`.
-#[test]
-#[should_panic(expected = "the number is free again")]
-fn version_of_a_run_without_the_suspended_sites_keeps_its_number() {
-    let mut ledger = create_backup();
-    let (mut lost, copies) = (ledger.clone(), poll_sites(&ledger, 0..2));
-    for index in 0..2 {
-        lost.set_site_status(index, SiteStatus::Suspended);
-    }
-    lost.complete_fleet_run(&[103.0]);
-    assert_eq!(lost.get_state().latest_version, Some(3));
-    let source = SourceKind::SealedArchive;
-    ledger.apply_recovery(RecoveryCommand::Start { epoch: 1, wait_ms: WAIT_MS, source, now_ms: 0 });
-    ledger.return_copies(&copies, true);
-    ledger.finish_recovery(false);
-    assert!(ledger.get_state().next_version > 3, "the number is free again");
 }
 
 #[test]
