@@ -113,7 +113,9 @@ impl JournaledAdvisor {
         if state.get_latest_step_time() > self.advisor.get_supervisor_state().get_latest_step_time()
             && let Some(monitors) = Monitors::load_file(&shadow_path)
         {
-            self.reader.set_sensor_history(monitors.sensor_history.clone());
+            let mut history = self.reader.get_sensor_history();
+            history.merge_newer(monitors.sensor_history.clone());
+            self.reader.set_sensor_history(history);
             self.advisor.monitors.adopt_sensors(monitors);
         }
     }

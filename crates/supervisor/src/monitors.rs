@@ -62,7 +62,7 @@ impl Monitors {
         }
     }
 
-    /// Takes what `stored` knows of stuck sensors, unless it ran under another task or other equipment.
+    /// Adds what `stored` knows of stuck sensors, unless it ran under another task or other equipment.
     pub fn adopt_sensors(&mut self, stored: Self) {
         if (&stored.task_hash, stored.equipment_changed) == (&self.task_hash, self.equipment_changed) {
             for (name, monitor) in stored.series {

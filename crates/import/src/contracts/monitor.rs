@@ -74,6 +74,18 @@ pub(super) fn is_restart(previous: f64, value: f64, usual_increase: f64) -> bool
 }
 
 impl SignalState {
+    /// `newer` has seen only the later readings, and maybe another feed, so it ends no run unless it has one itself.
+    pub fn merge_newer(&mut self, mut newer: Self) {
+        if newer.value_bits == self.value_bits {
+            newer.row_count = newer.row_count.max(self.row_count);
+        }
+        if (newer.row_count > 1 || self.row_count <= 1) && newer.noise_count >= self.noise_count {
+            *self = newer;
+        } else if newer.value_bits == self.value_bits {
+            self.row_count = newer.row_count;
+        }
+    }
+
     /// Returns true if the run of equal readings has exceeded its limit. A counter's first reading is still an update.
     fn is_frozen(&self, contract: &Contract, settings: &Settings) -> bool {
         let step_count = self.row_count.saturating_sub(contract.counter.is_some().into());

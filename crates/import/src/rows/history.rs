@@ -20,6 +20,17 @@ pub struct SensorHistory {
     sensors: BTreeMap<String, BTreeMap<String, SignalState>>,
 }
 
+impl SensorHistory {
+    /// Adds the `newer` history of another process, and forgets no sensor that has failed or frozen.
+    pub fn merge_newer(&mut self, newer: Self) {
+        self.reported_columns.extend(newer.reported_columns);
+        for (series, states) in newer.sensors {
+            let own_states = self.sensors.entry(series).or_default();
+            states.into_iter().for_each(|(column, state)| own_states.entry(column).or_default().merge_newer(state));
+        }
+    }
+}
+
 pub(super) struct History {
     series: HashMap<String, LiveSeries>,
     /// The contracts that were proposed from the site's log.

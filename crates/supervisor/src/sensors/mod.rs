@@ -100,6 +100,17 @@ impl SensorMonitor {
         }
     }
 
+    /// `newer` has seen only the later readings, and maybe another feed, so it can add evidence of a fault but remove none.
+    pub fn merge_newer(&mut self, mut newer: Self) {
+        if newer.value == self.value {
+            newer.repeat_count = newer.repeat_count.max(self.repeat_count);
+        }
+        let has_more_evidence = newer.repeat_count > self.repeat_count || newer.steady_hours >= self.steady_hours;
+        if newer.fault.is_some() || self.fault.is_none() && has_more_evidence {
+            *self = newer;
+        }
+    }
+
     fn finish_run(&mut self) {
         let run_length = (std::mem::take(&mut self.repeat_count) + 1).min(MAX_RUN_READING_COUNT) as f64;
         self.reading_count = (self.reading_count + run_length).min(RATE_READING_COUNT);

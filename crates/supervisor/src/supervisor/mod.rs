@@ -119,7 +119,8 @@ impl Supervisor {
     }
 
     pub fn adopt_sensors(&mut self, other: Self) {
-        self.sensors = other.sensors;
+        self.sensors.resize_with(self.sensors.len().max(other.sensors.len()), SensorMonitor::default);
+        self.sensors.iter_mut().zip(other.sensors).for_each(|(own, newer)| own.merge_newer(newer));
     }
 
     /// Ends the offsets of a policy that was vetoed, withdrawn or rolled back.

@@ -15,6 +15,7 @@ mod margins;
 mod meters;
 mod monitoring;
 mod periods;
+mod shadow_visits;
 mod standalone;
 mod supervisor;
 mod support;
