@@ -63,8 +63,14 @@ impl Polynomial {
     pub fn store_in_field(self, field: &Field) -> Self {
         let is_single_precision = matches!(field.slot, Slot::Observation(_) | Slot::Action(_));
         let rounding_error = f64::from(is_single_precision) * self.coefficient_sum * f64::from(f32::EPSILON);
-        let excess = (field.min - self.min).max(self.max - field.max);
-        let clamping_error = excess.min(RANGE_TOLERANCE * (field.max - field.min));
+        // A product without a sum, such as a unit conversion, nears a bound only if its operands are as large. The
+        // change is then a small share of the reading in any unit.
+        let (is_product, width) = (self.coefficient_sum == self.min_coefficient, field.max - field.min);
+        let measure_error = |excess: f64, bound: f64| {
+            if is_product && width <= 2.0 * bound.abs() { 0.0 } else { excess.min(RANGE_TOLERANCE * width) }
+        };
+        let clamping_error =
+            measure_error(field.min - self.min, field.min).max(measure_error(self.max - field.max, field.max));
         let stored = Self { min: self.min.max(field.min), max: self.max.min(field.max), ..self };
         stored.limit_error(rounding_error, MAX_ROUNDING_ERROR).limit_error(clamping_error, MAX_CLAMPING_ERROR)
     }

@@ -43,6 +43,6 @@ root mean square, from which a covered mask decoded again. A test now searches a
 
 **Cost.** With a width of 5 standard deviations, the noise in a mean is 2% of a standard deviation at 256 rows, and 0.003% at 160,000. Its effect on the saving was not measured, beyond the tests of whole nights.
 `compare` adds the same noise. The mean of a selective column over more than 8 steps, such as daily degree hours, needs approval.
-So does that of a derived column which can leave a range of more than 1.6 million of its sensor's units.
+So does that of a derived column which can leave a range of more than 1.6 million of its sensor's units, unless it is a product that leaves at a bound far from 0, as a unit conversion does.
 
 **What remains** is [open](../../bugs/open/bug-many-tasks-narrow-down-a-row.md).
