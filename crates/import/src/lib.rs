@@ -7,6 +7,7 @@
 //! from. `rows` applies the same stages to a live feed.
 
 mod align;
+mod column_names;
 mod constants;
 mod constraint_formulas;
 mod contracts;
@@ -36,6 +37,7 @@ mod write;
 
 use pessimist_task::*;
 
+pub use column_names::{is_same_column_name, split_column_unit};
 pub use draft::{Draft, DraftFile, DraftOptions, copy_site_config, draft_files, insert_constants, insert_signals};
 pub use error::{ImportError, ImportErrorKind};
 pub use feed_observer::{FeedObserver, LineSummary};

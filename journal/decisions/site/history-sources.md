@@ -68,6 +68,27 @@ The property test has 13 forms of output, among them decimal commas, numeric tag
 A response that only appends is compared as a stream. Any other change needs both texts in memory. Where under a tenth of the rows share a time, the key is the time alone, so
 a deleted row and a late row of another tag with exactly its time would count as a correction. So would one of another series with the same tag, if no time in either table has both: that label looks exactly like a quality flag.
 
+## A source changes its header
+
+Three rounds of rules for single cases each broke another case, because one function decided about columns, rows and cells together, and for every kind of source. The invariant is that
+import reads the last value that the source gave for each time and tag, in the unit that it had. Where that is unknown, both rows stay, and import names the conflict. Three separate steps keep it:
+
+1. **Columns** (`columns.rs`) are paired by import's own rule for names, and then by their cells: over 90% must recur at their times. Zeros do not count, and a constant number does not pair two names.
+   A pair with equal cells has the response's header, so a renamed column or a corrected unit applies to the expired rows too.
+   If the name is the same but the unit and the cells differ, the source has converted the column. The rows that it lacks then move to a file with their own header, as does the whole table if the response lacks one of its labels, or replaces a long table's values by an unknown column.
+2. **Rows** (`key.rs`) are paired by time and labels. A label tells a tenth of the rows apart, or is a text that explains most rows with one key and different readings. A row that was sent twice, a flag in the repeated hour and a UUID make none.
+   Ignoring all rows with equal readings was a wrong guess: the older property test then lost a series whose few rows equalled another's. Such a text is a label if each of its values occurs beside another.
+3. **Cells** come from the response, unless they are null. `MergeRules` has the two exceptions, each for one kind of source: OPC UA knows only the present unit, and only a command's output can be cut.
+
+| Option | Why not |
+|---|---|
+| Keep the stored file beside the new one after any change of the header | The next correction conflicts with it, and stops the site |
+| Move a dropped column to a file of its own | A dropped `unit` column would no longer apply to its rows |
+| Pair names without any bracket, as import matches a tag | `Load (boiler 2)` would overwrite `Load (boiler 1)` |
+
+A property test changes the case, the names and the units of the header, beside resent rows, row IDs, corrections and retention, and reads the files as import does.
+A file that was set aside gets no corrections, so a row that expires and then returns with another value is a conflict.
+
 ## PostgreSQL
 
 `copy` takes no parameters, and inserting them as text needs a lexer for SQL. The query is wrapped instead, and the server casts

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::command::CommandSource;
 use crate::config::{SourceConfig, SourceKind};
-use crate::merge::{Merge, OUTDATED_EXTENSION, Outline, merge_rows};
+use crate::merge::{MergeRules, OUTDATED_EXTENSION, Outline, merge_rows};
 use crate::opc_ua::OpcUaSource;
 use crate::period::Period;
 use crate::postgres::PostgresSource;
@@ -40,6 +40,11 @@ pub(crate) trait Source {
     /// False if a response can be any text, such as an error page.
     fn has_only_tables(&self) -> bool {
         true
+    }
+
+    /// See [`MergeRules::has_only_present_units`].
+    fn has_only_present_units(&self) -> bool {
+        false
     }
 
     /// Whether the response has as many lines as one for a period without rows.
@@ -275,7 +280,7 @@ impl<'a> Fetch<'a> {
                 self.last_hash.replace(hash) != Some(hash),
                 "two periods gave the same rows; return a header, and then only the rows from the period's start until its end"
             );
-            has_kept_rows = self.store_rows(file, &name)?;
+            has_kept_rows = self.store_response(source, period, file, &name).await?;
         }
         // A retention period deletes the oldest rows first, and needs no attention.
         let earlier = Period { start: self.config.start, end: period.start };
@@ -293,43 +298,62 @@ impl<'a> Fetch<'a> {
     async fn replace_history(&mut self, source: &mut impl Source) -> Result<()> {
         let mut file = self.request_rows(source, self.get_whole_period()).await?;
         ensure!(read_outline(file.flush_file()?)?.has_rows, "source.command printed no rows");
-        self.store_rows(file, WHOLE_HISTORY_FILE).map(drop)
+        self.store_response(source, self.get_whole_period(), file, WHOLE_HISTORY_FILE).await.map(drop)
     }
 
-    /// The only function that changes a stored file. Returns whether that keeps rows or values which `file` lacks.
+    /// Returns whether the stored file keeps rows or values which `file` lacks.
+    async fn store_response(
+        &mut self,
+        source: &mut impl Source,
+        period: Period,
+        file: RowFile,
+        name: &str,
+    ) -> Result<bool> {
+        let (may_be_cut, has_only_present_units) = (!source.has_only_tables(), source.has_only_present_units());
+        let rules = MergeRules { may_be_cut, has_only_present_units, ..MergeRules::default() };
+        let (has_kept_rows, unconfirmed_line) = self.store_rows(file, name, rules)?;
+        let Some(line) = unconfirmed_line else { return Ok(has_kept_rows) };
+        let mut file = self.request_rows(source, period).await?;
+        if !read_outline(file.flush_file()?)?.has_rows {
+            return Ok(has_kept_rows);
+        }
+        Ok(self.store_rows(file, name, MergeRules { confirmed_line: &line, ..rules })?.0)
+    }
+
+    /// The only function that changes a stored file. Returns whether that keeps rows or values which `file` lacks, and
+    /// the line that a second response must confirm.
     ///
     /// It leaves an unchanged file as it is, so that the agent does not import it again.
-    fn store_rows(&mut self, mut file: RowFile, name: &str) -> Result<bool> {
+    fn store_rows(&mut self, mut file: RowFile, name: &str, rules: MergeRules) -> Result<(bool, Option<Vec<u8>>)> {
         let path = self.directory.join(name);
         let [read_error, write_error] = ["read", "write"].map(|verb| format!("cannot {verb} {}", path.display()));
         let stored = LineCounter::read_file(&path, u64::MAX).context(read_error.clone())?;
+        let (mut new_row_count, mut outcome) =
+            (file.counter.count_rows().saturating_sub(stored.count_rows()), (false, None));
         if stored.compute_hash() == file.counter.compute_hash() {
-            return Ok(false);
+            return Ok(outcome);
         }
-        let (mut new_row_count, mut has_kept_rows) =
-            (file.counter.count_rows().saturating_sub(stored.count_rows()), false);
         // A response that only appends rows needs neither text in memory.
         if LineCounter::read_file(file.flush_file()?, stored.count_bytes())?.compute_hash() != stored.compute_hash() {
             let (stored_text, received_text) = (fs::read(&path).context(read_error)?, fs::read(file.flush_file()?)?);
-            match merge_rows(&stored_text, &received_text) {
-                Merge::Text { text, new_row_count: row_count, kept_rows } => {
-                    (new_row_count, has_kept_rows) = (row_count, !kept_rows.is_empty());
-                    if *text == *stored_text {
-                        return Ok(has_kept_rows);
-                    } else if *text != *received_text {
-                        drop(file);
-                        file = RowFile::create_file(self.directory.with_extension("partial"))?;
-                        file.write_all(&text)?;
-                    }
-                }
-                Merge::Incompatible => {
-                    let earlier_path = path.with_extension(format!("{:.8}.csv", stored.compute_hash().to_hex()));
-                    fs::rename(&path, earlier_path).context(write_error.clone())?;
-                }
+            let merge = merge_rows(&stored_text, &received_text, rules);
+            let has_kept_rows = !merge.kept_rows.is_empty() && merge.earlier_text.is_none();
+            (new_row_count, outcome) = (merge.new_row_count, (has_kept_rows, merge.unconfirmed_line.map(Vec::from)));
+            if *merge.text == *stored_text {
+                return Ok(outcome);
+            }
+            if let Some(text) = &merge.earlier_text {
+                let earlier_path = path.with_extension(format!("{:.8}.csv", stored.compute_hash().to_hex()));
+                write_if_changed(&earlier_path, text, PRIVATE_MODE).context(write_error.clone())?;
+            }
+            if *merge.text != *received_text {
+                drop(file);
+                file = RowFile::create_file(self.directory.with_extension("partial"))?;
+                file.write_all(&merge.text)?;
             }
         }
         self.summary.new_row_count += new_row_count;
-        file.store_file(self.directory, name).context(write_error).map(|()| has_kept_rows)
+        file.store_file(self.directory, name).context(write_error).map(|()| outcome)
     }
 }
 

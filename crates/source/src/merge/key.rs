@@ -1,7 +1,7 @@
 //! Finds the columns that identify a row: one time, and the labels that tell the rows of one time apart.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::Cells;
@@ -11,12 +11,20 @@ use super::table::{is_number, is_time, list_characters, trim_cell};
 const SAMPLE_ROW_COUNT: usize = 20_000;
 /// The rows from which a column's kind is judged.
 const KIND_ROW_COUNT: usize = 100;
+/// Among fewer times, a tag may occur only once too.
+const MIN_ID_TIME_COUNT: usize = 20;
 
 /// The stored and the received rows.
 type Tables<'a> = [Vec<Cells<'a>>; 2];
 
 pub(super) fn extract_key<'a>(row: &Cells<'a>, columns: &[usize]) -> Cells<'a> {
     columns.iter().map(|&column| trim_cell(row[column])).collect()
+}
+
+/// Selects the same times in both tables, which together have `row_count` rows.
+pub(super) fn is_sampled_time(time: &[u8], row_count: usize) -> bool {
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(trim_cell(time));
+    hash.is_multiple_of((row_count / SAMPLE_ROW_COUNT + 1) as u64)
 }
 
 fn collect_keys<'a>(rows: &[Cells<'a>], columns: &[usize]) -> HashSet<Cells<'a>> {
@@ -51,26 +59,50 @@ fn list_time_columns(tables: &Tables, candidates: &[usize]) -> Vec<usize> {
     if columns.is_empty() { Vec::from_iter(find_number()) } else { columns }
 }
 
+/// Whether each value of `label` occurs beside another one, in rows of one table with the same `key`.
+fn has_only_concurrent_values(tables: &Tables, label: usize, key: &[usize]) -> bool {
+    let mut groups = HashMap::<_, HashSet<_>>::new();
+    for (side, row) in tables.iter().enumerate().flat_map(|(side, rows)| rows.iter().map(move |row| (side, row))) {
+        groups.entry((side, extract_key(row, key))).or_default().insert(trim_cell(row[label]));
+    }
+    let concurrent_values: HashSet<_> = groups.values().filter(|values| values.len() > 1).flatten().collect();
+    groups.values().flatten().all(|value| concurrent_values.contains(value))
+}
+
 /// Starts with `time_column` and all `labels`, and removes each one that the rows do not need, likely readings first.
 /// A quality flag changes with the value, so it must not stay.
 fn reduce_key(tables: &Tables, time_column: usize, labels: &[usize]) -> Vec<usize> {
     let mut labels = labels.to_vec();
+    let count_distinct = |columns: &[usize]| tables.iter().map(|rows| collect_keys(rows, columns).len()).sum::<usize>();
+    let (row_count, time_count) = (tables[0].len() + tables[1].len(), count_distinct(&[time_column]));
+    // A text that is new in each row of many times, such as a UUID, would replace every label.
+    let is_row_id = |column| {
+        time_count > MIN_ID_TIME_COUNT
+            && !has_mostly(tables, column, is_number)
+            && count_repeats(tables, &[column]) == 0
+    };
     labels.sort_by_cached_key(|&column| {
         let distinct_count = tables.iter().map(|rows| collect_keys(rows, &[column]).len()).max();
-        Reverse((has_mostly(tables, column, is_number), distinct_count, column))
+        Reverse((is_row_id(column), has_mostly(tables, column, is_number), distinct_count, column))
     });
-    let mut columns = [&[time_column], &labels[..]].concat();
+    let (mut columns, mut readings) = ([&[time_column], &labels[..]].concat(), Vec::new());
     // The two hours with equal local times are under a tenth of a day's rows, and only their readings differ.
-    let max_repeat_count = count_repeats(tables, &columns) + (tables[0].len() + tables[1].len()) / 10;
-    let has_no_repeats = count_repeats(tables, &[time_column]) == 0;
+    let max_repeat_count = count_repeats(tables, &columns) + row_count / 10;
     for label in labels {
         let remaining = Vec::from_iter(columns.iter().copied().filter(|&column| column != label));
-        let is_needed = || match has_mostly(tables, label, is_number) {
-            true => count_repeats(tables, &remaining) > max_repeat_count,
-            false => count_repeats(tables, &remaining) > count_repeats(tables, &columns),
+        // A row that was sent twice has equal readings, so it is no conflict.
+        let count_conflicts = |key: &[usize]| count_distinct(&[key, &readings].concat()) - count_distinct(key);
+        // A rare label explains most conflicts. A flag that differs within the repeated hour explains few.
+        let explains_conflicts = || count_conflicts(&remaining) > 2 * count_conflicts(&columns);
+        // Two series may have equal readings too, but a flag then has a further value for a correction.
+        let explains_repeats = || {
+            count_repeats(tables, &remaining) > 2 * count_repeats(tables, &columns)
+                && has_only_concurrent_values(tables, label, &remaining)
         };
-        if has_no_repeats || !is_needed() {
+        let is_rare_label = || !has_mostly(tables, label, is_number) && (explains_conflicts() || explains_repeats());
+        if time_count == row_count || !(count_repeats(tables, &remaining) > max_repeat_count || is_rare_label()) {
             columns = remaining;
+            readings.extend(Some(label).filter(|&label| time_count < row_count && !is_row_id(label)));
         }
     }
     columns
@@ -86,10 +118,10 @@ pub(super) fn select_key_columns<'a, I: ExactSizeIterator<Item = Cells<'a>>>(
     let time_columns =
         list_time_columns(&[0, 1].map(|side| list_rows(side).take(KIND_ROW_COUNT).collect()), candidates);
     let labels = Vec::from_iter(candidates.iter().copied().filter(|column| !time_columns.contains(column)));
-    let divisor = ((list_rows(0).len() + list_rows(1).len()) / SAMPLE_ROW_COUNT + 1) as u64;
+    let row_count = list_rows(0).len() + list_rows(1).len();
     let rank_time_column = |&time_column: &usize| {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        let is_sampled = |row: &Cells| hasher.hash_one(trim_cell(row[time_column])).is_multiple_of(divisor);
+        let is_sampled = |row: &Cells| is_sampled_time(row[time_column], row_count);
         let tables = [0, 1].map(|side| list_rows(side).filter(is_sampled).collect());
         let columns = reduce_key(&tables, time_column, &labels);
         let has_reading = columns[1..].iter().any(|&column| has_mostly(&tables, column, is_fraction));

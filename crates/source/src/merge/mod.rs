@@ -1,5 +1,11 @@
 //! Merges a response into the stored rows of its period: it can add a row or correct a value, but remove neither.
+//!
+//! [`columns`] pairs the columns, [`key`] pairs the rows, and [`complete_cells`] joins the cells of a pair. What has no
+//! counterpart stays, and stays under its own header if the response's would change its meaning.
 
+#[cfg(test)]
+mod change_tests;
+mod columns;
 mod key;
 mod table;
 #[cfg(test)]
@@ -11,13 +17,13 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
+use columns::{JoinedColumns, join_columns};
 use key::{extract_key, select_key_columns};
 use pessimist_files::read_if_present;
 use table::{Table, is_number, list_characters, split_cells, split_line_end, trim_cell};
 
 /// How exporters print a value that the source does not have.
 const NULL_CELLS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "\\n"];
-/// The column in which an OPC UA source repeats a node's present unit, whatever that was at a row's time.
 const UNIT_COLUMN: &[u8] = b"unit";
 
 /// The file with this extension beside a row directory lists the files that a warning has called outdated.
@@ -25,16 +31,33 @@ pub(crate) const OUTDATED_EXTENSION: &str = "outdated";
 
 type Cells<'a> = Vec<&'a [u8]>;
 
-pub(crate) enum Merge<'a> {
-    Text {
-        text: Cow<'a, [u8]>,
-        /// The rows of `text` that the stored table lacked.
-        new_row_count: u64,
-        /// The stored rows that the response lacks, or that keep a value.
-        kept_rows: Vec<&'a [u8]>,
-    },
-    /// The two tables cannot be aligned, so both must be kept.
-    Incompatible,
+/// What the kind of a source says about its responses.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MergeRules<'a> {
+    /// A response can end within a row without an error, as when a command's input is cut.
+    pub may_be_cut: bool,
+    /// The [`Merge::unconfirmed_line`] of the previous response. A cut does not recur at the same byte.
+    pub confirmed_line: &'a [u8],
+    /// Each row has its tag's present unit, whatever that was at the row's time.
+    pub has_only_present_units: bool,
+}
+
+pub(crate) struct Merge<'a> {
+    pub text: Cow<'a, [u8]>,
+    /// The rows of `text` that the stored table lacked.
+    pub new_row_count: u64,
+    /// The stored rows that the response lacks, or that keep a value.
+    pub kept_rows: Vec<&'a [u8]>,
+    /// The `kept_rows` under their stored header, if `text` cannot hold them.
+    pub earlier_text: Option<Vec<u8>>,
+    /// The response's last line, if it was ignored although it may be a correction.
+    pub unconfirmed_line: Option<&'a [u8]>,
+}
+
+impl<'a> Merge<'a> {
+    fn new(text: impl Into<Cow<'a, [u8]>>, new_row_count: u64, kept_rows: Vec<&'a [u8]>) -> Self {
+        Self { text: text.into(), new_row_count, kept_rows, earlier_text: None, unconfirmed_line: None }
+    }
 }
 
 /// What a response or a stored file holds, as far as its first bytes show.
@@ -55,44 +78,21 @@ fn is_null(cell: &[u8]) -> bool {
     NULL_CELLS.iter().any(|null| list_characters(cell).map(|byte| byte.to_ascii_lowercase()).eq(null.bytes()))
 }
 
-/// A column of the merged table.
-struct Column<'a> {
-    header_cells: Cells<'a>,
-    stored_index: Option<usize>,
-}
-
-/// Returns the columns of `received`, and then those that only `stored` has, with the number of the first kind.
-fn join_columns<'a>(stored: &Table<'a>, received: &Table<'a>) -> Option<(Vec<Column<'a>>, usize)> {
-    let mut unmatched = Vec::from_iter(stored.list_columns()?.into_iter().enumerate());
-    let match_column = |header_cells: Cells<'a>| {
-        let position = unmatched.iter().position(|(_, cells)| *cells == header_cells);
-        Column { header_cells, stored_index: position.map(|position| unmatched.remove(position).0) }
-    };
-    let mut columns: Vec<_> = received.list_columns()?.into_iter().map(match_column).collect();
-    let received_count = columns.len();
-    // A column with another unit below the same name would be repeated.
-    let is_addable = |(_, cells): &(usize, Cells)| {
-        cells.len() == received.header_indexes.len()
-            && columns.iter().all(|column| column.header_cells.first() != cells.first())
-    };
-    let has_shared_time = |column: &Column| {
-        let find_cell = |index| split_cells(stored.list_rows().next()?, stored.delimiter).nth(index);
-        column.stored_index.and_then(find_cell).is_some_and(table::is_time)
-    };
-    let is_compatible = unmatched.is_empty() || unmatched.iter().all(is_addable) && columns.iter().any(has_shared_time);
-    columns
-        .extend(unmatched.into_iter().map(|(index, header_cells)| Column { header_cells, stored_index: Some(index) }));
-    (stored.delimiter == received.delimiter && is_compatible).then_some((columns, received_count))
-}
-
-/// Returns `text` without its last line, if that is only the start of a stored row, as when a command's input is cut.
-fn remove_cut_row<'a>(text: &'a [u8], stored: &Table) -> &'a [u8] {
+/// Returns `text` without its last line, if that is only the start of a stored row. Also returns that line if it has all
+/// cells of the last stored row, since a correction from 900 to 90 looks the same.
+fn remove_cut_row<'a>(text: &'a [u8], stored: &Table, rules: MergeRules) -> (&'a [u8], Option<&'a [u8]>) {
     let contents = split_line_end(text).0;
     let start = contents.iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |index| index + 1);
     let line = trim_cell(&contents[start..]);
     let mut continuations = stored.list_rows().filter_map(|row| trim_cell(row).strip_prefix(line)).peekable();
     let is_cut = continuations.peek().is_some() && continuations.all(|rest| !rest.is_empty());
-    if is_cut { &text[..start + usize::from(text.get(start) == Some(&0))] } else { text }
+    if !(is_cut && rules.may_be_cut) || line == rules.confirmed_line {
+        return (text, None);
+    }
+    let count_cells = |row| split_cells(row, stored.delimiter).count();
+    let is_shortened = |row| trim_cell(row).starts_with(line) && count_cells(row) == count_cells(&contents[start..]);
+    let unconfirmed_line = stored.list_rows().last().is_some_and(is_shortened).then_some(line);
+    (&text[..start + usize::from(text.get(start) == Some(&0))], unconfirmed_line)
 }
 
 /// Removes one equal row from each side for as long as there is one. Returns for each stored row that of `received`.
@@ -105,25 +105,40 @@ fn match_equal_rows(stored: &Table, received: &Table) -> Vec<Option<usize>> {
     stored.list_rows().map(|row| indexes.get_mut(trim_cell(row))?.pop_front()).collect()
 }
 
-pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> Merge<'a> {
+pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8], rules: MergeRules) -> Merge<'a> {
     let stored = Table::parse_text(stored_text);
-    let received_text = remove_cut_row(received_text, &stored);
+    let (received_text, unconfirmed_line) = remove_cut_row(received_text, &stored, rules);
+    Merge { unconfirmed_line, ..merge_tables((stored_text, &stored), received_text, rules) }
+}
+
+fn merge_tables<'a>(
+    (stored_text, stored): (&'a [u8], &Table<'a>),
+    received_text: &'a [u8],
+    rules: MergeRules,
+) -> Merge<'a> {
     let received = Table::parse_text(received_text);
     let (stored_rows, received_rows) = (Vec::from_iter(stored.list_rows()), Vec::from_iter(received.list_rows()));
     let has_same_header = stored.list_header_lines().map(trim_cell).eq(received.list_header_lines().map(trim_cell));
-    let mut matches =
-        if has_same_header { match_equal_rows(&stored, &received) } else { vec![None; stored_rows.len()] };
+    let mut matches = if has_same_header { match_equal_rows(stored, &received) } else { vec![None; stored_rows.len()] };
     let count_new_rows = |matches: &[Option<usize>]| (received_rows.len() - matches.iter().flatten().count()) as u64;
     let list_kept_rows = |matches: &[Option<usize>]| {
         Vec::from_iter(stored_rows.iter().zip(matches).filter(|(_, index)| index.is_none()).map(|(row, _)| *row))
     };
     if count_new_rows(&matches) == 0 {
-        return Merge::Text { text: stored_text.into(), new_row_count: 0, kept_rows: list_kept_rows(&matches) };
+        return Merge::new(stored_text, 0, list_kept_rows(&matches));
     } else if matches.iter().all(Option::is_some) {
-        let new_row_count = count_new_rows(&matches);
-        return Merge::Text { text: received_text.into(), new_row_count, kept_rows: Vec::new() };
+        return Merge::new(received_text, count_new_rows(&matches), Vec::new());
     }
-    let Some((columns, received_count)) = join_columns(&stored, &received) else { return Merge::Incompatible };
+    let separate_tables = || {
+        let new_row_count = received_rows.len().saturating_sub(stored_rows.len()) as u64;
+        Merge {
+            earlier_text: Some(stored_text.into()),
+            ..Merge::new(received_text, new_row_count, stored_rows.clone())
+        }
+    };
+    let Some(JoinedColumns { columns, received_count, has_changed_unit }) = join_columns(stored, &received) else {
+        return separate_tables();
+    };
 
     // Both give a row in `columns`.
     let (delimiter, has_more_columns) = (received.delimiter, columns.len() > received_count);
@@ -141,6 +156,17 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
         rows.map(move |row| if side == 0 { split_stored(row) } else { split_received(row) })
     };
     let shared_columns = Vec::from_iter((0..received_count).filter(|&index| columns[index].stored_index.is_some()));
+    if has_more_columns {
+        // Without one of the stored rows' labels, no received row says which of them it continues.
+        let stored_columns = Vec::from_iter(shared_columns.iter().copied().chain(received_count..columns.len()));
+        let stored_key = select_key_columns(|_| list_rows(0), &stored_columns);
+        let lacks_label = stored_key.iter().skip(1).any(|&column| column >= received_count);
+        // A new column may replace a long table's values, which would then be empty in the new rows without an error.
+        let lacks_numbers = || list_rows(0).any(|row| row[received_count..].iter().any(|cell| is_number(cell)));
+        if lacks_label || stored_key.len() > 1 && shared_columns.len() < received_count && lacks_numbers() {
+            return separate_tables();
+        }
+    }
     let key_columns = select_key_columns(list_rows, &shared_columns);
     let unit_column = columns.iter().position(|column| column.header_cells == [UNIT_COLUMN]);
 
@@ -166,13 +192,19 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
                 continue;
             };
             let received_cells = split_received(received_rows[index]);
-            let cells = complete_cells(received_cells.clone(), &stored_cells, received_count, unit_column);
+            let cells = complete_cells(received_cells.clone(), &stored_cells, received_count, unit_column, rules);
             if cells != received_cells {
                 completed_rows.insert(index, format_row(cells));
                 kept_rows.push(*row);
             }
         }
         next_index = matched_index.map_or(next_index, |index| index + 1);
+    }
+
+    if has_changed_unit {
+        let header = &stored.lines[..stored.row_indexes[0]];
+        let earlier_text = (!kept_rows.is_empty()).then(|| [header, &kept_rows].concat().concat());
+        return Merge { earlier_text, ..Merge::new(received_text, count_new_rows(&matches), kept_rows) };
     }
 
     let (first_line, mut text) = (received.row_indexes[0], Vec::with_capacity(received_text.len()));
@@ -191,7 +223,7 @@ pub(crate) fn merge_rows<'a>(stored_text: &'a [u8], received_text: &'a [u8]) -> 
     }
     text.extend(insertions.remove(&received_rows.len()).unwrap_or_default());
     text.extend(received.lines[first_line + received_rows.len()..].concat());
-    Merge::Text { text: text.into(), new_row_count: count_new_rows(&matches), kept_rows }
+    Merge::new(text, count_new_rows(&matches), kept_rows)
 }
 
 /// Returns the received `cells` with what only the `stored` ones have: a number, a dropped column, or the unit of an
@@ -201,11 +233,13 @@ fn complete_cells<'a>(
     stored: &Cells<'a>,
     received_count: usize,
     unit_column: Option<usize>,
+    rules: MergeRules,
 ) -> Cells<'a> {
     let has_same_numbers =
         cells.iter().zip(stored).all(|(new, old)| !is_number(new) || trim_cell(new) == trim_cell(old));
     for (column, (new, old)) in cells.iter_mut().zip(stored).enumerate() {
-        let is_earlier_unit = Some(column) == unit_column && has_same_numbers && !is_null(old);
+        let lacks_unit = Some(column) == unit_column && (rules.has_only_present_units || is_null(new));
+        let is_earlier_unit = lacks_unit && has_same_numbers && !is_null(old);
         if is_null(new) && is_number(old) || column >= received_count || is_earlier_unit {
             *new = old;
         }
@@ -225,11 +259,11 @@ pub fn has_lost_rows(path: &Path, copy: &[u8]) -> io::Result<bool> {
         return Ok(false);
     }
     let current = read_if_present(path)?.unwrap_or_default();
-    let mut rows: HashSet<_> = match (current != copy).then(|| merge_rows(copy, &current)) {
-        None => return Ok(false),
-        Some(Merge::Text { kept_rows, .. }) => kept_rows.into_iter().map(trim_cell).collect(),
-        Some(Merge::Incompatible) => Table::parse_text(copy).list_rows().map(trim_cell).collect(),
-    };
+    if current == copy {
+        return Ok(false);
+    }
+    let kept_rows = merge_rows(copy, &current, MergeRules::default()).kept_rows;
+    let mut rows: HashSet<_> = kept_rows.into_iter().map(trim_cell).collect();
     // A new fetch may have stored the rows under other periods.
     let entries = path.parent().and_then(|directory| directory.read_dir().ok()).into_iter().flatten();
     for entry in entries.take(if rows.is_empty() { 0 } else { usize::MAX }) {

@@ -73,8 +73,10 @@ fn list_sorted_lines(text: &[u8]) -> Vec<String> {
 }
 
 fn merge_texts(stored: &[u8], received: &[u8]) -> Vec<u8> {
-    let Merge::Text { text, .. } = merge_rows(stored, received) else { panic!("the columns are incompatible") };
-    text.into()
+    let rules = MergeRules { may_be_cut: true, has_only_present_units: true, ..MergeRules::default() };
+    let merge = merge_rows(stored, received, rules);
+    assert!(merge.earlier_text.is_none(), "the columns are incompatible");
+    merge.text.into()
 }
 
 #[test]
@@ -121,7 +123,8 @@ fn rows_keep_their_order_and_a_new_column_is_empty_in_earlier_ones() {
     assert_eq!(String::from_utf8(merge_texts(stored, received)).unwrap(), expected);
     let expected = "time,a,b\n2026-10-25 02:30,1,\n2026-10-25 02:00,2,\n2026-10-25 02:45,3,7\n2026-10-25 03:00,5,8\n";
     assert_eq!(String::from_utf8(merge_texts(received, stored)).unwrap(), expected);
-    assert!(matches!(merge_rows(stored, b"ts,a\n2026-10-25 02:45,4\n2026-10-25 03:00,5\n"), Merge::Incompatible));
+    let merge = merge_rows(stored, b"ts,a\n2026-10-25 02:45,4\n2026-10-25 03:00,5\n", MergeRules::default());
+    assert_eq!(merge.earlier_text.unwrap(), stored);
 }
 
 #[test]
