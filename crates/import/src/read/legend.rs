@@ -1,6 +1,9 @@
 //! Reads what stands outside a file's table: the tags and units in a legend, and the name of a file with one tag.
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 use super::layout::{ColumnName, UNIT_COLUMN_NAMES, normalize_name};
 use super::number::is_number;
@@ -49,6 +52,22 @@ pub(crate) fn read_legend_tags(rows: &[Vec<String>], names: &[String]) -> Vec<Op
         .unwrap_or_default()
 }
 
+/// Returns `text` up to its first phrase that describes the file: a period, a number of samples or a unit. Any other
+/// phrase belongs to the tag, as in `Load (boiler 1)`.
+fn strip_file_details(text: &str) -> &str {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let date = r"\b(?:(?:19|20)\d\d[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?\b|\d\d?:\d\d\b)";
+        let noun = r"(?:samples?|values?|rows?|points|records?|readings?|entries|events?|count)";
+        Regex::new(&format!(r"(?i){date}|\d\s*(?:\w+ )?{noun}\b|\b(?:{noun}|n)\s*[:=]\s*\d")).expect("it is valid")
+    });
+    let is_detail = |index: &usize| {
+        let phrase = text[index + 1..].split([',', ';', '(', ')']).next().unwrap_or_default().trim();
+        phrase.is_empty() || is_known_unit(phrase) || PATTERN.is_match(phrase)
+    };
+    let mut starts = text.match_indices([',', ';', '(']).map(|(index, _)| index).filter(|index| *index > 0);
+    text[..starts.find(is_detail).unwrap_or(text.len())].trim_end()
+}
+
 /// Reads a line such as `Point name:,HX1.OUTDOOR` of a file with one tag. The tag keeps the column's unit.
 fn read_file_tag(rows: &[Vec<String>], names: &[String]) -> Option<Vec<Option<String>>> {
     let find_tag = |row: &Vec<String>| {
@@ -56,9 +75,8 @@ fn read_file_tag(rows: &[Vec<String>], names: &[String]) -> Option<Vec<Option<St
         let first_cell = cells.next()?;
         let (label, text) = first_cell.split_once([':', '=']).unwrap_or((first_cell, ""));
         let label = normalize_name(label.trim_start_matches('#'));
-        // What follows the tag may differ in each file, such as its period or its number of samples.
         let text = Some(text.trim()).filter(|text| !text.is_empty()).or_else(|| cells.next())?;
-        let tag = text.split([',', ';']).next()?.split(" (").next()?;
+        let tag = strip_file_details(text);
         Some((rank_tag_label(&label).filter(|_| !VAGUE_LABELS.contains(&label.as_str()))?, tag.to_owned()))
     };
     let mut tags = Vec::from_iter(rows.iter().filter_map(find_tag));

@@ -13,18 +13,34 @@ use crate::units::{StatedUnit, find_conversion, is_known_unit};
 /// The most distinct cells that a column of units has in one batch.
 const MAX_DISTINCT_COUNT: usize = 256;
 
-/// Returns the unit in a JSON object such as `{"unit_of_measurement": "°F"}`. An escaped degree sign is left out.
+/// The keys of a JSON object that describes its parent, and not another quantity.
+const ATTRIBUTE_KEYS: [&str; 4] = ["attributes", "meta", "metadata", "properties"];
+
+/// Returns the outermost unit in a JSON object such as `{"unit_of_measurement": "°F"}`. An escaped degree sign is left out.
 fn find_json_unit(cell: &str) -> Option<StatedUnit<'_>> {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let keys = UNIT_COLUMN_NAMES.join("|");
         Regex::new(&format!(r#"(?i)"(?:{keys})(?:_?of_?measure(?:ment)?)?"\s*:\s*"(?:\\u00b0)?([^"]+)""#))
             .expect("it is valid")
     });
-    // A nested object describes another quantity.
-    let is_top_level = |start: usize| cell[..start].matches('{').count() == cell[..start].matches('}').count() + 1;
-    let mut symbols =
+    // Returns the offsets of the objects that contain the byte at `start`.
+    let list_objects = |start: usize| {
+        let mut offsets = Vec::new();
+        for (offset, brace) in cell[..start].match_indices(['{', '}']) {
+            if brace == "{" { offsets.push(offset) } else { _ = offsets.pop() }
+        }
+        offsets
+    };
+    let symbols =
         PATTERN.captures_iter(Some(cell).filter(|cell| cell.starts_with('{'))?).filter_map(|captures| captures.get(1));
-    StatedUnit::from_cell(symbols.find(|symbol| is_top_level(symbol.start()))?.as_str())
+    let rank_symbol = |symbol: regex::Match| {
+        let offsets = list_objects(symbol.start());
+        let key = offsets.last().and_then(|&offset| cell[..offset].rsplit('"').nth(1));
+        // Any other nested object may describe another quantity.
+        (key.is_some_and(|key| !ATTRIBUTE_KEYS.contains(&key.to_lowercase().as_str())), offsets.len())
+    };
+    let symbol = symbols.min_by_key(|symbol| rank_symbol(*symbol))?;
+    Some(StatedUnit { is_certain: !rank_symbol(symbol).0, ..StatedUnit::from_cell(symbol.as_str())? })
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -125,12 +141,16 @@ impl UncertainUnits {
                 let in_brackets =
                     || StatedUnit::from_name(cell, None).filter(|_| is_long && cell.ends_with([']', ')']));
                 let json_unit = find_json_unit(cell);
-                let StatedUnit { symbol, .. } =
-                    json_unit.or(StatedUnit::from_cell(cell).filter(is_known)).or_else(in_brackets).filter(is_known)?;
+                let StatedUnit { symbol, is_certain: is_own_unit } = match json_unit {
+                    Some(unit) => Some(unit).filter(|unit| is_known_unit(unit.symbol)),
+                    None => StatedUnit::from_cell(cell).filter(is_known).or_else(in_brackets).filter(is_known),
+                }?;
                 let is_flag = is_letter(symbol) && json_unit.is_none();
                 // Among several values, a unit of another quantity belongs to another one.
-                (is_alone || task_unit.is_some_and(|task_unit| find_conversion(symbol, task_unit).is_ok()))
-                    .then_some((cell, StatedUnit { symbol, is_certain: is_certain && !is_mixed && !is_flag }))
+                (is_alone || task_unit.is_some_and(|task_unit| find_conversion(symbol, task_unit).is_ok())).then_some((
+                    cell,
+                    StatedUnit { symbol, is_certain: is_certain && is_own_unit && !is_mixed && !is_flag },
+                ))
             };
             let units: HashMap<_, _> = distinct_cells.into_iter().filter_map(find_unit).collect();
             columns.extend((!units.is_empty()).then_some((candidate, UnitColumn { column, cells, units })));

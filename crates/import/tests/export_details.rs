@@ -1,0 +1,90 @@
+//! Details of a legend or a JSON cell, the files of a typed source, and the rows of a file.
+
+use std::path::Path;
+
+use pessimist_import::{PlantConfig, import_log};
+use pessimist_task::Task;
+
+const TASK: &str = "name = 'test'\nstep_seconds = 300\ndiscount = 0.99
+observations = [{ name = 'load', min = 0, max = 5000, unit = 'kW' }]
+actions = [{ name = 'setpoint', min = 50, max = 120, unit = 'degC' }]";
+
+/// Returns one hour of `row`, in which `TIME` stands for the time and `INDEX` for the row's index.
+fn create_table(header: &str, row: &str, hour: usize) -> String {
+    let format_row = |index: usize| {
+        let time = format!("2024-02-01T{hour:02}:{:02}:00Z", 5 * index);
+        row.replace("TIME", &time).replace("INDEX", &index.to_string()) + "\n"
+    };
+    format!("{header}\n{}", String::from_iter((0..12).map(format_row)))
+}
+
+/// Returns the distinct loads, or the error.
+fn import_directory(directory: &Path, format: &str) -> Result<Vec<f32>, String> {
+    let plant = PlantConfig { format: toml::from_str(format).unwrap(), ..PlantConfig::default() };
+    let result = import_log(&Task::parse_toml(TASK).unwrap(), &[directory], &plant);
+    let (log, _) = result.map_err(|error| error.to_string())?;
+    let mut loads = Vec::from_iter((0..log.count_rows()).map(|row| log.get_observation(row)[0]));
+    loads.dedup();
+    Ok(loads)
+}
+
+/// Adds the setpoint and the reward of two hours.
+fn import_loads(texts: &[String], format: &str) -> Result<Vec<f32>, String> {
+    let directory = tempfile::tempdir().unwrap();
+    let others = [0, 1].map(|hour| create_table("timestamp,setpoint,reward", "TIME,80.INDEX,-1.INDEX", hour));
+    std::fs::write(directory.path().join("others.csv"), others.concat()).unwrap();
+    for (index, text) in texts.iter().enumerate() {
+        std::fs::write(directory.path().join(format!("trend_2024-02-0{}.csv", index + 1)), text).unwrap();
+    }
+    import_directory(directory.path(), format)
+}
+
+fn create_trends(point: &str) -> [String; 2] {
+    [(0, "TIME,900"), (1, "TIME,70")].map(|(hour, row)| {
+        let point = point.replace('#', &(hour + 1).to_string());
+        create_table(&format!("Point name:,\"{point}\"\nTimestamp,Value"), row, hour)
+    })
+}
+
+#[test]
+fn points_that_differ_after_a_parenthesis_or_a_comma_are_never_merged() {
+    for point in ["Load (boiler #)", "Load, boiler #", "Load; AI-#", "Load (#)", "Load (boiler #) (12 samples)"] {
+        let files = create_trends(point);
+        for format in ["", "columns.load = 'trend'"] {
+            assert_ne!(import_loads(&files, format), Ok(vec![900.0, 70.0]), "{point} {format}");
+        }
+        let tag = point.replace('#', "1").replace(" (12 samples)", "");
+        assert_eq!(
+            import_loads(&files, &format!("columns.load = {{ tag = '{tag}', scale = 1 }}")),
+            Ok(vec![900.0]),
+            "{point}"
+        );
+    }
+}
+
+#[test]
+fn period_or_sample_count_after_a_tag_is_no_part_of_it() {
+    for details in [" (28# samples)", ", from 2024-02-0# to 2024-02-09", "; 0#.02.2024", " (n=#)", " (kW)", ", 0#:00"] {
+        for format in ["columns.load = 'B1.LOAD'", "columns.load = 'trend'"] {
+            let loads = import_loads(&create_trends(&format!("B1.LOAD{details}")), format);
+            assert_eq!(loads, Ok(vec![900.0, 70.0]), "{details} {format}");
+        }
+    }
+}
+
+#[test]
+fn nested_json_unit_is_applied_if_it_is_an_attribute_and_otherwise_questioned() {
+    let import_cell = |cell: &str| {
+        let row = format!("TIME,load,2,\"{}\"", cell.replace('\'', "\"\""));
+        import_loads(&[create_table("timestamp,tag,value,event_data", &row, 0)], "")
+    };
+    for cell in [
+        "{'attributes': {'unit_of_measurement': 'MW'}}",
+        "{'standby': {'unit': 'W'}, 'new_state': {'attributes': {'unit': 'MW'}}}",
+        "{'attributes': {'unit': 'W'}, 'unit': 'MW'}",
+    ] {
+        assert_eq!(import_cell(cell), Ok(vec![2000.0]), "{cell}");
+    }
+    assert!(import_cell("{'standby': {'value': 40, 'unit': 'W'}}").unwrap_err().contains("unit"));
+    assert_eq!(import_cell("{'room': {'value': 20, 'unit': 'degC'}}"), Ok(vec![2.0]));
+}

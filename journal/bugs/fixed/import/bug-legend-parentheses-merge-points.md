@@ -1,0 +1,11 @@
+# Points that differ only in parentheses were merged
+
+Case: `legend-parentheses-merge-points`. **Found by** a tester of the fixes, as a regression that no release has.
+
+**Symptom.** `Load (boiler 1)` and `Load (boiler 2)` were both read as `load`.
+
+**Cause.** A legend's tag ended at its first parenthesis, comma or semicolon.
+
+**Fix.** It ends only before a date, a number of samples or a unit.
+
+**Test.** `points_that_differ_after_a_parenthesis_or_a_comma_are_never_merged`.
