@@ -175,16 +175,13 @@ One file for each design decision, measurement and bug, with the options that we
 - [emptied-directory-is-judged-by-bytes](bugs/open/bug-emptied-directory-is-judged-by-bytes.md): An emptied log directory is judged by bytes
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [experiment-version-number-after-stale-archive](bugs/open/bug-experiment-version-number-after-stale-archive.md): An experiment that starts as the archive fails can lose its first version's number (open)
-- [export-syntax-applies-to-fetched-rows](bugs/open/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports make the fetched rows unreadable
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
-- [legend-or-json-detail-is-ignored](bugs/open/bug-legend-or-json-detail-is-ignored.md): Import ignores a detail of a legend or a JSON cell
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
-- [merge-misreads-source-changes](bugs/open/bug-merge-misreads-source-changes.md): The merge of fetched rows misreads some changes
 - [night-ends-before-clearance-applies](bugs/open/bug-night-ends-before-clearance-applies.md): A night without a release ends before its clearances apply
-- [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): Some ordinary tasks need approval
+- [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needs approval
 - [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
@@ -198,7 +195,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [rotation-misses-unrecorded-revocation](bugs/open/bug-rotation-misses-unrecorded-revocation.md): A rotation of a stopped cluster misses a revocation that its machine has not stored (open)
 - [sandbox-rename-crosses-mounts](bugs/open/bug-sandbox-rename-crosses-mounts.md): A reference command cannot rename or link a file into an allowed path
 - [scores-below-release-0-2-0](bugs/open/bug-scores-below-release-0-2-0.md): Small fleets score below release 0.2.0 (on some seeds; open)
-- [shadow-visit-forgets-frozen-sensor](bugs/open/bug-shadow-visit-forgets-frozen-sensor.md): A short time in shadow mode forgets a frozen sensor
 - [shared-policy-on-unlike-plants](bugs/open/bug-shared-policy-on-unlike-plants.md): The shared policy loses on unlike plants (partly open)
 - [sites-keep-other-tasks-decisions](bugs/open/bug-sites-keep-other-tasks-decisions.md): A site keeps the decision records of other tasks
 - [trial-exceeds-old-limits](bugs/open/bug-trial-exceeds-old-limits.md): A trial moves faster and further than the tests of 0.2.0 allowed (open)
@@ -552,6 +548,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [copied-output-acts-on-original](bugs/fixed/site/bug-copied-output-acts-on-original.md): A command in a copy of `local`'s output acted on the original
 - [copy-in-place-restores-withdrawn-policy](bugs/fixed/site/bug-copy-in-place-restores-withdrawn-policy.md): A withdrawn policy returns with earlier files
 - [corrected-log-problem-reported](bugs/fixed/site/bug-corrected-log-problem-reported.md): A site reported the problem of a log that was already corrected
+- [corrected-unit-is-ignored](bugs/fixed/site/bug-corrected-unit-is-ignored.md): A corrected unit never replaced the stored one
 - [crash-drops-new-diagnosis](bugs/fixed/site/bug-crash-drops-new-diagnosis.md): A crash during an installation ended a new veto
 - [cut-response-overwrites-value](bugs/fixed/site/bug-cut-response-overwrites-value.md): A response that ended within a number changed a stored value
 - [daily-derivation-after-outage](bugs/fixed/site/bug-daily-derivation-after-outage.md): An outage during a run stopped the daily derivation
@@ -609,6 +606,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
 - [old-held-agent-misses-second-rollback](bugs/fixed/site/bug-old-held-agent-misses-second-rollback.md): A held agent of 0.2.0 keeps its policy after two quick rollbacks (agent no longer supported)
+- [one-duplicate-makes-flag-a-key](bugs/fixed/site/bug-one-duplicate-makes-flag-a-key.md): One repeated reading made a flag part of the merge key
 - [opc-ua-backfill-lost](bugs/fixed/site/bug-opc-ua-backfill-lost.md): Backfilled OPC UA values were skipped
 - [opc-ua-error-quotes-url](bugs/fixed/site/bug-opc-ua-error-quotes-url.md): An OPC UA source's error quoted its URL
 - [opc-ua-source-time-ahead-hides-stale-value](bugs/fixed/site/bug-opc-ua-source-time-ahead-hides-stale-value.md): An OPC UA timestamp in the future kept a stale value current
@@ -640,6 +638,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [release-after-restore-removes-policy](bugs/fixed/site/bug-release-after-restore-removes-policy.md): Releasing a recovered version removed every plant's policy
 - [remounted-disk-loses-policy](bugs/fixed/site/bug-remounted-disk-loses-policy.md): A data disk that is away for seconds costs the plant its policy
 - [removed-site-keeps-page](bugs/fixed/site/bug-removed-site-keeps-page.md): A site without a log kept the page about its removed policy
+- [renamed-column-drops-new-rows](bugs/fixed/site/bug-renamed-column-drops-new-rows.md): A respelled column lost the period's new rows
 - [repaired-plant-keeps-veto-under-changed-task](bugs/fixed/site/bug-repaired-plant-keeps-veto-under-changed-task.md): A repaired plant kept its veto while the runs trained another task
 - [replaced-key-survives-rotation](bugs/fixed/site/bug-replaced-key-survives-rotation.md): After a rotation, a replaced PC kept its policy although no withdrawal could reach it
 - [report-reaches-next-restore](bugs/fixed/site/bug-report-reaches-next-restore.md): A site's report to one restore ended the next one's wait for it
@@ -670,6 +669,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [setpoint-in-force-ramps-past-limits](bugs/fixed/site/bug-setpoint-in-force-ramps-past-limits.md): `control` stayed active while the setpoint in force drifted past its limit
 - [shared-tag-test-reads-stale-problem](bugs/fixed/site/bug-shared-tag-test-reads-stale-problem.md): A consent test read an outdated heartbeat
 - [short-night-omits-site-warning](bugs/fixed/site/bug-short-night-omits-site-warning.md): A short night of `local` did not name a site that could not train
+- [shortened-last-value-is-ignored](bugs/fixed/site/bug-shortened-last-value-is-ignored.md): A correction of the last cell was taken for a cut response
 - [site-backup-loses-files](bugs/fixed/site/bug-site-backup-loses-files.md): A site's backup lost recorded rows, logs and directories
 - [site-restore-undoes-withdrawal-beside-read-only-credentials](bugs/fixed/site/bug-site-restore-undoes-withdrawal-beside-read-only-credentials.md): Beside read-only credentials, a site's restore undid `policy withdraw`
 - [site-restore-uses-stale-uploaded-effects](bugs/fixed/site/bug-site-restore-uses-stale-uploaded-effects.md): After a site's restore, an earlier upload's effects stood for a later one
@@ -687,6 +687,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [two-labels-lose-stored-rows](bugs/fixed/site/bug-two-labels-lose-stored-rows.md): Retention deleted stored rows of a table with a date, a time and a tag
 - [unanswered-write-recorded-as-active](bugs/fixed/site/bug-unanswered-write-recorded-as-active.md): An unanswered setpoint write was recorded as the policy's action
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
+- [unit-conversion-needs-approval](bugs/fixed/site/bug-unit-conversion-needs-approval.md): The mean of a unit conversion needed approval
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
 - [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
 - [unmounted-subdirectory-replaces-policy](bugs/fixed/site/bug-unmounted-subdirectory-replaces-policy.md): An unmounted share below a directory in `logs` replaced the policy
@@ -716,6 +717,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [config-without-logs](bugs/fixed/import/bug-config-without-logs.md): A config without `logs` gave an error about `data/recorded`
 - [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
+- [export-syntax-applies-to-fetched-rows](bugs/fixed/import/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports made the fetched rows unreadable
 - [extra-rows-disable-phase-search](bugs/fixed/import/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row
 - [fault-hidden-by-gap](bugs/fixed/import/bug-fault-hidden-by-gap.md): Gaps and daily restarts hid a sensor's fault
 - [feed-phase-loses-rewards](bugs/fixed/import/bug-feed-phase-loses-rewards.md): A feed at 90% of the step lost its rewards
@@ -741,6 +743,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [late-held-violation-ignored](bugs/fixed/import/bug-late-held-violation-ignored.md): A live feed ignored the violations in late lines
 - [legend-changes-in-tag-file](bugs/fixed/import/bug-legend-changes-in-tag-file.md): A file with one tag was imported although its legend named another point
 - [legend-line-with-dates-refuses-log](bugs/fixed/import/bug-legend-line-with-dates-refuses-log.md): A date on the tag's line refused the log
+- [legend-parentheses-merge-points](bugs/fixed/import/bug-legend-parentheses-merge-points.md): Points that differ only in parentheses were merged
 - [legend-tag-hides-file-name-unit](bugs/fixed/import/bug-legend-tag-hides-file-name-unit.md): A tag line hid the unit in the file's name
 - [legend-unit-ignored](bugs/fixed/import/bug-legend-unit-ignored.md): A unit in some legends was ignored
 - [like-copies-plant-facts](bugs/fixed/import/bug-like-copies-plant-facts.md): `init --like` copied one plant's statements to all others
@@ -816,6 +819,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unused-column-refuses-log](bugs/fixed/import/bug-unused-column-refuses-log.md): A column that the task does not use refused a log
 - [upload-from-small-log](bugs/fixed/import/bug-upload-from-small-log.md): A site uploaded from 20 transitions (`upload-from-fewer-than-256-transitions`)
 - [wide-csv-takes-quadratic-time](bugs/fixed/import/bug-wide-csv-takes-quadratic-time.md): Import time grew with the square of a file's columns
+- [wrapped-json-unit-is-ignored](bugs/fixed/import/bug-wrapped-json-unit-is-ignored.md): A JSON cell's only unit was ignored if it was nested
 - [wrong-column](bugs/fixed/import/bug-wrong-column.md): A value came from another tag's column, or from a cut row
 - [zone-label-read-as-fixed-offset](bugs/fixed/import/bug-zone-label-read-as-fixed-offset.md): A zone's label in the time column's name was read as a fixed offset
 
@@ -927,6 +931,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [several-live-rows-in-a-step](bugs/fixed/supervisor/bug-several-live-rows-in-a-step.md): Each live row counted as a step
 - [shadow-advice-resets-accounts](bugs/fixed/supervisor/bug-shadow-advice-resets-accounts.md): One row of a shadow process erased the accounts
 - [shadow-rows-charge-accounts](bugs/fixed/supervisor/bug-shadow-rows-charge-accounts.md): A shadow process exhausted the accounts of real advice
+- [shadow-visit-forgets-frozen-sensor](bugs/fixed/supervisor/bug-shadow-visit-forgets-frozen-sensor.md): A few rows in shadow mode made real advice forget a frozen sensor
 - [site-backup-refused-after-advise-start](bugs/fixed/supervisor/bug-site-backup-refused-after-advise-start.md): A site's backup just after the start of `advise --live` made all later ones fail
 - [site-backup-replaces-state](bugs/fixed/supervisor/bug-site-backup-replaces-state.md): A site's backup replaced the only good copy of a trial's state
 - [slow-logger-shifts-trial-blocks](bugs/fixed/supervisor/bug-slow-logger-shifts-trial-blocks.md): Rows that were 301 s apart drifted out of their trial blocks

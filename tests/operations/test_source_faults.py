@@ -10,7 +10,6 @@ import pytest
 from asyncua import ua
 from deployment import create_rows, write_log
 from opc_ua_historian import OpcUaHistorian
-from open_bugs import assert_bug_is_fixed, expect_open_bug
 from test_sources import (
     BASE_CONFIG,
     COMMAND_SOURCE,
@@ -184,13 +183,12 @@ def test_opc_ua_history_may_be_unordered_have_units_and_lack_a_source_timestamp(
     assert collections.Counter(stored) == collections.Counter(expected)
 
 
-@expect_open_bug("export-syntax-applies-to-fetched-rows")
 def test_decimal_mark_of_the_exports_does_not_apply_to_fetched_rows(deployment, postgres, database):
     postgres.execute_sql(WIDE_TABLE, database)
     postgres.insert_rows(database, "history", (row.values() for row in create_rows("north")))
     source = format_source(postgres.format_url(database))
     write_site(deployment, source)
+    expected = check_log(deployment)["columns"]
     assert check_log(deployment)["transition_count"] == 599
     write_site(deployment, source + '[format]\ndecimal_mark = ","\n')
-    result = deployment.run_process("check-log", "task/task.toml", "--config", "north/site.toml")
-    assert_bug_is_fixed(result.returncode == 0, result.stderr)
+    assert check_log(deployment)["columns"] == expected

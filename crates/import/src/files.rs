@@ -105,6 +105,17 @@ impl LogFiles {
 /// Has a directory for each `[source]` of a site, with a file `START_END.csv` for each period.
 pub const FETCH_DIRECTORY: &str = "fetched";
 
+/// A file with this extension beside a source's directory says that Pessimist has printed its rows from typed values.
+/// They are UTF-8 CSV with decimal points, whatever the syntax of the site's exports.
+pub const TYPED_SOURCE_EXTENSION: &str = "typed";
+
+pub(crate) fn is_from_typed_source(path: &str) -> bool {
+    let directory = Path::new(path).parent();
+    directory
+        .filter(|directory| directory.parent().is_some_and(|path| path.ends_with(FETCH_DIRECTORY)))
+        .is_some_and(|directory| directory.with_extension(TYPED_SOURCE_EXTENSION).exists())
+}
+
 /// Returns the directory of the file at `path`, if that holds a period of a `[source]`.
 pub(crate) fn find_fetch_directory(path: &str) -> Option<&Path> {
     let path = Path::new(path);

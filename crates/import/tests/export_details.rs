@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use pessimist_import::{PlantConfig, import_log};
+use pessimist_import::{FETCH_DIRECTORY, PlantConfig, TYPED_SOURCE_EXTENSION, import_log};
 use pessimist_task::Task;
 
 const TASK: &str = "name = 'test'\nstep_seconds = 300\ndiscount = 0.99
@@ -87,4 +87,25 @@ fn nested_json_unit_is_applied_if_it_is_an_attribute_and_otherwise_questioned() 
     }
     assert!(import_cell("{'standby': {'value': 40, 'unit': 'W'}}").unwrap_err().contains("unit"));
     assert_eq!(import_cell("{'room': {'value': 20, 'unit': 'degC'}}"), Ok(vec![2.0]));
+}
+
+#[test]
+fn typed_source_needs_only_those_settings_of_the_exports_that_fit_its_rows() {
+    let long_rows = "TIME,load,900.5\nTIME,setpoint,80.INDEX\nTIME,reward,-1.INDEX";
+    let named_rows = "TIME,load,\"900,5\",1\nTIME,load,7,0\nTIME,setpoint,\"80,INDEX\",1\nTIME,reward,-INDEX,1";
+    let format = "encoding = 'utf-16le'\ndecimal_mark = ','\ntag_column = 'Name'\nvalue_column = 'Wert'
+        date_column = 'Datum'\nquality_column = 'status'\ngood_quality = [1]\ntimestamp_format = '%d.%m.%Y %H:%M'";
+    for (header, rows) in [
+        ("timestamp,tag,value", long_rows),
+        ("timestamp,load,setpoint,reward", "TIME,900.5,80.INDEX,-1.INDEX"),
+        ("timestamp,name,wert,status", named_rows),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join(FETCH_DIRECTORY).join("source");
+        std::fs::create_dir_all(&directory).unwrap();
+        std::fs::write(directory.join("2024-02-01_2024-02-02.csv"), create_table(header, rows, 0)).unwrap();
+        assert!(import_directory(&directory, format).is_err(), "a command prints the syntax of the exports");
+        std::fs::write(directory.with_extension(TYPED_SOURCE_EXTENSION), "").unwrap();
+        assert_eq!(import_directory(&directory, format), Ok(vec![900.5]), "{header}");
+    }
 }

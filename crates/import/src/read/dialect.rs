@@ -93,6 +93,8 @@ impl Dialect {
 
     fn sample_source(source: Source, settings: &Settings) -> Result<Sample, ImportError> {
         let mut dialect = Self::new(source.get_format(settings), source.delimiter);
+        // Only a text column of a typed source can have the decimal comma of the site's exports.
+        let may_differ = source.is_typed && dialect.decimal_mark == Some(DecimalMark::Comma);
         let (mut names, mut has_point, mut has_comma) = (Vec::new(), false, false);
         for batch in source.batches {
             let batch = batch?;
@@ -117,9 +119,13 @@ impl Dialect {
             let has_text_values =
                 batch.layout.list_value_columns().iter().any(|&column| batch.find_text(column).is_some());
             let needs_order = dialect.date_order.is_none() && dates.iter().any(|cell| SLASHED_DATE.is_match(cell));
-            if !(needs_order || has_text_values && dialect.decimal_mark.is_none()) {
+            let needs_mark = dialect.decimal_mark.is_none() || may_differ && !has_point && !has_comma;
+            if !(needs_order || has_text_values && needs_mark) {
                 break;
             }
+        }
+        if may_differ && !has_comma {
+            dialect.decimal_mark = Some(DecimalMark::Point);
         }
         Ok(Sample { dialect, names, has_point, has_comma })
     }

@@ -102,7 +102,13 @@ impl<'a> LiveReader<'a> {
                 log_periods,
             });
         }
-        let source = CsvSource::read_header(lines, TextKind::Stream, (&label, ""), settings, format)?;
+        let source = CsvSource::read_header(
+            lines,
+            TextKind::Stream,
+            (&label, ""),
+            settings,
+            std::borrow::Cow::Borrowed(format),
+        )?;
         let mut reader = create_reader(source.get_delimiter());
         reader.set_layout(&source.layout, &mut rows);
         if source.layout.groups[0].tag.is_none() {

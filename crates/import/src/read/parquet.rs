@@ -76,7 +76,14 @@ impl ParquetFile {
             let columns = used_columns.iter().copied().zip(columns).collect();
             Ok(Batch { columns, lines: (first_line..row_count + 1).collect(), ..Batch::new(layout.clone()) })
         });
-        Ok(Source { label, is_recorded: false, is_sheet: false, delimiter: b',', batches: Box::new(batches) })
+        Ok(Source {
+            label,
+            is_recorded: false,
+            is_typed: false,
+            is_sheet: false,
+            delimiter: b',',
+            batches: Box::new(batches),
+        })
     }
 
     /// Returns batches of `columns`, which must be in ascending order.

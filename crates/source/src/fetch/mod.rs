@@ -10,6 +10,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 use jiff::{Timestamp, ToSpan};
 use pessimist_files::{PRIVATE_MODE, inherit_owner, read_if_present, write_if_changed};
+use pessimist_import::TYPED_SOURCE_EXTENSION;
 use serde::Serialize;
 
 use crate::command::CommandSource;
@@ -120,6 +121,9 @@ pub fn fetch_history_until(
         fs::remove_file(&completion_path).ok();
     }
     let update_files = async {
+        if !matches!(config.kind, SourceKind::Command { .. }) {
+            write_if_changed(&directory.with_extension(TYPED_SOURCE_EXTENSION), b"", PRIVATE_MODE)?;
+        }
         let password = config.read_password()?;
         match &config.kind {
             SourceKind::Postgres { url, query } => {

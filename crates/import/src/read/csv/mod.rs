@@ -3,6 +3,7 @@
 
 mod units;
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io::{BufReader, Cursor, Read};
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use arrow_array::ArrayRef;
 use arrow_array::builder::StringBuilder;
 
+use crate::files::is_from_typed_source;
 use crate::read::container::DocumentName;
 use crate::read::layout::{ColumnName, Layout, LayoutError, normalize_name};
 use crate::read::legend::{list_foreign_units, read_legend_tags, read_numbered_tags};
@@ -48,7 +50,7 @@ pub(crate) struct CsvSource<'a> {
     /// The file's name without extensions.
     stem: String,
     settings: &'a Settings,
-    format: &'a LogFormat,
+    format: Cow<'a, LogFormat>,
     pub layout: Arc<Layout>,
     /// The line of a later header that lacks the task's columns. The rows under it cannot be assigned to them.
     unusable_header_line: Option<u64>,
@@ -65,6 +67,22 @@ pub(crate) struct CsvSource<'a> {
     has_ended: bool,
 }
 
+/// Returns `format` without the columns that the first line of `text` lacks, since only the site's exports have those.
+fn omit_absent_columns(format: &LogFormat, text: &[u8]) -> LogFormat {
+    let (mut format, mut header) = (format.clone(), Record::new(b','));
+    header.split_text(&String::from_utf8_lossy(text.split(|byte| *byte == b'\n').next().unwrap_or_default()));
+    let names = header.list_names();
+    let is_absent =
+        |key: &String| names.iter().all(|name| ColumnName::new(name).rank_match(key, &normalize_name(key)).is_none());
+    for key in [&mut format.tag_column, &mut format.value_column, &mut format.date_column] {
+        key.take_if(|key| is_absent(key));
+    }
+    // Each tag may have a quality column of its own, such as `load_quality`.
+    let has_suffix = |key: &String| names.iter().any(|name| normalize_name(name).ends_with(&normalize_name(key)));
+    format.quality_column.take_if(|key| is_absent(key) && !has_suffix(key));
+    format
+}
+
 impl<'a> CsvSource<'a> {
     pub fn open_file(
         mut input: impl Read + 'a,
@@ -75,12 +93,16 @@ impl<'a> CsvSource<'a> {
         let label =
             FileLabel { name: name.path.clone(), position_noun: if kind == TextKind::Sheet { "row" } else { "line" } };
         let mut start = Vec::new();
-        (&mut input).take(64).read_to_end(&mut start).map_err(|cause| label.create_read_error(cause))?;
+        let is_typed = is_from_typed_source(&name.path);
+        let start_bytes = if is_typed { MAX_LINE_BYTES as u64 } else { 64 };
+        (&mut input).take(start_bytes).read_to_end(&mut start).map_err(|cause| label.create_read_error(cause))?;
         let is_recorded = start.starts_with(RECORDED_LOG_PREAMBLE.as_bytes());
         let (format, encoding) = if is_recorded {
-            (&settings.recorded_format, TextEncoding::UTF_8)
+            (Cow::Borrowed(&settings.recorded_format), TextEncoding::UTF_8)
+        } else if is_typed {
+            (Cow::Owned(omit_absent_columns(&settings.format, &start)), TextEncoding::UTF_8)
         } else {
-            (&settings.format, settings.encoding)
+            (Cow::Borrowed(&settings.format), settings.encoding)
         };
         let input = BufReader::new(Cursor::new(start).chain(input));
         let lines = LineReader::new(input, encoding).map_err(|cause| label.create_read_error(cause))?;
@@ -88,6 +110,7 @@ impl<'a> CsvSource<'a> {
         Ok(Source {
             label,
             is_recorded,
+            is_typed,
             is_sheet: kind == TextKind::Sheet,
             delimiter: source.get_delimiter(),
             batches: Box::new(source),
@@ -99,7 +122,7 @@ impl<'a> CsvSource<'a> {
         kind: TextKind,
         (label, stem): (&FileLabel, &str),
         settings: &'a Settings,
-        format: &'a LogFormat,
+        format: Cow<'a, LogFormat>,
     ) -> Result<Self, ImportError> {
         let (mut best_error, mut byte_count, mut preamble) = (None::<LayoutError>, 0, Vec::new());
         let mut dated_count = 0;
@@ -117,13 +140,13 @@ impl<'a> CsvSource<'a> {
                     None => label.create_read_error(cause),
                 });
             }
-            let mut result = parse_header(&lines, (stem, &preamble), settings, format);
+            let mut result = parse_header(&lines, (stem, &preamble), settings, &format);
             // A spreadsheet's header cell may have its unit on a second line.
             if lines.text.matches('"').count() % 2 == 1 && result.is_err() && kind == TextKind::File {
                 for delimiter in DELIMITERS {
                     let mut record = Record::new(delimiter);
                     if !record.split_text(&lines.text) && lines.join_quoted_lines(&mut record, 2).unwrap_or(false) {
-                        result = parse_header(&lines, (stem, &preamble), settings, format);
+                        result = parse_header(&lines, (stem, &preamble), settings, &format);
                     }
                 }
             }
@@ -194,7 +217,7 @@ impl<'a> CsvSource<'a> {
             self.preamble.clear();
             return true;
         }
-        let header = parse_header(&self.lines, (&self.stem, &self.preamble), self.settings, self.format);
+        let header = parse_header(&self.lines, (&self.stem, &self.preamble), self.settings, &self.format);
         if header.is_err() && self.preamble.len() < MAX_HEADER_LINE as usize {
             self.preamble.push(self.lines.text.clone());
         }
