@@ -172,7 +172,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
-- [emptied-directory-is-judged-by-bytes](bugs/open/bug-emptied-directory-is-judged-by-bytes.md): An emptied log directory is judged by bytes
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [experiment-version-number-after-stale-archive](bugs/open/bug-experiment-version-number-after-stale-archive.md): An experiment that starts as the archive fails can lose its first version's number (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
@@ -542,6 +541,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [column-name-resembles-time](bugs/fixed/site/bug-column-name-resembles-time.md): A column's name counted as a time
 - [command-error-page-hides-outage](bugs/fixed/site/bug-command-error-page-hides-outage.md): A short error page counted as a successful fetch
 - [command-error-page-replaces-rows](bugs/fixed/site/bug-command-error-page-replaces-rows.md): An error page replaced stored rows
+- [compressed-inbox-stops-site](bugs/fixed/site/bug-compressed-inbox-stops-site.md): Compressing an inbox's file into the log stopped the site
 - [constraint-effects-extract-rows](bugs/fixed/site/bug-constraint-effects-extract-rows.md): The ratio of two constraints' effects gave a row's value
 - [containers-share-one-lease](bugs/fixed/site/bug-containers-share-one-lease.md): Two sites with one path shared a lease
 - [control-keeps-replaced-reward-column](bugs/fixed/site/bug-control-keeps-replaced-reward-column.md): `control --task` ignored a changed reward column
@@ -689,6 +689,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [unfamiliar-price-is-valid](bugs/fixed/site/bug-unfamiliar-price-is-valid.md): After a tariff rise, a site policy stayed valid and overheated the building
 - [unit-conversion-needs-approval](bugs/fixed/site/bug-unit-conversion-needs-approval.md): The mean of a unit conversion needed approval
 - [unmount-deletes-held-policy](bugs/fixed/site/bug-unmount-deletes-held-policy.md): A short outage of the disk deleted a held policy
+- [unmounted-compact-share-is-accepted](bugs/fixed/site/bug-unmounted-compact-share-is-accepted.md): An emptied subdirectory with compressed history was accepted
 - [unmounted-log-share-replaces-policy](bugs/fixed/site/bug-unmounted-log-share-replaces-policy.md): An unmounted share gave a policy from the recorded rows alone
 - [unmounted-subdirectory-replaces-policy](bugs/fixed/site/bug-unmounted-subdirectory-replaces-policy.md): An unmounted share below a directory in `logs` replaced the policy
 - [unwritable-log-ends-the-process](bugs/fixed/site/bug-unwritable-log-ends-the-process.md): A process ended when its output could not be written

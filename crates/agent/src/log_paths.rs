@@ -4,10 +4,10 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use pessimist_import::{ImportError, list_log_files};
+use pessimist_import::{ImportError, count_file_rows, list_log_files};
 use pessimist_site_store::{IMPORT_FILE, ImportRecord, LogInventory, SiteConfig, read_record};
 
-/// The share of the log's size that must remain when a subdirectory is emptied, as a retention job does routinely.
+/// The share of the log's rows that must remain when a subdirectory is emptied, as a retention job does routinely.
 const MIN_REMAINING_SHARE: f64 = 0.75;
 
 /// Returns the inventory to record, which stays that of the last import while there is an error.
@@ -27,13 +27,13 @@ fn compare_inventory(logs: &[PathBuf], earlier: LogInventory) -> (LogInventory, 
     let current = LogInventory {
         // JSON cannot hold a path that is not UTF-8.
         directories: directories.filter_map(Path::to_str).map(PathBuf::from).collect(),
-        size_bytes: files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum(),
+        row_count: files.iter().map(|file| count_file_rows(file)).fold(0, u64::saturating_add),
     };
     let check_directory = |path: &PathBuf| {
         let (min_share, remedy) =
             if roots.contains(path) { (1.0, "remove it from `logs`") } else { (MIN_REMAINING_SHARE, "delete it") };
-        // Files that were moved within the log leave its size unchanged.
-        let has_shrunk = (current.size_bytes as f64) < min_share * earlier.size_bytes as f64;
+        // Files that were moved within the log keep their rows, also if they were compressed.
+        let has_shrunk = (current.row_count as f64) < min_share * earlier.row_count as f64;
         let is_lost = has_shrunk && is_in_logs(&path.as_path()) && path.symlink_metadata().is_ok();
         let error = is_lost.then(|| list_log_files(&[path]).err())??;
         Some(error.append_message(&format!("; mount it again, or {remedy}")))
@@ -50,10 +50,10 @@ mod tests {
 
     fn write_logs(files: &[(&str, usize)]) -> tempfile::TempDir {
         let directory = tempfile::tempdir().unwrap();
-        for (name, size_bytes) in files {
+        for (name, row_count) in files {
             let path = directory.path().join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(path, "1".repeat(*size_bytes)).unwrap();
+            fs::write(path, "1\n".repeat(*row_count)).unwrap();
         }
         directory
     }
@@ -82,6 +82,24 @@ mod tests {
         let (inventory, error) = compare_inventory(&join_paths(&["logs", "logs/../share"]), inventory);
         assert!(error.unwrap().to_string().ends_with("remove it from `logs`"));
         assert!(compare_inventory(&join_paths(&["logs"]), inventory).1.is_none());
+    }
+
+    #[test]
+    fn compressed_file_counts_with_its_rows() {
+        let directory = write_logs(&[("logs/a.csv", 5000), ("inbox/b.csv", 4000)]);
+        let logs = ["logs", "inbox"].map(|name| directory.path().join(name));
+        let inventory = compare_inventory(&logs, LogInventory::default()).0;
+        let (inbox_path, archive_path) = (logs[1].join("b.csv"), logs[0].join("share/b.zip"));
+        fs::create_dir(logs[0].join("share")).unwrap();
+        let mut archive = zip::ZipWriter::new(fs::File::create(&archive_path).unwrap());
+        archive.start_file("b.csv", zip::write::SimpleFileOptions::default()).unwrap();
+        std::io::copy(&mut fs::File::open(&inbox_path).unwrap(), &mut archive).unwrap();
+        assert!(archive.finish().unwrap().metadata().unwrap().len() < 1000);
+        fs::remove_file(inbox_path).unwrap();
+        let (inventory, error) = compare_inventory(&logs, inventory);
+        assert!(error.is_none());
+        fs::remove_file(archive_path).unwrap();
+        assert!(compare_inventory(&logs, inventory).1.is_some());
     }
 
     #[test]

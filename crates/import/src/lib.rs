@@ -47,6 +47,7 @@ pub use import::{READING_COLUMN_PREFIX, RECORDED_LOG_PREAMBLE, import_columns, i
 pub use limits::{LimitEntry, Limits, PlantAction};
 pub use plant::{LocalTime, PlantConfig, deserialize_constants};
 pub use read::layout::normalize_name;
+pub use read::row_counts::count_file_rows;
 pub use report::{ColumnReport, DroppedTransitions, ImportReport, SkippedRows, Warning, WarningKind};
 pub use rows::{Row, RowReader, RowTable, SensorHistory, Tag, normalize_column_name};
 pub use write::{WriteError, write_csv, write_parquet};

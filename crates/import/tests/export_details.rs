@@ -1,8 +1,10 @@
 //! Details of a legend or a JSON cell, the files of a typed source, and the rows of a file.
 
+use std::io::Write;
 use std::path::Path;
 
-use pessimist_import::{FETCH_DIRECTORY, PlantConfig, TYPED_SOURCE_EXTENSION, import_log};
+use flate2::write::GzEncoder;
+use pessimist_import::{FETCH_DIRECTORY, PlantConfig, TYPED_SOURCE_EXTENSION, count_file_rows, import_log};
 use pessimist_task::Task;
 
 const TASK: &str = "name = 'test'\nstep_seconds = 300\ndiscount = 0.99
@@ -107,5 +109,17 @@ fn typed_source_needs_only_those_settings_of_the_exports_that_fit_its_rows() {
         assert!(import_directory(&directory, format).is_err(), "a command prints the syntax of the exports");
         std::fs::write(directory.with_extension(TYPED_SOURCE_EXTENSION), "").unwrap();
         assert_eq!(import_directory(&directory, format), Ok(vec![900.5]), "{header}");
+    }
+}
+
+#[test]
+fn row_count_depends_on_neither_compression_nor_line_ends() {
+    let (file, text) = (tempfile::NamedTempFile::new().unwrap(), create_table("timestamp,load", "TIME,1", 0));
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
+    encoder.write_all(text.as_bytes()).unwrap();
+    let texts = ["\n", "\r\n", "\r"].map(|line_end| text.replace('\n', line_end).into_bytes());
+    for bytes in texts.into_iter().chain([encoder.finish().unwrap()]) {
+        std::fs::write(file.path(), bytes).unwrap();
+        assert_eq!(count_file_rows(file.path()), 12);
     }
 }

@@ -75,7 +75,8 @@ pub struct ImportRecord {
 pub struct LogInventory {
     /// The directories with a log file at any depth, below the canonical paths of the entries.
     pub directories: BTreeSet<PathBuf>,
-    pub size_bytes: u64,
+    #[serde(default)]
+    pub row_count: u64,
 }
 
 /// The first upload that the agent made in the last run. The history has the receipts of all.

@@ -25,6 +25,7 @@ pub(crate) mod number;
 pub(crate) mod numeric_time;
 pub(crate) mod parquet;
 mod raw_rows;
+pub(crate) mod row_counts;
 mod row_lengths;
 mod source;
 pub(crate) mod sources;

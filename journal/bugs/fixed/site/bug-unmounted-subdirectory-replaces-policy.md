@@ -6,9 +6,9 @@ Case: `unmounted-share-still-replaces-policy`. **Found by** a tester of the [fir
 
 **Cause.** The agent recorded only the entries of `logs`, and kept `..` and links in their paths.
 
-**Fix.** It records the log's size, and each directory with a log file under its entry's canonical path. An emptied subdirectory is an error if the log has lost over a quarter of its size.
+**Fix.** It records the log's row count, and each directory with a log file under its entry's canonical path. An emptied subdirectory is an error if the log has lost over a quarter of its rows.
 Without that threshold, a retention job that leaves an empty directory for each month would stop the site.
 
 **Test.** `emptied_subdirectory_is_refused_until_it_is_deleted` and `emptied_entry_is_refused_under_any_spelling_until_it_is_removed`.
 
-**Cost and limit.** After a larger deliberate deletion, the empty directory must be deleted too. An unmounted subdirectory with at most a quarter of the log's bytes goes unnoticed.
+**Cost and limit.** After a larger deliberate deletion, the empty directory must be deleted too. An unmounted subdirectory with at most a quarter of the log's rows goes unnoticed.
