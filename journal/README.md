@@ -173,7 +173,6 @@ One file for each design decision, measurement and bug, with the options that we
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
-- [experiment-version-number-after-stale-archive](bugs/open/bug-experiment-version-number-after-stale-archive.md): An experiment that starts as the archive fails can lose its first version's number (open)
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
 - [fleet-check-prefers-early-version](bugs/open/bug-fleet-check-prefers-early-version.md): The fleet check preferred an early, worse version (partly open)
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
@@ -266,6 +265,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [existing-page-mode](bugs/fixed/cluster/bug-existing-page-mode.md): An existing plant page stayed readable (existing-plant-page-stays-readable)
 - [experiment-flags-sites](bugs/fixed/cluster/bug-experiment-flags-sites.md): An experiment flagged and cleared sites
 - [experiment-merge-delays-scheduled-run](bugs/fixed/cluster/bug-experiment-merge-delays-scheduled-run.md): An experiment's merge delayed the scheduled run
+- [experiment-version-number-after-stale-archive](bugs/fixed/cluster/bug-experiment-version-number-after-stale-archive.md): An experiment that started as the archive failed could lose its first version's number
 - [fail-on-skip](bugs/fixed/cluster/bug-fail-on-skip.md): An expected failure failed CI
 - [failed-call-keeps-outdated-check](bugs/fixed/cluster/bug-failed-call-keeps-outdated-check.md): One failed call let a leader keep an outdated check
 - [failed-renewal-hides-expiry](bugs/fixed/cluster/bug-failed-renewal-hides-expiry.md): A renewal that the site cannot store hides the certificate's expiry

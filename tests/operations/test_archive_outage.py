@@ -1,10 +1,14 @@
 """Runs while the archive is unreachable, and a recovery from that archive."""
 
+import json
+
 import pytest
 from deployment import SITES
 from test_archive import create_directory_url, destroy_machines, start_fleet, wait_for_archive
 from test_recovery import list_version_hashes, restore_cluster
 from test_recovery_sources import wait_for_recovery_end
+
+from tools.harness.cluster import wait_until
 
 
 def suspend_archive_and_majority(deployment, is_majority_running):
@@ -48,3 +52,13 @@ def test_run_publishes_nothing_while_the_archive_and_most_sites_are_unreachable(
     else:
         deployment.run_command("archive", "detach")
     deployment.complete_run(1)
+
+
+def test_experiment_starts_during_an_outage(deployment):
+    fleet = start_fleet(deployment, create_directory_url(deployment))
+    fleet.complete_run(1)
+    (fleet.root / "archive").rename(fleet.root / "unmounted")
+    wait_for_archive(fleet, False)
+    arguments = ("runs", "start", "--rounds", 1, "--settings", json.dumps(fleet.settings), "--experiment", "trial")
+    wait_until(lambda: fleet.run_process(*arguments).returncode == 0, "the witnesses of the announcement")
+    wait_until(lambda: fleet.run_command("runs", "list")[0]["status"] == "completed", "the experiment")

@@ -19,8 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::records::{
-    ARCHIVE_OUTAGE, AWAITED_WITNESSES, KEY_POSITIONS, NOTIFICATIONS, ORIGIN_SUMMARIES, ORIGINS, SITE_CHANGES,
-    SITE_TASKS, UNDECIDED_MODELS, WEBHOOK,
+    ARCHIVE_OUTAGE, AWAITED_WITNESSES, EXPERIMENT_ANNOUNCEMENT, KEY_POSITIONS, NOTIFICATIONS, ORIGIN_SUMMARIES,
+    ORIGINS, SITE_CHANGES, SITE_TASKS, UNDECIDED_MODELS, WEBHOOK,
 };
 use crate::signing::RotatedKeys;
 use crate::task_view::TASK_PREFIX;
@@ -159,7 +159,7 @@ pub fn is_cluster_key(key: &[u8]) -> bool {
 /// Tells whether the chain records each write of `key`. Every site stores the chain, so the size of these tables must
 /// not depend on the number of sites.
 pub fn is_decision_key(key: &[u8]) -> bool {
-    const PREFIXES: [u8; 10] = [
+    const PREFIXES: [u8; 11] = [
         SCHEDULE.prefix,
         RUNS.prefix,
         RUN_SPECS.prefix,
@@ -170,6 +170,7 @@ pub fn is_decision_key(key: &[u8]) -> bool {
         REVOKED_IDENTITIES.prefix,
         DECIDED_STATE.prefix,
         GENERATIONS.prefix,
+        EXPERIMENT_ANNOUNCEMENT.prefix,
     ];
     TaskId::split_key(key).1.first().is_some_and(|prefix| PREFIXES.contains(prefix) || (60..=65).contains(prefix))
 }

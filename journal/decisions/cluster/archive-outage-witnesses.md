@@ -16,7 +16,8 @@ The recovery's inputs are the same with and without the lost run. So either ever
 - **The archive's end is uncertain,** since a segment can arrive without its reply. It is between the leader's applied state and the command. A site whose entry changed in between counts against
   the witnesses until it confirms, and never for them.
 - **An archive with an active run needs no witness,** since it never counts as complete. So an outage during a night delays nothing. The same now holds after an experiment, since the next start publishes a copy.
-- **A run without witnesses fails after the quorum timeout,** and names the remedies. An experiment is refused, since its start publishes a version.
+- **A run without witnesses fails after the quorum timeout,** and names the remedies.
+- **An experiment is [announced](../../bugs/fixed/cluster/bug-experiment-version-number-after-stale-archive.md) by a decision of its own,** since its start publishes a version. The announcement counts like an active run.
 
 ## Options
 
@@ -39,8 +40,7 @@ of witnesses among five sites with each set of reporting sites, five changes at 
 - A night stops if the archive and over half of each task's sites are unreachable together, even if the operator suspends those sites.
 - `archive detach` ends the wait, since a cluster must survive the loss of both for good. An archive that was unreachable then cannot know it, and has no witnesses.
 - Once a witness has revealed the outage, the archive has the guarantees of a backup, with their assumption about the last enrolments.
-- The [start of an experiment](../../bugs/open/bug-experiment-version-number-after-stale-archive.md) can precede `BeginArchiveOutage`.
 
 ## Wrong guess
 
-The first design gated only the driver's commands. But `StartRun` itself publishes a copy for an experiment and after one, and no decision precedes it that a site could witness.
+The first design gated only the driver's commands. But `StartRun` itself publishes a copy for an experiment and after one, and no decision preceded it that a site could witness.

@@ -40,7 +40,10 @@ async fn start_run(
     };
     let spec = coordinator.create_run_spec(parameters).await?;
     let trigger = match experiment {
-        Some(name) => RunTrigger::Experiment { request_id, name },
+        Some(name) => {
+            coordinator.announce_experiment().await?;
+            RunTrigger::Experiment { request_id, name }
+        }
         None => RunTrigger::Manual { request_id },
     };
     let command = Command::StartRun { trigger, spec, finish_by_ms, now_ms: get_now_ms() };

@@ -201,7 +201,7 @@ impl RecoverySource {
             // but not a version that needs no further decision, which a single site may have seen.
             Ok(()) if !self.ledger.summarize_archived_state()?.publishing_runs.is_empty() => {
                 tracing::warn!(
-                    "a run was active, or the last one was an experiment, so the version numbers continue only if all \
+                    "a run was active, or an experiment was the last to be requested, so the version numbers continue only if all \
                      sites report"
                 )
             }

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pessimist_consensus::BlobSource;
-use pessimist_ledger::{Command, RecoveryCommand};
+use pessimist_ledger::{ArchiveOutageQueries, Command, MISSING_WITNESSES_DETAIL, RecoveryCommand};
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::Hash;
 
@@ -17,6 +17,8 @@ use crate::error::Error;
 use crate::state::Coordinator;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long one request waits for the witnesses. With the client's retries, that outlasts a site's long poll.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl BlobSource for Coordinator {
     /// A blob counts as lost if a majority of the voters has no copy, since a majority has stored it.
@@ -44,6 +46,16 @@ impl BlobSource for Coordinator {
             Err(Error::from_causes(ErrorCode::Unavailable, &format!("cannot get blob {hash}"), &causes).to_string())
         }
         .boxed()
+    }
+}
+
+impl Coordinator {
+    /// During an outage of the archive, it also waits for the witnesses, which get the announcement with their next poll.
+    pub async fn announce_experiment(&self) -> Result<(), Error> {
+        self.propose_command(Command::Recovery(RecoveryCommand::AnnounceExperiment)).await?;
+        let witnesses = self.wait_for_ledger(|ledger| Ok(!ledger.lacks_outage_witnesses()?));
+        let result = tokio::time::timeout(WITNESS_TIMEOUT, witnesses).await;
+        result.map_err(|_| Error::new(ErrorCode::Unavailable, MISSING_WITNESSES_DETAIL))
     }
 }
 

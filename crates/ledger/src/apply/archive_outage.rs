@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pessimist_types::SiteId;
 
 use super::{Ledger, Outcome, require};
-use crate::records::{ARCHIVE_OUTAGE, AWAITED_WITNESSES, ArchiveOutage, AwaitedWitness, MISSING_WITNESSES_DETAIL};
+use crate::records::{
+    ARCHIVE_OUTAGE, AWAITED_WITNESSES, ArchiveOutage, AwaitedWitness, EXPERIMENT_ANNOUNCEMENT, MISSING_WITNESSES_DETAIL,
+};
 use crate::tables::REGISTRY;
 use crate::{ArchiveOutageQueries, ArchivedState, RegistryEntry, TaskId};
 
@@ -62,6 +64,22 @@ impl Ledger<'_> {
             ARCHIVE_OUTAGE.delete_record(self.store, &())?;
             AWAITED_WITNESSES.take_all(self.store)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn announce_experiment(&mut self) -> Outcome<()> {
+        if self.state.restore.is_none() && self.has_version_6_rules() {
+            let last_run = if self.state.active_run.is_some() { 0 } else { self.state.last_run };
+            EXPERIMENT_ANNOUNCEMENT.put_record(self.store, &(), &last_run)?;
+        }
+        Ok(())
+    }
+
+    /// A log from before the first announcement has experiments without one.
+    pub(super) fn require_current_announcement(&self) -> Outcome<()> {
+        let is_current =
+            EXPERIMENT_ANNOUNCEMENT.get_record(self.store, &())?.is_none_or(|run| run == self.state.last_run);
+        require!(is_current, Outdated, "run {} has ended during the request; repeat it", self.state.last_run);
         Ok(())
     }
 

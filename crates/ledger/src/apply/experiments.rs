@@ -15,6 +15,7 @@ impl Ledger<'_> {
     pub(super) fn check_experiment(&self, name: &str) -> Outcome<u64> {
         let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
         require!(is_valid, InvalidArgument, "an experiment's name must be one line of 1 to {MAX_NAME_BYTES} bytes");
+        self.require_current_announcement()?;
         self.require_outage_witnesses()?;
         let describe_error =
             || CommandError::InvalidArgument("an experiment starts from the release, but there is none".into());

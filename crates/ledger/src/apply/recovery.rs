@@ -48,7 +48,8 @@ impl Ledger<'_> {
     /// A recovery covers all tasks, and reads the stored keys of the chain's rows, which only the first task's view
     /// shows.
     pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) -> Outcome<()> {
-        if self.store.task != TaskId::FIRST && !matches!(command, RecoveryCommand::AdoptModel { .. }) {
+        let is_of_task = matches!(command, RecoveryCommand::AdoptModel { .. } | RecoveryCommand::AnnounceExperiment);
+        if self.store.task != TaskId::FIRST && !is_of_task {
             return self.run_in_task(TaskId::FIRST, |ledger| ledger.apply_recovery_command(command));
         }
         match command {
@@ -97,6 +98,7 @@ impl Ledger<'_> {
             RecoveryCommand::ConfirmOutageWitnesses { decision_indexes } => {
                 self.confirm_outage_witnesses(decision_indexes)
             }
+            RecoveryCommand::AnnounceExperiment => self.announce_experiment(),
             RecoveryCommand::EndArchiveOutage => self.end_archive_outage(),
             RecoveryCommand::SetUndecidedModels { mut hashes } => {
                 if self.state.restore.is_none() {

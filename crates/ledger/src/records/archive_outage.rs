@@ -13,12 +13,15 @@ use serde::{Deserialize, Serialize};
 use crate::tables::Table;
 use crate::{Queries, ReadStore, StoreResult, TaskId, TaskQueries};
 
+/// The task's last run when an experiment was announced, or 0 if a run was active. The start of an experiment publishes a
+/// copy, so this decision precedes it.
+pub(crate) const EXPERIMENT_ANNOUNCEMENT: Table<(), u64> = Table::new(125);
 /// Exists only from the archive's suspension until enough witnesses have confirmed, or the archive has returned.
 pub(crate) const ARCHIVE_OUTAGE: Table<(), ArchiveOutage> = Table::new(126);
 /// The sites that the archive may count as enrolled, and that have not confirmed.
 pub(crate) const AWAITED_WITNESSES: Table<SiteId, AwaitedWitness> = Table::new(127);
 
-pub(crate) const MISSING_WITNESSES_DETAIL: &str = "the archive is unreachable, and fewer than half of the sites that \
+pub const MISSING_WITNESSES_DETAIL: &str = "the archive is unreachable, and fewer than half of the sites that \
     it lists have learned of that, so a recovery could use a new version's number again; reconnect the archive or the \
     sites, or run `pessimist archive detach`";
 
@@ -53,9 +56,12 @@ pub trait ArchiveOutageQueries: ReadStore {
     fn summarize_archived_state(&self) -> StoreResult<ArchivedState> {
         let mut publishing_runs = Vec::new();
         for task in self.list_task_ids()? {
-            let state = self.select_task(task).get_state()?;
+            let view = self.select_task(task);
+            let state = view.get_state()?;
+            let is_announced =
+                state.last_run > 0 && EXPERIMENT_ANNOUNCEMENT.get_record(&view, &())? == Some(state.last_run);
             // The start of the run after an experiment publishes a copy.
-            if state.active_run.is_some() || state.production.is_some() {
+            if state.active_run.is_some() || state.production.is_some() || is_announced {
                 publishing_runs.push((task, state.last_run));
             }
         }

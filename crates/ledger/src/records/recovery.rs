@@ -116,6 +116,9 @@ pub enum RecoveryCommand {
     ConfirmOutageWitnesses { decision_indexes: BTreeMap<SiteId, u64> },
     /// The archive has recorded its suspension, or is being detached.
     EndArchiveOutage,
+    /// Must be applied before the start of the task's next experiment is proposed. The archive then has it, or the start
+    /// follows `BeginArchiveOutage`.
+    AnnounceExperiment,
 }
 
 /// What a recovery needs in order to apply a change of a site on top of an entry that returns later.

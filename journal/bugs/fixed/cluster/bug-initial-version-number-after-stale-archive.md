@@ -6,6 +6,6 @@
 
 **Cause.** A round needs 60% of the sites, but an initial version needed none, so no reporting site revealed it.
 
-**Fix.** It waits for the [witnesses of the outage](../../../decisions/cluster/archive-outage-witnesses.md) too. The copy with which an experiment starts [can still escape them](../../open/bug-experiment-version-number-after-stale-archive.md).
+**Fix.** It waits for the [witnesses of the outage](../../../decisions/cluster/archive-outage-witnesses.md) too. The copy with which an experiment starts [needed a further step](bug-experiment-version-number-after-stale-archive.md).
 
 **Test.** `no_recovery_from_an_unreachable_archive_uses_a_published_number_again`.

@@ -10,4 +10,4 @@ Case: `suspended-sites-reuse-version-number`. **Found by** a tester of the fixes
 
 **Tests.** `no_recovery_from_an_unreachable_archive_uses_a_published_number_again`, `tests/operations/test_archive_outage.py`, and the chain model's `--archive`.
 
-**Cost.** The case's run now waits for one of the three sites or for the archive, and fails after the quorum timeout. The ledger has three more commands and two more tables.
+**Cost.** The case's run now waits for one of the three sites or for the archive, and fails after the quorum timeout. The ledger has further commands and tables within version 6.

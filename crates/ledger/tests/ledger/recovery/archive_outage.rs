@@ -145,19 +145,40 @@ fn experiment_starts_only_with_witnesses() {
     let mut ledger = create_backup();
     ledger.begin_outage(&ledger.clone());
     ledger.assert_outdated(ledger.create_experiment());
-    ledger.release_version(2);
+    ledger.apply_recovery(RecoveryCommand::AnnounceExperiment);
     ledger.confirm_witnesses(0..2);
     ledger.apply_valid(ledger.create_experiment());
 }
 
-/// See `journal/bugs/open/bug-experiment-version-number-after-stale-archive.md`.
 #[test]
-#[should_panic(expected = "the number is free again")]
 fn experiment_that_starts_as_the_archive_fails_keeps_its_version_number() {
-    let archived = create_backup();
-    let mut lost = archived.clone();
-    lost.apply_valid(lost.create_experiment());
-    lost.begin_outage(&archived);
-    assert_eq!(lost.get_state().latest_version, Some(3));
-    assert!(archived.recover_next_version(&poll_sites(&archived, 0..2)).unwrap() > 3, "the number is free again");
+    let (earlier, mut announced) = (create_backup(), create_backup());
+    announced.apply_recovery(RecoveryCommand::AnnounceExperiment);
+    assert!(announced.recover_next_version(&poll_sites(&earlier, 0..2)).unwrap() > 3);
+
+    // If the archive lacks the announcement, it is applied only with the outage.
+    announced.begin_outage(&earlier);
+    announced.assert_outdated(announced.create_experiment());
+    let copies = [poll_ledger(&earlier, 0), poll_ledger(&announced, 1)];
+    announced.confirm_witnesses(1..3);
+    announced.apply_valid(announced.create_experiment());
+    assert_eq!(announced.get_state().latest_version, Some(3));
+    assert!(earlier.recover_next_version(&copies).unwrap() > 3);
+}
+
+#[test]
+fn announcement_ends_with_the_next_run_and_is_void_during_one() {
+    for is_during_run in [false, true] {
+        let mut ledger = create_backup();
+        ledger.apply_recovery(RecoveryCommand::AnnounceExperiment);
+        ledger.start_run("task", 1);
+        if is_during_run {
+            ledger.apply_recovery(RecoveryCommand::AnnounceExperiment);
+        }
+        ledger.finish_run(RunStatus::Cancelled);
+        assert_eq!(ledger.store.summarize_archived_state().unwrap().publishing_runs, []);
+        ledger.assert_outdated(ledger.create_experiment());
+        ledger.apply_recovery(RecoveryCommand::AnnounceExperiment);
+        ledger.apply_valid(ledger.create_experiment());
+    }
 }
