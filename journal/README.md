@@ -170,6 +170,7 @@ One file for each design decision, measurement and bug, with the options that we
 
 - [backfilled-log-releases-costlier-policy](bugs/open/bug-backfilled-log-releases-costlier-policy.md): A completed log can release a costlier shared policy
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
+- [clamping-residual-selects-a-row](bugs/open/bug-clamping-residual-selects-a-row.md): The difference from a clamped column can select a row
 - [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate

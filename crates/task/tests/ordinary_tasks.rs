@@ -64,3 +64,15 @@ fn seasonal_price_that_cancels_except_at_midnight_needs_approval() {
 fn seasonal_price_at_two_steps_needs_no_approval() {
     assert!(find_reward_risk("price * lag(inflow, 1) / 12").is_none(), "the task needs approval");
 }
+
+/// See `journal/bugs/open/bug-clamping-residual-selects-a-row.md`.
+#[test]
+#[should_panic(expected = "the mask is accepted")]
+fn difference_from_a_clamped_clock_needs_approval() {
+    let text = "name = 'tank'\nstep_seconds = 300\ndiscount = 0.9
+        inputs = [{ name = 'clamped', min = 0, max = 92399.5, expression = 'CLOCK' }]
+        observations = [{ name = 'masked', min = -1e9, max = 1e9, expression = '(CLOCK - clamped) * lag(inflow, 1)' }]
+        actions = [{ name = 'inflow', min = 0, max = 1e3 }]";
+    let task = Task::parse_toml(&text.replace("CLOCK", "288 * day_of_year + 12 * hour_of_day")).unwrap();
+    assert!(find_disclosure_risk(&task).is_some(), "the mask is accepted");
+}
