@@ -3,7 +3,7 @@
 use axum::body::Body;
 use bytes::Bytes;
 use pessimist_ledger::{MAX_STALENESS, Queries};
-use pessimist_protocol::patch::{MAX_FILE_BYTES, apply_patch, create_patch};
+use pessimist_protocol::patch::{MAX_FILE_BYTES, apply_patch, create_patch, create_tensor_patch};
 use pessimist_protocol::runtime::run_blocking;
 use pessimist_protocol::wire::ErrorCode;
 use pessimist_types::{Hash, SiteId};
@@ -39,7 +39,13 @@ impl Coordinator {
     /// Returns a patch from the model `base_hash` to `model`, which is that of `version`.
     ///
     /// A patch reveals its base, so that must be a version that is still in use, which every site may download.
-    pub async fn find_model_patch(&self, base_hash: Hash, version: u64, model: &Bytes) -> Option<Bytes> {
+    pub async fn find_model_patch(
+        &self,
+        base_hash: Hash,
+        version: u64,
+        model: &Bytes,
+        is_tensor_patch: bool,
+    ) -> Option<Bytes> {
         let build_patch = async {
             let versions = self.read_ledger(|ledger| {
                 let latest_version = ledger.get_state()?.latest_version.unwrap_or(0);
@@ -50,9 +56,12 @@ impl Coordinator {
                 return Err(());
             }
             let base = self.replicator.load_version_blob(base_hash).await.map_err(drop)?;
-            create_patch(&base, model).map(Bytes::from).map_err(drop)
+            let encode_patch = if is_tensor_patch { create_tensor_patch } else { create_patch };
+            encode_patch(&base, model).map(Bytes::from).map_err(drop)
         };
         let epoch = self.read_ledger(|ledger| ledger.get_state()).ok()?.epoch;
-        self.model_patches.get_or_load((base_hash, epoch, version), Box::pin(build_patch)).await.ok()
+        // Each format has its own entry.
+        let key_hash = if is_tensor_patch { Hash::digest_bytes(&base_hash.0) } else { base_hash };
+        self.model_patches.get_or_load((key_hash, epoch, version), Box::pin(build_patch)).await.ok()
     }
 }

@@ -229,7 +229,7 @@ async fn download_model(
     State(coordinator): CoordinatorState,
     caller: ReadCaller,
     Path(version): Path<u64>,
-    Query(DownloadQuery { offset, wait_ms, base_hash }): Query<DownloadQuery>,
+    Query(DownloadQuery { offset, wait_ms, base_hash, tensor_patch }): Query<DownloadQuery>,
 ) -> Result<Bytes> {
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     // The next round or the end of the run follows each publication, and signals the polls.
@@ -248,7 +248,7 @@ async fn download_model(
         return Err(Error::from_invalid_input(format!("offset is {offset}, but the model has {} bytes", model.len())));
     }
     if let Some(base_hash) = base_hash.filter(|_| offset == 0)
-        && let Some(patch) = coordinator.find_model_patch(base_hash, version, &model).await
+        && let Some(patch) = coordinator.find_model_patch(base_hash, version, &model, tensor_patch).await
     {
         return Ok(patch);
     }

@@ -45,7 +45,12 @@ async fn model_is_a_patch_only_against_a_version_in_use() {
     };
     let (base, model) = (fetch_model(3, String::new()).await, fetch_model(4, String::new()).await);
     let patch = fetch_model(4, format!("base_hash={}", Hash::digest_bytes(&base))).await;
-    assert_eq!(apply_patch(&base, &patch).unwrap(), model);
+    let tensor_patch = fetch_model(4, format!("base_hash={}&tensor_patch=true", Hash::digest_bytes(&base))).await;
+    // An agent of 0.4.0 reads only the first.
+    for (patch, magic) in [(patch, b"PSMPATCH"), (tensor_patch, b"PSMPATC2")] {
+        assert!(patch.starts_with(magic));
+        assert_eq!(apply_patch(&base, &patch).unwrap(), model);
+    }
     let outdated_hash = Hash::digest_bytes(&fetch_model(0, String::new()).await);
     assert_eq!(fetch_model(4, format!("base_hash={outdated_hash}")).await, model);
 

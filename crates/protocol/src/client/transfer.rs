@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::exchange::Activity;
 use super::shared_link::{SharedLink, UploadPermit};
 use super::{Client, ClientError, Failure};
-use crate::patch::{self, apply_patch, create_patch};
+use crate::patch::{self, apply_patch, create_patch, create_tensor_patch};
 use crate::wire::{DownloadQuery, ErrorCode, TransferQuery, TransferStatus, UploadQuery};
 
 /// The unit in which a request body shows progress.
@@ -29,6 +29,8 @@ pub(super) struct PatchBases {
     /// With its round, and the address of the node that has acknowledged it and so has a copy.
     upload: Option<(u64, String, Bytes)>,
     model: Option<(Hash, Bytes)>,
+    /// The last model arrived in that format, so the cluster reads it too. Release 0.4.0 does not.
+    uses_tensor_patches: bool,
 }
 
 impl ClientError {
@@ -133,7 +135,8 @@ impl Client {
     ) -> Result<Option<Upload>, Failure> {
         let base = self.lock_patch_bases().upload.clone();
         let base = base.filter(|(_, holder, _)| holder == address && contents.len() <= patch::MAX_FILE_BYTES);
-        let Some((base_round, Ok(patch))) = base.map(|(round, _, base)| (Some(round), create_patch(&base, contents)))
+        let encode_patch = if self.lock_patch_bases().uses_tensor_patches { create_tensor_patch } else { create_patch };
+        let Some((base_round, Ok(patch))) = base.map(|(round, _, base)| (Some(round), encode_patch(&base, contents)))
         else {
             return Ok(None);
         };
@@ -148,7 +151,8 @@ impl Client {
 
     /// Applies `reply` to `base` if it is a patch, and keeps the model as the next base.
     fn decode_model(&self, base: Option<&(Hash, Bytes)>, reply: Vec<u8>) -> Result<Vec<u8>, Failure> {
-        let model = match base.filter(|_| reply.starts_with(patch::MAGIC)) {
+        self.lock_patch_bases().uses_tensor_patches = reply.starts_with(patch::TENSOR_MAGIC);
+        let model = match base.filter(|_| reply.starts_with(patch::MAGIC_PREFIX)) {
             Some((_, base)) => apply_patch(base, &reply).map_err(|error| Failure::Transient(error.to_string()))?,
             None => reply,
         };
@@ -167,12 +171,13 @@ impl Client {
             // A patch is not resumed, so only the first attempt asks for one.
             let base = base.lock().expect("lock is not poisoned").take();
             let base_hash = base.as_ref().map(|(hash, _)| *hash);
-            let query = DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0, base_hash };
+            let query =
+                DownloadQuery { offset: lock_received().len() as u64, wait_ms: 0, base_hash, tensor_patch: true };
             let request = self.build_request(Method::GET, &address, path).query(&query);
             let append_chunk = |chunk: Bytes| lock_received().extend_from_slice(&chunk);
             let result = self.stream_response(&address, request, &Activity::new(Duration::ZERO), append_chunk).await;
             let mut reply = std::mem::take(&mut *lock_received());
-            if result.is_err() && !reply.iter().zip(patch::MAGIC).all(|(left, right)| left == right) {
+            if result.is_err() && !reply.iter().zip(patch::MAGIC_PREFIX).all(|(left, right)| left == right) {
                 std::mem::swap(&mut reply, &mut lock_received());
             }
             let model = result.and_then(|()| self.decode_model(base.as_ref(), reply))?;
@@ -193,7 +198,7 @@ impl Client {
         self.run_with_failover(|address| async move {
             let base = self.lock_patch_bases().model.clone();
             let base_hash = base.as_ref().map(|(hash, _)| *hash);
-            let query = DownloadQuery { offset: 0, wait_ms: timeout.as_millis() as u64, base_hash };
+            let query = DownloadQuery { offset: 0, wait_ms: timeout.as_millis() as u64, base_hash, tensor_patch: true };
             let request = self.build_request(Method::GET, &address, path).query(&query);
             self.decode_model(base.as_ref(), self.fetch_bytes(&address, request, &Activity::new(timeout)).await?)
         })

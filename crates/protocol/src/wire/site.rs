@@ -169,6 +169,9 @@ pub struct DownloadQuery {
     pub wait_ms: u64,
     /// The hash of a model that the caller has. The reply can then be a patch against it.
     pub base_hash: Option<Hash>,
+    /// The caller also reads the patch format that follows each tensor by its name.
+    #[serde(default)]
+    pub tensor_patch: bool,
 }
 
 /// The body of `POST /v1/enrol`.
