@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use bytes::Bytes;
 use pessimist_files::PUBLIC_MODE;
-use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner};
+use pessimist_learn::{GlobalModel, Policy, RoundPosition, Settings, SiteLearner, quantize_visited_states};
 use pessimist_ledger::{Round, RunSpec, UploadHeader};
 use pessimist_round::{UploadFile, UploadNoise};
 use pessimist_site_store::{SENT_UPLOAD_FILE, Slot, Storage, UploadRecord, record_upload_columns, write_record};
@@ -134,6 +134,7 @@ impl Trainer {
             task_hash: self.spec.task_hash,
         });
         self.noise.perturb_statistics(&mut file.tensors);
+        quantize_visited_states(&mut file.tensors);
         self.unsaved_training_time += start.elapsed();
         let (upload, tensors) = (file.to_bytes(), &file.tensors);
         let directory = &self.source.config.data_directory;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use pessimist_heating_sim::Fault;
-use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner};
+use pessimist_learn::{GlobalModel, RoundPosition, Settings, SiteLearner, quantize_visited_states};
 use pessimist_ledger::{Round, SiteStatistics, UploadHeader};
 use pessimist_nn::Policy;
 use pessimist_round::{UploadFile, UploadNoise};
@@ -88,6 +88,7 @@ impl SimulatedSite {
         let mut upload =
             UploadFile::new(self.learner.train_round(model, position, &|| false)?, self.model.get_gain_model());
         self.noise.perturb_statistics(&mut upload.tensors);
+        quantize_visited_states(&mut upload.tensors);
         if matches!(self.fault, Some(Fault::Byzantine { .. })) {
             falsify_upload(&mut upload.tensors, task)?;
         }

@@ -10,6 +10,7 @@ use crate::composition::add_networks;
 use crate::context::FleetConstraints;
 use crate::normalization::{Normalization, Normalizations, move_inputs, replace_inputs};
 use crate::profile::SizeScaling;
+use crate::quantization::quantize_network;
 use crate::random::create_generator;
 use crate::roles::complete_roles;
 use crate::training::{create_architecture, create_network};
@@ -383,9 +384,13 @@ impl GlobalModel {
         Some(self.header.normalizations.observation.normalize_coverage(self.header.coverage.as_ref()?))
     }
 
-    /// Rounds the parameters, so that [`Self::to_bytes`] stores them in 16 bits.
+    /// Rounds the parameters, so that [`Self::to_bytes`] stores them in 16 bits and their patch is small.
     pub(crate) fn round_parameters(&mut self) {
         for network in [&mut self.network].into_iter().chain(&mut self.context_free_network) {
+            // The mean of the baselines' local updates can be smaller than a step.
+            if !self.header.settings.method.has_local_policies() {
+                quantize_network(network);
+            }
             let rounded = round_to_half_precision(network.get_parameters());
             let pairs = network.get_parameters_mut().iter_mut().zip(rounded);
             pairs.filter(|(_, rounded)| rounded.is_finite()).for_each(|(parameter, rounded)| *parameter = rounded);

@@ -33,6 +33,7 @@ use self::pretraining::PretrainedNetworks;
 use self::run::{Run, RunState};
 use crate::encoding::LEARNER_STATE;
 use crate::model::validate_log;
+use crate::quantization::quantize_network;
 use crate::random::{Generator, create_generator};
 use crate::{Error, GlobalModel, RoundPosition, Settings, SiteContext, SiteProfile};
 
@@ -158,7 +159,10 @@ impl SiteLearner {
     ) -> Result<TensorMap<'static>, Error> {
         // An error drops the run, so that the next round starts again from the log.
         let mut run = self.take_run(model)?;
-        let tensors = run.train_round(&self.site, model, position, should_stop)?.to_tensors(&self.site.task);
+        let mut upload = run.train_round(&self.site, model, position, should_stop)?;
+        // The next round continues from the exact critic.
+        quantize_network(&mut upload.critic);
+        let tensors = upload.to_tensors(&self.site.task);
         if let Some(name) = tensors.find_non_finite() {
             return Err(Error::NonFinite(format!("the trained tensor {name:?}")));
         }
