@@ -7,8 +7,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// A copy is overdue when it is this many times as old as the oldest copy to an alternative node.
-const OVERDUE_AGE_RATIO: u32 = 3;
+/// A copy is overdue when it has taken this many times as long as the copies to an alternative node.
+const OVERDUE_DURATION_RATIO: u32 = 3;
+/// How long the duration of a peer's last copy predicts the next. A penalized peer gets no copy for as long, and its
+/// empty backlog must not make it seem fast.
+const LAST_DURATION_LIFETIME: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The unacknowledged copies to one peer.
@@ -16,6 +19,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct CopyBacklog {
     start_times: Mutex<BTreeSet<(Instant, u64)>>,
     next_number: AtomicU64,
+    /// The start and the end of the copy that was last acknowledged, failed or cancelled.
+    last_copy: Mutex<Option<(Instant, Instant)>>,
 }
 
 /// Counts in the backlog until it is dropped.
@@ -31,14 +36,17 @@ impl CopyBacklog {
         PendingCopy { backlog: self, entry }
     }
 
-    fn measure_oldest_age(&self) -> Duration {
-        self.start_times.lock().first().map_or(Duration::ZERO, |(start, _)| start.elapsed())
+    fn estimate_copy_duration(&self) -> Duration {
+        let oldest_age = self.start_times.lock().first().map(|(start, _)| start.elapsed());
+        let last_copy = self.last_copy.lock().filter(|(_, end)| end.elapsed() < LAST_DURATION_LIFETIME);
+        oldest_age.max(last_copy.map(|(start, end)| end - start)).unwrap_or_default()
     }
 }
 
 impl Drop for PendingCopy<'_> {
     fn drop(&mut self) {
         self.backlog.start_times.lock().remove(&self.entry);
+        *self.backlog.last_copy.lock() = Some((self.entry.0, Instant::now()));
     }
 }
 
@@ -47,8 +55,8 @@ impl Drop for PendingCopy<'_> {
 pub async fn wait_until_overdue(hedge_delay: Duration, alternatives: Vec<&CopyBacklog>) {
     let start = Instant::now();
     sleep(hedge_delay).await;
-    let measure_least_age = || alternatives.iter().map(|backlog| backlog.measure_oldest_age()).min();
-    while measure_least_age().is_some_and(|age| age * OVERDUE_AGE_RATIO > start.elapsed()) {
+    let estimate_least_duration = || alternatives.iter().map(|backlog| backlog.estimate_copy_duration()).min();
+    while estimate_least_duration().is_some_and(|duration| duration * OVERDUE_DURATION_RATIO > start.elapsed()) {
         sleep(CHECK_INTERVAL).await;
     }
 }
@@ -59,11 +67,11 @@ mod tests {
 
     use super::*;
 
-    /// Each alternative takes one copy after another for 30 s, and needs the given seconds for each.
+    /// Each alternative takes one copy after another for 20 s, and needs the given seconds for each.
     async fn measure_overdue_seconds(copy_seconds: &[u64]) -> u64 {
         let (backlogs, start) = (Vec::from_iter(copy_seconds.iter().map(|_| CopyBacklog::default())), Instant::now());
         let send_copies = backlogs.iter().zip(copy_seconds).map(async |(backlog, &seconds)| {
-            while start.elapsed().as_secs() < 30 {
+            while start.elapsed().as_secs() < 20 {
                 let _copy = backlog.add_copy();
                 sleep(Duration::from_secs(seconds)).await;
             }
@@ -77,7 +85,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn late_copy_is_overdue_only_if_an_alternative_is_faster() {
-        for (copy_seconds, expected) in [(&[][..], 2), (&[1], 2), (&[10], 10), (&[40], 40), (&[40, 1], 2)] {
+        for (copy_seconds, expected) in [(&[][..], 2), (&[1], 3), (&[5], 15), (&[20], 30), (&[20, 1], 3)] {
             assert_eq!(measure_overdue_seconds(copy_seconds).await, expected, "{copy_seconds:?}");
         }
     }
