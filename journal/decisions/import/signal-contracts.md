@@ -19,7 +19,7 @@ input is refused with the key that settles it.
 **Costs.**
 
 - A stored contract does not learn a new kind of rest, such as a boiler's first summer. Its rows are dropped and declined, with the
-  key to set. Deleting `signals.json` proposes again.
+  key to set. Deleting `signals.json` proposes again, and so does [a correction of the column](../../bugs/fixed/import/bug-corrected-log-keeps-stored-contract.md).
 - A gap of over four steps ends every hold, unless [the logger often pauses](../../bugs/fixed/import/bug-short-gaps-end-held-setpoints.md). That limit was an hour, which kept a setpoint of 70 for 90 after 30 lost minutes.
 - An export of changes that has files only on weekdays needs `export_period = "none"`.
 - A live feed with unevenly spaced amounts needs `interval_seconds`. Without it, its rewards are unknown.

@@ -18,6 +18,9 @@ struct StoredProposals {
     settings: serde_json::Value,
     /// The proposed contracts, by the task's hash.
     tasks: BTreeMap<String, Signals>,
+    /// [`ImportReport::rest_timestamps`], by the task's hash.
+    #[serde(default)]
+    rest_timestamps: BTreeMap<String, BTreeMap<String, i64>>,
 }
 
 impl PlantConfig {
@@ -30,9 +33,13 @@ impl PlantConfig {
         stored.unwrap_or(StoredProposals { settings, ..StoredProposals::default() })
     }
 
-    pub(crate) fn load_signals(&self, task: &Task) -> Signals {
-        let stored = self.signals_path.is_some().then(|| self.load_proposals().tasks.remove(&task.compute_hash()));
-        stored.flatten().unwrap_or_default()
+    /// Returns the stored contracts of `task`, and their [`ImportReport::rest_timestamps`].
+    pub(crate) fn load_signals(&self, task: &Task) -> (Signals, BTreeMap<String, i64>) {
+        if self.signals_path.is_none() {
+            return Default::default();
+        }
+        let (mut stored, hash) = (self.load_proposals(), task.compute_hash());
+        (stored.tasks.remove(&hash).unwrap_or_default(), stored.rest_timestamps.remove(&hash).unwrap_or_default())
     }
 
     /// Adds the proposal of `report` to the file at `signals_path`. A sensor that has shown no limit yet stays open.
@@ -43,8 +50,13 @@ impl PlantConfig {
         for contract in proposal.columns.values_mut().filter(|contract| contract.max_constant_seconds.is_none()) {
             (contract.kind, contract.rests_at) = (None, None);
         }
+        let earlier_timestamps = stored.rest_timestamps.insert(task.compute_hash(), report.rest_timestamps.clone());
         match stored.tasks.insert(task.compute_hash(), proposal.clone()) {
-            Some(earlier) if earlier == proposal => Ok(()),
+            Some(earlier)
+                if earlier == proposal && earlier_timestamps.unwrap_or_default() == report.rest_timestamps =>
+            {
+                Ok(())
+            }
             _ => write_versioned(path, FORMAT_VERSION, &stored),
         }
     }

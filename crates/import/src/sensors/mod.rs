@@ -49,12 +49,43 @@ pub(crate) fn propose_signals(rows: &mut AlignedRows, settings: &Settings) -> Ve
             (*index, statistics, outages.as_ref().is_some_and(|fault| fault.is_dropped))
         })
         .collect();
+    for &(index, statistics, _) in &sensors {
+        if is_rest_revised(rows, &fields[index], statistics, settings) {
+            let contract = rows.proposal.columns.entry(fields[index].name.clone()).or_default();
+            (contract.kind, contract.max_constant_seconds, contract.rests_at) = (None, None, None);
+        }
+    }
     let mut contracts = propose_contracts(rows, &sensors, settings);
     // A stored contract applies as a whole, so that a later fault cannot add an idle value to it.
     contracts.retain(|(name, _)| rows.proposal.get_contract(name).kind.is_none());
     rows.proposal =
         rows.proposal.with_fallback(&Signals { columns: contracts.into_iter().collect(), ..Signals::default() });
+    let find_entry = |&(index, statistics, _): &(usize, &Statistics, bool)| {
+        Some((fields[index].name.clone(), find_last_rest_timestamp(rows, &fields[index], statistics)?))
+    };
+    rows.report.rest_timestamps = sensors.iter().filter_map(find_entry).collect();
     columns
+}
+
+/// Returns the timestamp at which the last long run of `field` at a value of its proposed `rests_at` starts.
+fn find_last_rest_timestamp(rows: &AlignedRows, field: &Field, statistics: &Statistics) -> Option<i64> {
+    let rests_at = rows.proposal.get_contract(&field.name).rests_at.as_ref()?;
+    let runs = statistics.long_runs.iter().filter(|run| rests_at.iter().any(|&rest| rest as f32 == run.value as f32));
+    runs.map(|run| rows.table.timestamps[run.start_row]).max()
+}
+
+/// Returns whether the log still has a reading of `field` where it last rested, but no long run at its stored `rests_at`.
+/// Only a correction of those rows does that. Appended rows and a deleted history do not.
+fn is_rest_revised(rows: &AlignedRows, field: &Field, statistics: &Statistics, settings: &Settings) -> bool {
+    let rests_at = rows.proposal.get_contract(&field.name).rests_at.as_deref().unwrap_or_default();
+    let has_other_reading = |row: usize| {
+        let value = rows.table.get_value(row, field.slot);
+        value.is_finite() && rests_at.iter().all(|&rest| rest as f32 != value as f32)
+    };
+    settings.stored_rest_timestamps.get(&field.name).is_some_and(|&timestamp| {
+        find_last_rest_timestamp(rows, field, statistics).is_none()
+            && (0..rows.table.count_rows()).any(|row| rows.table.timestamps[row] == timestamp && has_other_reading(row))
+    })
 }
 
 /// Applies the contracts to the fields that are read from the log, and drops outages and spikes.

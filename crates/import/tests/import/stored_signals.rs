@@ -62,24 +62,33 @@ fn a_signed_sensor_that_often_passes_zero_is_not_idle_there() {
     assert_eq!(report.proposed_signals.get_contract("outdoor").rests_at, None);
 }
 
-/// See journal/bugs/open/bug-corrected-log-keeps-stored-contract.md.
-#[test]
-#[should_panic(expected = "the stored contract drops corrected rows")]
-fn corrected_column_gets_a_new_contract() {
-    let count_suspect_rows = |plant: &PlantConfig, offset: usize| {
-        let format_line = |step: usize| {
-            let flow = offset + if step % 300 < 100 { 500 } else { 100 + step * 37 % 101 };
-            format!("{},{flow},{},{},-{}\n", 3600 * step, step * 7 % 31, 60 + step % 11, 1 + step % 5)
-        };
-        let lines: String = (0..3000).map(format_line).collect();
-        let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,reward\n{lines}")]);
-        let task = Task::parse_toml(TASK).unwrap();
-        let report = import_log(&task, &paths, plant).unwrap().1;
-        plant.store_signals(&task, &report).unwrap();
-        report.columns[0].suspect_count
+/// The flow stays at `rest_value` for 100 of every 300 `steps`.
+fn count_suspect_rows(plant: &PlantConfig, steps: std::ops::Range<usize>, rest_value: usize) -> usize {
+    let format_line = |step: usize| {
+        let flow = rest_value - if step % 300 < 100 { 0 } else { 300 + step * 37 % 101 };
+        format!("{},{flow},{},{},-{}\n", 3600 * step, step * 7 % 31, 60 + step % 11, 1 + step % 5)
     };
+    let lines: String = steps.map(format_line).collect();
+    let (_directory, paths) = write_files(&[format!("timestamp,flow,outdoor,setpoint,reward\n{lines}")]);
+    let task = Task::parse_toml(TASK).unwrap();
+    let report = import_log(&task, &paths, plant).unwrap().1;
+    plant.store_signals(&task, &report).unwrap();
+    report.columns[0].suspect_count
+}
+
+/// See journal/bugs/fixed/import/bug-corrected-log-keeps-stored-contract.md.
+#[test]
+fn corrected_column_gets_a_new_contract() {
     let directory = tempfile::tempdir().unwrap();
     let plant = PlantConfig { signals_path: Some(directory.path().join("signals.json")), ..Default::default() };
-    assert_eq!([count_suspect_rows(&plant, 0), count_suspect_rows(&PlantConfig::default(), 5)], [0, 0]);
-    assert_eq!(count_suspect_rows(&plant, 5), 0, "the stored contract drops corrected rows");
+    let counts = [500, 505, 505, 500].map(|rest_value| count_suspect_rows(&plant, 0..3000, rest_value));
+    assert_eq!(counts, [0; 4], "the stored contract drops corrected rows");
+}
+
+#[test]
+fn log_without_the_rows_of_a_stored_rest_gets_no_new_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    let plant = PlantConfig { signals_path: Some(directory.path().join("signals.json")), ..Default::default() };
+    assert_eq!(count_suspect_rows(&plant, 0..3000, 500), 0);
+    assert_eq!([(); 2].map(|()| count_suspect_rows(&plant, 3000..6000, 505)), [1000; 2]);
 }
