@@ -163,12 +163,14 @@ impl Derivation {
         self,
         release: Release,
         diagnosis: Option<String>,
+        is_provisional: bool,
         store: &PolicyStore,
     ) -> anyhow::Result<()> {
         let checked_at_ms = Some(get_now_ms());
         let create_record = |reason: String, is_problem: bool| PolicyRecord {
             release,
             checked_at_ms,
+            is_provisional,
             diagnosis: diagnosis.clone(),
             problem: is_problem.then(|| reason.clone()),
             // What earlier policies have saved or lost stays measured.
@@ -185,7 +187,8 @@ impl Derivation {
                     reason = record.reason,
                     "derived the site policy"
                 );
-                store.store_latest(PolicyRecord { release, checked_at_ms, diagnosis, ..*record }, Some(files))
+                let record = PolicyRecord { release, checked_at_ms, is_provisional, diagnosis, ..*record };
+                store.store_latest(record, Some(files))
             }
             Self::Withdrawn => {
                 tracing::warn!(release = release.release, "the alliance withdrew the policy");

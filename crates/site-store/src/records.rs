@@ -29,6 +29,9 @@ pub struct PolicyRecord {
     pub release: Release,
     /// When the agent last tried to derive the site policy. Absent beside a shared policy, as version 0.1 installed.
     pub checked_at_ms: Option<u64>,
+    /// That attempt began before the site had the last run's flags and clearances, so another follows.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     pub adopted: bool,
     /// Absent without a policy, and in the files of earlier agents.
     pub verdict: Option<VerdictKind>,

@@ -37,6 +37,8 @@ const FIRST_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 struct Schedule {
     /// The current release has no stored result yet.
     is_release_new: bool,
+    /// The last derivation began during a run, or before the site knew whether one was active.
+    is_provisional: bool,
     /// The clearance that applies to the current release.
     clearance: Clearance,
     refresh_at: Instant,
@@ -50,6 +52,13 @@ impl Schedule {
     fn update_clearance(&mut self, clearance: Clearance) {
         if clearance != self.clearance {
             (self.clearance, self.refresh_at, self.failed_fingerprint) = (clearance, Instant::now(), None);
+        }
+    }
+
+    /// A run's flags and clearances apply when it ends, so a provisional derivation is repeated then.
+    fn update_run_status(&mut self, is_between_runs: bool) {
+        if self.is_provisional && is_between_runs {
+            (self.is_provisional, self.refresh_at, self.failed_fingerprint) = (false, Instant::now(), None);
         }
     }
 
@@ -91,6 +100,7 @@ impl PolicyUpdater<'_> {
         let mut warnings = WarningLimiter::default();
         let mut schedule = Schedule {
             is_release_new: false,
+            is_provisional: false,
             clearance: Clearance::default(),
             refresh_at: Instant::now(),
             derived_at: Instant::now(),
@@ -123,9 +133,11 @@ impl PolicyUpdater<'_> {
                 schedule.update_clearance(self.store.find_clearance(&state, task_hash));
                 schedule.is_release_new |= self.store.is_derivation_missing(&contents.release);
             }
+            let is_between_runs = view.as_ref().is_some_and(|view| view.active_run.is_none());
+            schedule.update_run_status(is_between_runs);
             if let Some(contents) = contents.filter(|contents| schedule.is_due(view.as_ref(), contents.release)) {
                 let release = contents.release.release;
-                let error = self.update_policy(contents, &mut schedule, &mut releases).await.err();
+                let error = self.update_policy(contents, !is_between_runs, &mut schedule, &mut releases).await.err();
                 let problem = error.map(|error| format!("cannot install release {release}: {error:#}"));
                 problem.iter().for_each(|problem| warnings.log_warning(problem));
                 self.report.borrow_mut().installation_problem = problem;
@@ -141,6 +153,7 @@ impl PolicyUpdater<'_> {
     async fn update_policy(
         &self,
         contents: ReleaseContents,
+        is_provisional: bool,
         schedule: &mut Schedule,
         releases: &mut watch::Receiver<Option<ReleaseContents>>,
     ) -> anyhow::Result<()> {
@@ -160,14 +173,16 @@ impl PolicyUpdater<'_> {
         };
         let has_failed = matches!(derivation, Derivation::UnusableLog(_));
         let (store, diagnosis) = (self.store.clone(), schedule.clearance.finding.clone());
-        let store_result =
-            move || derivation.store_result(release, diagnosis, &store).map(|()| store.read_status().ok());
+        let store_result = move || {
+            derivation.store_result(release, diagnosis, is_provisional, &store).map(|()| store.read_status().ok())
+        };
         let result = run_blocking(store_result).await.map(|policy| {
             let mut report = self.report.borrow_mut();
             (report.is_derivation_current, report.policy) = (true, policy);
         });
         *schedule = Schedule {
             is_release_new: result.is_err(),
+            is_provisional,
             clearance: std::mem::take(&mut schedule.clearance),
             refresh_at: if has_failed { compute_next_import_time(cpu_time) } else { start + REFRESH_INTERVAL },
             derived_at: start,
@@ -242,6 +257,7 @@ mod tests {
         let start = Instant::now();
         let schedule = Schedule {
             is_release_new: false,
+            is_provisional: false,
             clearance: Clearance::default(),
             refresh_at: start,
             derived_at: start,
@@ -254,11 +270,32 @@ mod tests {
     }
 
     #[test]
+    fn provisional_derivation_is_repeated_when_the_run_has_ended() {
+        let start = Instant::now();
+        for (is_provisional, is_between_runs, expected) in
+            [(true, true, true), (true, false, false), (false, true, false)]
+        {
+            let mut schedule = Schedule {
+                is_release_new: false,
+                is_provisional,
+                clearance: Clearance::default(),
+                refresh_at: start + REFRESH_INTERVAL,
+                derived_at: start,
+                postponed_since: None,
+                failed_fingerprint: None,
+            };
+            schedule.update_run_status(is_between_runs);
+            assert_eq!(schedule.is_due_at(Instant::now(), false, false), expected);
+        }
+    }
+
+    #[test]
     fn a_run_or_a_download_that_never_ends_does_not_stop_the_daily_refresh() {
         let start = Instant::now();
         for (is_run_active, first_hour, expected_hour) in [(true, 1, 24), (true, 23, 25), (false, 1, 24)] {
             let mut schedule = Schedule {
                 is_release_new: false,
+                is_provisional: false,
                 clearance: Clearance::default(),
                 refresh_at: start + REFRESH_INTERVAL,
                 derived_at: start,

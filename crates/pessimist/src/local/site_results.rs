@@ -33,8 +33,8 @@ pub struct SiteResult {
     pub measured_savings: Option<SavingsReport>,
 }
 
-/// Waits until every live site has derived its policy for the current release from the log as of `started_at_ms`, and
-/// has reported it.
+/// Waits until every live site has derived its policy for the current release from the log as of `started_at_ms`, under
+/// the flags and clearances of the run that has ended, and has reported it.
 pub async fn wait_for_site_policies(
     client: &Client,
     layout: &Layout,
@@ -58,6 +58,7 @@ pub async fn wait_for_site_policies(
         record.map_or(expected_release.is_none(), |record| {
             expected_release.is_none_or(|expected| record.release.release == expected)
                 && record.checked_at_ms >= Some(started_at_ms)
+                && (!record.is_provisional || status.state.active_run.is_some())
         })
     };
     let (mut awaited_sites, start) = (layout.policy_stores.clone(), Instant::now());

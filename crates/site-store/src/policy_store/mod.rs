@@ -301,8 +301,9 @@ impl PolicyStore {
                 && earlier.equipment_changed == self.equipment_changed
                 && let Some(files) = directory.read_files()?
             {
-                let PolicyRecord { checked_at_ms, problem, .. } = failure;
-                return self.write_latest(&state, PolicyRecord { checked_at_ms, problem, ..earlier }, Some(files));
+                let PolicyRecord { checked_at_ms, is_provisional, problem, .. } = failure;
+                let record = PolicyRecord { checked_at_ms, is_provisional, problem, ..earlier };
+                return self.write_latest(&state, record, Some(files));
             }
         }
         self.write_latest(&state, failure, None)
