@@ -112,20 +112,11 @@ mod tests {
             ("min = 50, max = 100, step = 5", "max = 5", false),
             ("min = 50, max = 100", "max = 4", false),
             ("min = 50, max = 100", "min = 1, max = 5", false),
+            ("min = 50, max = 100", "max = 5, per_site = true", false),
         ] {
             let is_permitted = !has_narrower_limits(&earlier, &parse_task(action_keys, constraint_keys));
             assert_eq!(is_permitted, expected, "{action_keys}; {constraint_keys}");
         }
-    }
-
-    /// See `journal/bugs/open/bug-per-site-constraint-keeps-policy.md`.
-    #[test]
-    #[should_panic(expected = "the run continues the earlier policy")]
-    fn narrower_constraint_has_another_task_hash() {
-        let [earlier, current] =
-            ["max = 5", "max = 5, per_site = true"].map(|keys| parse_task("min = 0, max = 9", keys));
-        assert!(has_narrower_constraints(&earlier, &current));
-        assert_ne!(earlier.compute_hash(), current.compute_hash(), "the run continues the earlier policy");
     }
 
     #[test]

@@ -112,10 +112,13 @@ impl Driver {
         if manifest.run != run {
             let bytes = coordinator.replicator.load_version_blob(manifest.model_hash).await?;
             let model = GlobalModel::from_bytes(&bytes).map_err(Error::from_invalid_input)?;
-            if needs_new_start(&model, &context, &check) {
-                let model = coordinator.replicator.store_version_blob(model.reset_policy().to_bytes().into()).await?;
-                let score = FLEET_BASELINE_SCORE;
-                return Ok(Command::PublishInitialVersion { run, model, check_id, score, now_ms: get_now_ms() });
+            // The task's hash omits a constraint's `per_site`.
+            let earlier_task = self.find_version_task(&manifest)?;
+            let is_narrower = earlier_task.is_some_and(|earlier| has_narrower_constraints(&earlier, &context.task));
+            if is_narrower || needs_new_start(&model, &context, &check) {
+                let bytes = Bytes::from(model.reset_policy().to_bytes());
+                let score = score_with_retries(&check, bytes.clone()).await?;
+                return self.create_new_start(&check, run, bytes, score).await;
             }
             if let Some(command) = self.check_published_score(&check, run, &manifest, &model, bytes).await? {
                 return Ok(command);

@@ -117,3 +117,14 @@ async fn change_that_the_previous_policy_cannot_follow_is_a_new_start_that_is_ne
     let fleet_text = TASK_TEXT.split("[reference]").next().unwrap();
     assert_eq!(change_task(fleet_text, &fleet_text.replace("discount = 0.9", "discount = 0.8")).await[1].0, -1.0);
 }
+
+/// See `journal/bugs/fixed/cluster/bug-per-site-constraint-keeps-policy.md`.
+#[tokio::test]
+async fn constraint_that_becomes_per_site_is_a_new_start() {
+    let text = format!("{TASK_TEXT}[[constraints]]\nname = 'limit'\nexpression = 'position'\nmax = 5.0\n");
+    let fleet_text = text.replace(&TASK_TEXT[TASK_TEXT.find("[reference]").unwrap()..], "");
+    for text in [text, fleet_text] {
+        let [(_, parent), (_, first)] = change_task(&text, &format!("{text}per_site = true")).await;
+        assert_ne!(compute_action(&first, &[0.05]), compute_action(&parent, &[0.05]), "the run continues the policy");
+    }
+}
