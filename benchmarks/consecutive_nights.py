@@ -22,6 +22,8 @@ import pyarrow.parquet
 MAX_COST_INCREASE = 0.02
 MIN_SAVING_FRACTION = 0.9
 CURVE_ERROR_KELVINS = 5.0
+# The column that a price rise multiplies: in `standard` and `hard`, in `field`, and in `buildings`.
+COST_COLUMNS = ("reward", "cost_meter", "heat_price")
 SCALES = {"standard": 0.1, "hard": 0.1, "field": 0.25, "buildings": 0.25}
 # Each night's event applies to the generated fleet. See `Fleet.apply_event`.
 SCENARIOS = {
@@ -61,7 +63,8 @@ def edit_log(table: pyarrow.Table, event: str) -> pyarrow.Table:
     if event == "short-logs":
         return table.slice(0, table.num_rows * 2 // 3)
     if event == "price-rise":
-        return replace_column(table, "reward", pyarrow.compute.multiply(table["reward"], 1.3))
+        name = next(name for name in COST_COLUMNS if name in table.column_names)
+        return replace_column(table, name, pyarrow.compute.multiply(table[name], 1.3))
     for name in ("supply_offset", "supply_margin", "supply_average_margin", "delivered_margin"):
         values = pyarrow.compute.subtract(table[name], CURVE_ERROR_KELVINS)
         is_action = name == "supply_offset"

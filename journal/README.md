@@ -168,10 +168,8 @@ One file for each design decision, measurement and bug, with the options that we
 
 ## Open bugs
 
-- [backfilled-log-releases-costlier-policy](bugs/open/bug-backfilled-log-releases-costlier-policy.md): A completed log can release a costlier shared policy
 - [best-quarter-far-from-the-others](bugs/open/bug-best-quarter-far-from-the-others.md): The policy leaves a well-run quarter whose logs are far from all others
 - [clamping-residual-selects-a-row](bugs/open/bug-clamping-residual-selects-a-row.md): The difference from a clamped column can select a row
-- [corrected-log-keeps-stored-contract](bugs/open/bug-corrected-log-keeps-stored-contract.md): A corrected log loses rows to its stored contract
 - [critics-and-site-policies](bugs/open/bug-critics-and-site-policies.md): Critics hardly decided what plants run, and sites trained no policy (partly open)
 - [experiment-copies-pass-no-gate](bugs/open/bug-experiment-copies-pass-no-gate.md): The copies around an experiment pass no gate
 - [first-policy-never-initialized](bugs/open/bug-first-policy-never-initialized.md): Alternating sizes kept a fleet from its first policy (partly open)
@@ -179,9 +177,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [harm-outlasts-settling-time](bugs/open/bug-harm-outlasts-settling-time.md): Harm that outlasts the settling time passes as a saving (open)
 - [hostile-policy-exceeds-fortnight-bound](bugs/open/bug-hostile-policy-exceeds-fortnight-bound.md): A hostile policy can exceed the harm bounds in a cold fortnight (open)
 - [many-tasks-narrow-down-a-row](bugs/open/bug-many-tasks-narrow-down-a-row.md): An administrator can narrow down a row's value with many tasks
-- [night-ends-before-clearance-applies](bugs/open/bug-night-ends-before-clearance-applies.md): A night without a release ends before its clearances apply
 - [ordinary-task-needs-approval](bugs/open/bug-ordinary-task-needs-approval.md): A seasonal price at two steps needs approval
-- [per-site-constraint-keeps-policy](bugs/open/bug-per-site-constraint-keeps-policy.md): A change of a constraint's `per_site` starts no new policy (open)
 - [policy-file-overrides-operator](bugs/open/bug-policy-file-overrides-operator.md): A policy file overrides an operator's reaction to a fault (open)
 - [policy-still-declines-after-peak](bugs/open/bug-policy-still-declines-after-peak.md): A run's policy still declines after its peak on some tasks (open)
 - [price-change-before-most-logs](bugs/open/bug-price-change-before-most-logs.md): A shared price change flags a log that covers other dates
@@ -358,6 +354,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [override-publishes-uncommitted-version](bugs/fixed/cluster/bug-override-publishes-uncommitted-version.md): An override gave a published version a second hash (override-publishes-uncommitted-version)
 - [oversized-entry-stalls-cluster](bugs/fixed/cluster/bug-oversized-entry-stalls-cluster.md): One oversized request stopped all commits, also after a restart
 - [per-call-logs-end-input-watch](bugs/fixed/cluster/bug-per-call-logs-end-input-watch.md): One log per call ended the watch for added and removed inputs
+- [per-site-constraint-keeps-policy](bugs/fixed/cluster/bug-per-site-constraint-keeps-policy.md): A constraint that became `per_site` started no new policy
 - [pilot-alarm-lost-on-broken-link](bugs/fixed/cluster/bug-pilot-alarm-lost-on-broken-link.md): One broken link hid a pilot's alarm from the leader
 - [ping-backlog-never-drains](bugs/fixed/cluster/bug-ping-backlog-never-drains.md): After one missed ping, the replicas kept counting each other as unreachable
 - [ping-timeout-below-connection-setup](bugs/fixed/cluster/bug-ping-timeout-below-connection-setup.md): With round trips of 0.4 s, an idle cluster changed its leader without end
@@ -603,6 +600,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [merged-site-adopts-reversed-meter](bugs/fixed/site/bug-merged-site-adopts-reversed-meter.md): A site that a merge has used can adopt a policy on a reversed meter
 - [moved-local-output-hangs](bugs/fixed/site/bug-moved-local-output-hangs.md): A moved output directory that needed its archive hung
 - [new-row-prevents-resume](bugs/fixed/site/bug-new-row-prevents-resume.md): A new log row keeps a restarted agent from resuming its training
+- [night-ends-before-clearance-applies](bugs/fixed/site/bug-night-ends-before-clearance-applies.md): A night without a release ended before its clearances applied
 - [offline-resume-is-lost](bugs/fixed/site/bug-offline-resume-is-lost.md): An offline `resume` was undone by the withdrawal before it
 - [offsets-outlive-their-policy](bugs/fixed/site/bug-offsets-outlive-their-policy.md): A trial kept the offsets of a vetoed or rolled-back policy
 - [old-agent-replaces-its-policy](bugs/fixed/site/bug-old-agent-replaces-its-policy.md): An agent of 0.2.0 replaced its policy after the cluster's upgrade (old-agent-replaces-its-policy)
@@ -718,6 +716,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [complete-monthly-export-loses-rows](bugs/fixed/import/bug-complete-monthly-export-loses-rows.md): A complete export of monthly changes loses each month without a change
 - [config-without-logs](bugs/fixed/import/bug-config-without-logs.md): A config without `logs` gave an error about `data/recorded`
 - [consent-after-upgrade](bugs/fixed/import/bug-consent-after-upgrade.md): The first task after an upgrade could read any column (`upgrade-drops-column-consent`)
+- [corrected-log-keeps-stored-contract](bugs/fixed/import/bug-corrected-log-keeps-stored-contract.md): A corrected log lost rows to its stored contract
 - [cost-column-under-new-tag](bugs/fixed/import/bug-cost-column-under-new-tag.md): A price left the site after its tag changed (`cost-leaks-after-tag-rename`)
 - [export-syntax-applies-to-fetched-rows](bugs/fixed/import/bug-export-syntax-applies-to-fetched-rows.md): The syntax settings of old exports made the fetched rows unreadable
 - [extra-rows-disable-phase-search](bugs/fixed/import/bug-extra-rows-disable-phase-search.md): A fine log with extra rows leaves the multiples of the step after a missing row
@@ -969,9 +968,11 @@ One file for each design decision, measurement and bug, with the options that we
 ## Fixed bugs: learner
 
 - [absence-releases-worse-policy](bugs/fixed/learner/bug-absence-releases-worse-policy.md): A much worse policy replaced the release after the best-run quarter missed a night
+- [absence-worsens-shared-file](bugs/fixed/learner/bug-absence-worsens-shared-file.md): A night without one of four sites released a costlier shared file
 - [absent-sensor-shifts-policies](bugs/fixed/learner/bug-absent-sensor-shifts-policies.md): While the only plant with an optional sensor was offline, every round was refused
 - [absent-site-disables-shared-range](bugs/fixed/learner/bug-absent-site-disables-shared-range.md): One absent honest site turns the shared range off
 - [added-history-stops-training](bugs/fixed/learner/bug-added-history-stops-training.md): A log that gained other seasons stopped the training
+- [backfilled-log-releases-costlier-policy](bugs/fixed/learner/bug-backfilled-log-releases-costlier-policy.md): A completed log released a costlier shared policy
 - [chained-comparison](bugs/fixed/learner/bug-chained-comparison.md): `78 < supply < 82` was always true
 - [check-changed-during-run](bugs/fixed/learner/bug-check-changed-during-run.md): The gate compared scores of two different checks
 - [constant-gain-error-is-not-flagged](bugs/fixed/learner/bug-constant-gain-error-is-not-flagged.md): A meter's constant gain error is not flagged (a limit)

@@ -111,6 +111,14 @@ impl SiteHistory {
         self.entries.contains_key(site)
     }
 
+    /// Returns whether from a quarter to half of the sites have not contributed since the run that trained the policy.
+    /// If more are absent, the fleet has changed.
+    pub fn lacks_quarter_of_sites(&self) -> bool {
+        let (absent_count, count) =
+            (self.entries.values().filter(|entry| entry.run_count > 0).count(), self.entries.len());
+        self.has_inherited_policy && (2 * absent_count..=4 * absent_count).contains(&count)
+    }
+
     pub fn iterate_sites(&self) -> impl Iterator<Item = &str> {
         self.entries.keys().map(String::as_str)
     }

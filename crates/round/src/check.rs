@@ -1,11 +1,15 @@
 //! Scores a candidate together with the versions that it is compared with.
 
 use anyhow::Context;
-use pessimist_learn::GlobalModel;
+use pessimist_learn::{GlobalModel, PolicyBasis};
 use pessimist_ledger::{FLEET_BASELINE_SCORE, ScoredVersion, SealedRound};
 use pessimist_nn::Policy;
 
 use crate::{FleetCheck, SiteGains};
+
+/// The lead over the release that a version needs while the sites that its policy depends on are missing. The others
+/// cannot rank the two, and may all score them 0, whereas an earlier run has preferred the release with those sites.
+const MIN_LEAD_WITHOUT_BASIS: f64 = 0.01;
 
 #[derive(Clone, Copy)]
 pub enum Check<'a> {
@@ -17,9 +21,16 @@ pub enum Check<'a> {
     External(&'a (dyn Fn(&Policy) -> anyhow::Result<f64> + Sync)),
 }
 
+/// The fields of a [`pessimist_learn::Candidate`] that affect its comparison with earlier versions.
+#[derive(Clone, Copy)]
+pub struct MergeFindings {
+    pub basis: PolicyBasis,
+    pub correction_round: u64,
+}
+
 /// The scores in a `Submission`.
 #[derive(Default)]
-pub(crate) struct Scores {
+pub struct Scores {
     pub candidate: f64,
     pub compared: Vec<ScoredVersion>,
     pub run_best: Option<f64>,
@@ -37,17 +48,18 @@ impl Check<'_> {
         }
     }
 
-    pub(crate) fn score_models(
+    /// `compared` has the numbers and models of `sealed.compared_versions`.
+    pub fn score_models(
         &self,
         fleet: Option<&FleetCheck>,
         candidate: &GlobalModel,
         compared: &[(u64, GlobalModel)],
         sealed: &SealedRound,
-        correction_round: u64,
+        findings: MergeFindings,
     ) -> anyhow::Result<Scores> {
         if let Self::Fleet = self {
             let fleet = fleet.context("no upload has a valid evaluator")?;
-            return Ok(score_on_fleet(fleet, candidate, compared, sealed, correction_round));
+            return Ok(score_on_fleet(fleet, candidate, compared, sealed, findings));
         }
         let score = self.score_baseline(candidate)?;
         let score_version = |(version, model): &(u64, GlobalModel)| {
@@ -69,7 +81,7 @@ fn score_on_fleet(
     candidate: &GlobalModel,
     compared: &[(u64, GlobalModel)],
     sealed: &SealedRound,
-    correction_round: u64,
+    MergeFindings { basis, correction_round }: MergeFindings,
 ) -> Scores {
     // A version without a round repeats the policy that was the latest at its publication.
     let is_outdated = |number: u64| {
@@ -89,9 +101,10 @@ fn score_on_fleet(
     let find_gains = |version: u64| compared.iter().find(|(other, _)| *other == version).map(|(_, gains)| gains);
     let scale = fleet.create_scale(sealed.released_version.and_then(find_gains).cloned());
     let score_version = |version| find_gains(version).map(|gains| scale.compute_score(gains));
-    let pair_version = |(version, version_gains): &(u64, SiteGains)| ScoredVersion {
-        version: *version,
-        score: scale.compute_paired_score(version_gains, &gains),
+    let pair_version = |(version, version_gains): &(u64, SiteGains)| {
+        let needs_lead = basis == PolicyBasis::Missing && Some(*version) == sealed.released_version;
+        let lead = if needs_lead { MIN_LEAD_WITHOUT_BASIS } else { 0.0 };
+        ScoredVersion { version: *version, score: scale.compute_paired_score(version_gains, &gains) + lead }
     };
     Scores {
         candidate: scale.compute_score(&gains),

@@ -17,7 +17,7 @@ use pessimist_nn::Policy;
 use pessimist_site_policy::{Verdict, find_effect_signs, opposes_effect_signs};
 use pessimist_types::SiteId;
 
-use crate::check::Scores;
+use crate::check::{MergeFindings, Scores};
 use crate::{Check, FleetCheck, ScoredUpload, catch_panic};
 
 pub struct RoundInput<'a> {
@@ -44,8 +44,7 @@ pub struct Decision {
 struct Merged {
     model: GlobalModel,
     fleet: Option<FleetCheck>,
-    /// See [`Candidate::correction_round`].
-    correction_round: u64,
+    findings: MergeFindings,
     /// The model, the merge state, and the merge state after a refusal.
     blobs: [Bytes; 3],
     used: Vec<UsedUpload>,
@@ -170,7 +169,7 @@ fn merge_uploads(input: &RoundInput) -> Result<Merged, (RefusalReason, String)> 
         used: used.collect(),
         effect_signs,
         fleet,
-        correction_round,
+        findings: MergeFindings { basis, correction_round },
         scores: timeout_error.into_inner().filter(|_| !has_score.into_inner()).map(Err),
     })
 }
@@ -185,7 +184,7 @@ impl Decision {
         if let Ok(merged @ Merged { scores: None, .. }) = &mut self.merged {
             let scores = catch_panic(|| {
                 let fleet = merged.fleet.as_ref();
-                input.check.score_models(fleet, &merged.model, input.models, input.sealed, merged.correction_round)
+                input.check.score_models(fleet, &merged.model, input.models, input.sealed, merged.findings)
             });
             merged.scores = Some(scores.context("the check panicked").flatten().map_err(|error| format!("{error:#}")));
         }

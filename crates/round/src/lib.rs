@@ -14,7 +14,7 @@ mod spec;
 mod upload;
 mod upload_noise;
 
-pub use check::Check;
+pub use check::{Check, MergeFindings, Scores};
 pub use decision::{Decision, RoundInput, decide_round, merge_round};
 pub use fleet::{FleetCheck, FleetScale, SiteGains};
 pub use scoring::{ScoredUpload, create_rejection, score_upload};

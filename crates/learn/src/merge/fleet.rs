@@ -75,7 +75,7 @@ fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScali
         };
         [size].into_iter().chain((0..roles.len()).filter(is_proportional)).collect()
     };
-    // The operators move a controlled observation, so it measures size only together with another.
+    // The operators move a controlled observation, so it measures size only together with another that differs widely.
     let is_disturbance = |observations: &[usize]| roles[observations[0]] == Role::Disturbance;
     // Several sensors of one setpoint's margin are proportional to each other too, and to the setpoint.
     let is_set_by_operators = |index: usize| {
@@ -93,7 +93,7 @@ fn find_size_scaling(sites: &[&LogStatistics], model: &GlobalModel) -> SizeScali
         .rev()
         .filter(is_size)
         .map(list_proportional)
-        .filter(|group| group.len() > 1 || is_disturbance(group))
+        .filter(|group| group[1..].iter().any(|&index| differs_widely(index)) || is_disturbance(group))
         .filter(|group| group.iter().any(|&index| is_varying(index) && !is_set_by_operators(index)));
     let observations = groups.max_by_key(|group| (group.len(), is_disturbance(group)));
     observations.map_or_else(SizeScaling::default, |observations| SizeScaling {
@@ -160,9 +160,18 @@ pub fn update_statistics(
     if sites.is_empty() {
         return;
     }
-    let header = &mut model.header;
+    let (is_trained, header) = (model.is_trained(), &mut model.header);
     if size_scaling.observations.first() == header.size_scaling.observations.first() {
         size_scaling.unit_magnitude = header.size_scaling.unit_magnitude;
+    }
+    if is_trained && size_scaling.observations != header.size_scaling.observations {
+        // Other sizes cannot keep every site's policy, but they keep that of a site of the median size.
+        header.normalizations = header.normalizations.scale_observations(|column| {
+            let compute_ratio = |site: &&LogStatistics| {
+                header.size_scaling.get_factor(&site.profile, column) / size_scaling.get_factor(&site.profile, column)
+            };
+            compute_median(sites.iter().map(compute_ratio))
+        });
     }
     let moments: Vec<Normalizations> = sites.iter().map(|site| scale_moments(site, &size_scaling)).collect();
     let (mut normalizations, coverage) =

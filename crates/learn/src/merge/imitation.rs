@@ -6,6 +6,7 @@
 use pessimist_nn::Matrix;
 use rayon::prelude::*;
 
+use super::MergeInput;
 use super::update::MIN_ACTION_SCALE;
 use crate::normalization::{MAX_INPUT, is_input_ignored};
 use crate::random::{Generator, create_generator, sample_normal};
@@ -23,6 +24,16 @@ const SENSOR_NOISE_SCALE: f32 = 0.35;
 const CONSTANT_NOISE_SCALE: f32 = 0.03;
 /// The weight of an error away from a limit. A relative policy runs at its limits, where an error to the other side violates one.
 const SAFE_ERROR_WEIGHT: f32 = 0.03;
+
+/// Returns whether `model` keeps its context-free network. A fit to fewer plants generalizes worse, and the fleet check
+/// scores only the policies with a context. A large fleet fills the sample without its absent sites.
+pub fn is_context_free_policy_kept(input: MergeInput, model: &GlobalModel, merge_state: &MergeState) -> bool {
+    input.check.is_none()
+        && input.contributions.len() < MAX_SITE_COUNT
+        && merge_state.history.lacks_quarter_of_sites()
+        && model.context_free_network.is_some()
+        && model.header.size_scaling.observations == input.states.parent.header.size_scaling.observations
+}
 
 /// Fits `model.context_free_network`, or removes it if the policy needs no context. `sites` are the usable ones.
 pub fn fit_context_free_policy(

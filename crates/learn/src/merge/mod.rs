@@ -252,6 +252,8 @@ pub fn merge_contributions(input: MergeInput) -> Result<Candidate, Error> {
     if !is_policy_kept {
         state.distribution =
             distribution::pool_distributions(input, &diagnoses, &participations, participation_rate, &model, generator);
+    }
+    if !is_policy_kept && !imitation::is_context_free_policy_kept(input, &model, &state) {
         let members: Vec<_> = ensemble.members.iter().map(|member| member.contribution).collect();
         imitation::fit_context_free_policy(&mut model, &state, states, &members, generator)?;
     }

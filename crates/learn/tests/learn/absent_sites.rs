@@ -13,9 +13,14 @@ const BEST_RUN_SITES: [usize; 2] = [0, 1];
 
 /// Only `BEST_RUN_SITES` have logged setpoints near the optimum. Their setpoints and temperatures are off by `error`.
 fn generate_logs(error: f32, row_count: usize) -> Vec<Log> {
+    generate_logs_with_margin(error, row_count, 40.0)
+}
+
+/// `margin` is that of the other sites.
+fn generate_logs_with_margin(error: f32, row_count: usize, margin: f32) -> Vec<Log> {
     let generate_site_log = |site: usize| {
         let is_best_run = BEST_RUN_SITES.contains(&site);
-        let mut log = generate_log(site as u64, row_count, if is_best_run { 4.0 } else { 40.0 }, 1.0);
+        let mut log = generate_log(site as u64, row_count, if is_best_run { 4.0 } else { margin }, 1.0);
         let values = log.observations.iter_mut().skip(1).step_by(2).chain(&mut log.actions);
         values.filter(|_| is_best_run).for_each(|value| *value += error);
         log
@@ -31,7 +36,7 @@ fn train_fleet(error: f32) -> Fleet {
 }
 
 /// Returns whether the run's last merge kept the policy.
-fn run_without_sites(fleet: &mut Fleet, round_count: usize, absent_sites: &[usize]) -> bool {
+pub fn run_without_sites(fleet: &mut Fleet, round_count: usize, absent_sites: &[usize]) -> bool {
     let remove_upload = |site, upload: &mut TensorMap| {
         if absent_sites.contains(&site) {
             *upload = TensorMap::default();
@@ -90,14 +95,18 @@ fn fleet_effects_stay_while_too_few_sites_that_measured_them_are_present() {
     }
 }
 
+/// At a margin of 40, a fresh start misses the optimum too; see journal/bugs/open/bug-best-quarter-far-from-the-others.md.
 #[test]
 fn corrected_logs_restart_the_policy_once() {
-    let mut fleet = train_fleet(-8.0);
-    fleet.replace_logs(&create_task(), &generate_logs(0.0, 3000));
+    let mut fleet = Fleet::new(&create_task(), &generate_logs_with_margin(-8.0, 3000, 32.0), create_settings());
+    let wrong_cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
+    fleet.replace_logs(&create_task(), &generate_logs_with_margin(0.0, 3000, 32.0));
     fleet.models.clear();
-    fleet.run_rounds(4, |_, _| ());
+    let cost = measure_cost(&fleet.run_rounds(8, |_, _| ()).model.get_policy());
     // The second round finds the evaluation states, as a task's first round does.
-    assert_eq!(fleet.models.iter().map(GlobalModel::is_trained).collect::<Vec<_>>(), [false, false, true, true]);
+    let is_trained: Vec<_> = fleet.models.iter().map(GlobalModel::is_trained).collect();
+    assert_eq!(is_trained, [false, false, true, true, true, true, true, true]);
+    assert!(cost < 0.25 * wrong_cost, "cost {cost} after {wrong_cost}");
     assert_eq!(fleet.run_rounds(1, |_, _| ()).basis, PolicyBasis::Present);
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the public API.
 
 mod absent_sites;
+mod changed_fleets;
 mod contexts;
 mod false_statistics;
 mod faults;

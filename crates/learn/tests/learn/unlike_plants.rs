@@ -16,7 +16,7 @@ fn train_model(task: &Task, logs: &[Log]) -> GlobalModel {
     candidate.model
 }
 
-fn create_pump_task(action_keys: &str) -> Task {
+pub fn create_pump_task(action_keys: &str) -> Task {
     let text = format!(
         r#"
         name = "pump"
@@ -33,7 +33,7 @@ fn create_pump_task(action_keys: &str) -> Task {
 }
 
 /// The best speed is the load as a fraction of `size` at a site with a wind sensor, and 1 less that fraction elsewhere.
-fn generate_pump_log(task: &Task, seed: u64, size: f32, has_sensor: bool) -> Log {
+pub fn generate_pump_log(task: &Task, seed: u64, size: f32, has_sensor: bool) -> Log {
     let (mut builder, mut rng) = (LogBuilder::new(task), ChaCha8Rng::seed_from_u64(seed));
     builder.start_segment("pump", 0);
     for _ in 0..2000 {
