@@ -23,6 +23,8 @@ pub const CHECKPOINT_ENTRY_COUNT: u64 = 2_000;
 const CHECKPOINT_APPLY_DURATION: Duration = Duration::from_secs(1);
 /// The size of the applied commands at which the ledger is made durable. It bounds the log, which is in memory.
 const CHECKPOINT_BYTES: usize = 16 << 20;
+/// The memory of the applied writes at which the ledger is made durable.
+const CHECKPOINT_BUFFERED_BYTES: usize = 48 << 20;
 /// The most entries that the log keeps before the last checkpoint. A node that needs an earlier one receives a
 /// snapshot.
 pub const RETAINED_ENTRY_COUNT: u64 = 20_000;
@@ -72,6 +74,7 @@ pub async fn compact_periodically(node: &Node, session: &Session) -> Infallible 
         let replayed_indexes = metrics.snapshot.next_index()..=metrics.last_applied.index().unwrap_or(0);
         if session.storage.state_machine.get_replay_duration() >= CHECKPOINT_APPLY_DURATION
             || session.storage.log.count_bytes(replayed_indexes) >= CHECKPOINT_BYTES
+            || session.storage.state_machine.count_buffered_bytes() >= CHECKPOINT_BUFFERED_BYTES
         {
             session.raft.trigger().snapshot().await.ok();
         }

@@ -11,13 +11,13 @@ use pessimist_protocol::runtime::run_blocking;
 use crate::archive::create_recovery_payload;
 use crate::network::{Transport, is_closed_reply};
 use crate::startup::{apply_initial_entries, create_membership};
-use crate::storage::{Database, Fault, FaultLatch, write_recovered_state};
+use crate::storage::{BufferedDatabase, Database, Fault, FaultLatch, write_recovered_state};
 use crate::types::{Cluster, Identity, Proposal, generate_id};
 use crate::{Config, Error, LedgerView, Peer};
 
 /// Opens the file that [`download_ledger`] wrote, and verifies every page. It needs write access to the file.
 pub fn open_ledger_file(path: &Path) -> Result<LedgerView, Error> {
-    Ok(LedgerView::new(Database::open_file(path)?.into(), FaultLatch::default(), None)?)
+    Ok(LedgerView::new(BufferedDatabase::new(Database::open_file(path)?)?.into(), FaultLatch::default(), None))
 }
 
 /// Atomically replaces `path` with a linearizable copy of the running cluster's ledger.

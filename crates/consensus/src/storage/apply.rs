@@ -5,7 +5,7 @@ use pessimist_ledger::{Command, Node, Response, StoreError};
 use serde_bytes::ByteBuf;
 
 use super::fault::{Fault, StorageResult};
-use super::table::{ReadRows, create_index_key, delete_rows, encode_record, put_row};
+use super::table::{create_index_key, encode_record};
 use super::view::{APPLIED_KEY, ARCHIVE_KEY, LedgerWriter, RESPONSE_PREFIX, read_applied_state};
 use crate::archive::{advance_state, is_archive_command};
 use crate::types::{Entry, Membership, Proposal, StoredMembership, list_members};
@@ -22,12 +22,12 @@ impl From<StoreError> for Fault {
     }
 }
 
-impl LedgerWriter<'_, '_> {
+impl LedgerWriter<'_> {
     /// Returns one response per entry.
     pub fn apply_entries(&mut self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
-        let mut applied = read_applied_state(self.table)?;
+        let mut applied = read_applied_state(&self.transaction.state)?;
         let mut responses = Vec::with_capacity(entries.len());
-        let mut archive_state = self.table.get_record(ARCHIVE_KEY)?;
+        let mut archive_state = self.transaction.state.get_record(ARCHIVE_KEY)?;
         for entry in entries {
             advance_state(&mut archive_state, &entry);
             let Entry { log_id, payload } = entry;
@@ -45,13 +45,14 @@ impl LedgerWriter<'_, '_> {
                 }
             });
             if log_id.index.is_multiple_of(RESPONSE_DELETION_INTERVAL) {
-                delete_rows(self.table, &[RESPONSE_PREFIX], &create_index_key(RESPONSE_PREFIX, oldest_origin_index))?;
+                self.transaction
+                    .delete_rows(&[RESPONSE_PREFIX], &create_index_key(RESPONSE_PREFIX, oldest_origin_index))?;
             }
             applied.last_log_id = Some(log_id);
         }
-        put_row(self.table, APPLIED_KEY, &encode_record(&applied))?;
+        self.transaction.put_row(APPLIED_KEY, &encode_record(&applied));
         if let Some(state) = archive_state {
-            put_row(self.table, ARCHIVE_KEY, &encode_record(&state))?;
+            self.transaction.put_row(ARCHIVE_KEY, &encode_record(&state));
         }
         Ok(responses)
     }
@@ -59,12 +60,12 @@ impl LedgerWriter<'_, '_> {
     fn apply_proposal(&mut self, proposal: &Proposal) -> StorageResult<ByteBuf> {
         let mut key = create_index_key(RESPONSE_PREFIX, proposal.origin_index);
         key.extend(proposal.nonce.to_be_bytes());
-        if let Some(response) = self.table.get_row(&key)? {
+        if let Some(response) = self.transaction.state.get_row(&key)? {
             return Ok(response.into());
         }
         let command = pessimist_ledger::decode_value(&proposal.command)?;
         let response = pessimist_ledger::encode_value(&pessimist_ledger::apply_command(self, command)?);
-        put_row(self.table, &key, &response)?;
+        self.transaction.put_row(&key, &response);
         Ok(response.into())
     }
 

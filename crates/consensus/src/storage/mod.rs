@@ -4,6 +4,7 @@
 
 mod apply;
 mod backend;
+mod buffered;
 mod fault;
 mod log;
 mod replaced;
@@ -14,6 +15,7 @@ mod simulated;
 mod state_machine;
 mod table;
 mod view;
+mod write_buffer;
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -24,6 +26,7 @@ use openraft::LogIdOptionExt;
 use pessimist_files::{FileLock, PUBLIC_MODE, sync_directory, write_atomically};
 use pessimist_ledger::NodeId;
 
+pub use self::buffered::BufferedDatabase;
 pub use self::fault::{Fault, FaultLatch, StorageResult};
 pub use self::log::{LogStore, MAX_BATCH_BYTES, count_command_bytes};
 pub use self::replaced::{apply_stored_log, list_replaced_states};
@@ -143,7 +146,7 @@ impl DataDirectory {
         let (log, identity) =
             LogStore::open_file(&directory.join(LOG_FILE), faults.clone(), self.runtime_record.clone())?;
         let ledger_path = directory.join(LEDGER_FILE);
-        let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone());
+        let state_machine = StateMachine::new(Database::open_file(&ledger_path)?, &ledger_path, faults.clone())?;
         let state_machine = state_machine.with_node_storage(Gate::new(log.clone()), &self.path.join(BLOB_DIRECTORY))?;
         Ok(Some(Storage { identity, log, state_machine, faults }))
     }
@@ -241,7 +244,8 @@ fn write_state(
     let transaction_id = LogStore::create_file(&directory.join(LOG_FILE), identity)?;
     let ledger_path = directory.join(LEDGER_FILE);
     let staged = StagedLedger::create_file(&ledger_path, |sink| ledger.map_or(Ok(()), |view| view.visit_chunks(sink)))?;
-    let state_machine = StateMachine::new(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
+    let state_machine =
+        StateMachine::from_buffered(staged.persist_database(&ledger_path)?, &ledger_path, FaultLatch::default());
     initialize(&state_machine)?;
     state_machine.make_durable()?;
     Ok(transaction_id)

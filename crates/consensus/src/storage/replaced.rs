@@ -83,7 +83,7 @@ pub fn apply_stored_log(directory: &Path, ledger_path: &Path) -> Result<(), crat
         let log_copy = tempfile::NamedTempFile::new_in(ledger_path.parent().expect("ledger_path is a file"))?;
         fs::copy(log_path, &log_copy)?;
         let (log, _) = LogStore::open_file(log_copy.path(), FaultLatch::default(), Arc::default())?;
-        let state_machine = StateMachine::new(Database::open_file(ledger_path)?, ledger_path, FaultLatch::default());
+        let state_machine = StateMachine::new(Database::open_file(ledger_path)?, ledger_path, FaultLatch::default())?;
         let start_index = state_machine.create_view()?.get_applied_state()?.last_log_id.next_index();
         state_machine.apply_entries(log.list_recoverable_entries(start_index))?;
         state_machine.make_durable()

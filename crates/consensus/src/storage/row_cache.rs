@@ -5,9 +5,6 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
-
-use super::table::ReadTable;
 
 /// The number of rows at which a thread's cache is cleared.
 const MAX_ROW_COUNT: usize = 256;
@@ -16,8 +13,7 @@ const MAX_VALUE_BYTES: usize = 2048;
 
 #[derive(Default)]
 struct RowCache {
-    /// Reserves the table's address without keeping its transaction open.
-    table: Weak<<ReadTable as std::ops::Deref>::Target>,
+    transaction_number: u64,
     rows: HashMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
@@ -25,15 +21,15 @@ thread_local! {
     static CACHE: RefCell<RowCache> = RefCell::default();
 }
 
-/// Returns the value of `key` in `table`, which never changes. `read_row` reads it if this thread has not yet.
+/// Returns the value of `key` after `transaction_number`. `read_row` reads it if this thread has not yet.
 pub fn get_cached_row<E>(
-    table: &ReadTable,
+    transaction_number: u64,
     key: &[u8],
     read_row: impl FnOnce() -> Result<Option<Vec<u8>>, E>,
 ) -> Result<Option<Vec<u8>>, E> {
     CACHE.with_borrow_mut(|cache| {
-        if cache.table.as_ptr() != Arc::as_ptr(table) || cache.rows.len() == MAX_ROW_COUNT {
-            cache.table = Arc::downgrade(table);
+        if cache.transaction_number != transaction_number || cache.rows.len() == MAX_ROW_COUNT {
+            cache.transaction_number = transaction_number;
             cache.rows.clear();
         }
         if let Some(value) = cache.rows.get(key) {

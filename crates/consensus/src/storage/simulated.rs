@@ -27,7 +27,7 @@ impl SimulatedStorage {
         let runtime = tokio::runtime::Builder::new_current_thread().build()?;
         let is_new = log_disk.len().map_err(io::Error::other)? == 0;
         let state_machine =
-            StateMachine::new(Database::open_backend(Box::new(ledger_disk))?, Path::new(""), FaultLatch::default());
+            StateMachine::new(Database::open_backend(Box::new(ledger_disk))?, Path::new(""), FaultLatch::default())?;
         let database = Database::open_backend(Box::new(log_disk))?;
         if is_new {
             LogStore::initialize_database(&database, Identity { cluster: Cluster { id: 1, epoch: 0 }, node_id: 1 })?;

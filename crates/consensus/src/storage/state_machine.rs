@@ -1,6 +1,6 @@
 //! The ledger as openraft's state machine.
 //!
-//! Applying needs no fsync, because the log can replay it. A snapshot is not a copy: building one makes the table
+//! Applying writes only to memory, because the log can replay it. A snapshot is not a copy: building one makes the table
 //! durable so that the log can be compacted, and sending one streams a read transaction.
 
 use std::io;
@@ -17,8 +17,9 @@ use redb::Durability;
 use serde_bytes::ByteBuf;
 use tempfile::TempPath;
 
+use super::buffered::BufferedDatabase;
 use super::fault::{FaultLatch, StorageResult};
-use super::table::{Database, ReadRows, Row, put_row};
+use super::table::{Database, Row, put_row};
 use super::view::{ARCHIVE_KEY, LedgerView, LedgerWriter, read_applied_state};
 use super::{TEMPORARY_PREFIX, sync_parent_directory};
 use crate::archive::{ArchiveCommand, ArchiveState, Gate};
@@ -36,7 +37,7 @@ pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
 /// A durable ledger file that is deleted unless it is persisted.
 pub struct StagedLedger {
-    database: Database,
+    database: BufferedDatabase,
     path: TempPath,
 }
 
@@ -57,21 +58,22 @@ impl StagedLedger {
             })?;
             result
         })?;
-        Ok(Self { database, path })
+        Ok(Self { database: BufferedDatabase::new(database)?, path })
     }
 
     /// Applies those of `entries` that follow the last applied one, and returns the archive's state after them.
     pub fn append_entries(&self, mut entries: Vec<Entry>) -> StorageResult<Option<ArchiveState>> {
-        self.database.run_transaction(Durability::Immediate, |table| {
-            let next_index = read_applied_state(table)?.last_log_id.next_index();
+        self.database.run_transaction(|transaction| {
+            let next_index = read_applied_state(&transaction.state)?.last_log_id.next_index();
             entries.retain(|entry| entry.log_id.index >= next_index);
-            LedgerWriter { table, faults: &FaultLatch::default() }.apply_entries(entries)?;
-            table.get_record(ARCHIVE_KEY)
-        })
+            LedgerWriter { transaction, faults: &FaultLatch::default() }.apply_entries(entries)
+        })?;
+        self.database.flush_buffers(Durability::Immediate)?;
+        self.database.get_state().get_record(ARCHIVE_KEY)
     }
 
     /// Atomically replaces `destination`.
-    pub fn persist_database(self, destination: &Path) -> StorageResult<Database> {
+    pub fn persist_database(self, destination: &Path) -> StorageResult<BufferedDatabase> {
         self.path.persist(destination).map_err(io::Error::from)?;
         sync_parent_directory(destination)?;
         Ok(self.database)
@@ -80,7 +82,7 @@ impl StagedLedger {
 
 #[derive(Clone)]
 pub struct StateMachine {
-    database: Arc<RwLock<Arc<Database>>>,
+    database: Arc<RwLock<Arc<BufferedDatabase>>>,
     path: PathBuf,
     faults: FaultLatch,
     /// The time spent applying entries since the last checkpoint.
@@ -91,7 +93,11 @@ pub struct StateMachine {
 }
 
 impl StateMachine {
-    pub fn new(database: Database, path: &Path, faults: FaultLatch) -> Self {
+    pub fn new(database: Database, path: &Path, faults: FaultLatch) -> StorageResult<Self> {
+        Ok(Self::from_buffered(BufferedDatabase::new(database)?, path, faults))
+    }
+
+    pub(super) fn from_buffered(database: BufferedDatabase, path: &Path, faults: FaultLatch) -> Self {
         let database = Arc::new(RwLock::new(Arc::new(database)));
         Self { database, path: path.into(), faults, replay_duration: Arc::default(), gate: None, blob_directory: None }
     }
@@ -99,6 +105,11 @@ impl StateMachine {
     /// Estimates how long a restart after a crash would apply entries again.
     pub fn get_replay_duration(&self) -> Duration {
         *self.replay_duration.lock().expect("no holder panics")
+    }
+
+    /// Estimates the memory of the applied writes that the next checkpoint moves to the file.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.get_database().count_buffered_bytes()
     }
 
     pub(super) fn with_node_storage(self, gate: Gate, blob_directory: &Path) -> StorageResult<Self> {
@@ -113,7 +124,7 @@ impl StateMachine {
         Ok(())
     }
 
-    fn get_database(&self) -> Arc<Database> {
+    fn get_database(&self) -> Arc<BufferedDatabase> {
         self.database.read().expect("no holder panics").clone()
     }
 
@@ -122,7 +133,7 @@ impl StateMachine {
     }
 
     pub fn create_view(&self) -> StorageResult<LedgerView> {
-        LedgerView::new(self.get_database(), self.faults.clone(), self.blob_directory.clone())
+        Ok(LedgerView::new(self.get_database(), self.faults.clone(), self.blob_directory.clone()))
     }
 
     pub fn apply_entries(&self, entries: Vec<Entry>) -> StorageResult<Vec<Option<ByteBuf>>> {
@@ -132,13 +143,16 @@ impl StateMachine {
         let is_needed_early = |entry: &Entry| {
             matches!(entry.payload, EntryPayload::Membership(_)) || ArchiveCommand::from_entry(entry).is_some()
         };
-        let durability = if entries.iter().any(is_needed_early) { Durability::Immediate } else { Durability::None };
-        let responses = self.get_database().run_transaction(durability, |table| {
+        let needs_checkpoint = entries.iter().any(is_needed_early);
+        let responses = self.get_database().run_transaction(|transaction| {
             let start = Instant::now();
-            let responses = LedgerWriter { table, faults }.apply_entries(entries);
+            let responses = LedgerWriter { transaction, faults }.apply_entries(entries);
             *self.replay_duration.lock().expect("no holder panics") += start.elapsed();
             responses
         })?;
+        if needs_checkpoint {
+            self.make_durable()?;
+        }
         self.update_gate().map(|()| responses)
     }
 
@@ -151,10 +165,8 @@ impl StateMachine {
     }
 
     pub fn make_durable(&self) -> StorageResult<()> {
-        self.get_database().run_transaction(Durability::Immediate, |_| {
-            *self.replay_duration.lock().expect("no holder panics") = Duration::ZERO;
-            Ok(())
-        })
+        *self.replay_duration.lock().expect("no holder panics") = Duration::ZERO;
+        self.get_database().flush_buffers(Durability::Immediate)
     }
 
     fn create_snapshot(&self) -> StorageResult<Snapshot> {

@@ -179,7 +179,12 @@ fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-fn verify_checksum(key: &[u8], stored: &[u8]) -> StorageResult<Vec<u8>> {
+/// Returns the stored form of a value.
+pub fn append_checksum(key: &[u8], value: &[u8]) -> Vec<u8> {
+    [value, &compute_checksum(key, value)].concat()
+}
+
+pub fn verify_checksum(key: &[u8], stored: &[u8]) -> StorageResult<Vec<u8>> {
     match stored.split_last_chunk() {
         Some((value, checksum)) if *checksum == compute_checksum(key, value) => Ok(value.to_vec()),
         _ => Err(Fault::Corrupt(format!("the row with key {key:02x?} fails its checksum"))),
@@ -223,7 +228,7 @@ impl ReadRows for WriteTable<'_> {
 }
 
 pub fn put_row(table: &mut WriteTable, key: &[u8], value: &[u8]) -> StorageResult<()> {
-    table.insert(key, [value, &compute_checksum(key, value)].concat().as_slice())?;
+    table.insert(key, append_checksum(key, value).as_slice())?;
     Ok(())
 }
 

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use pessimist_ledger::{FileRange, LogPosition, Order, ReadStore, Store, StoreError, StoreResult};
 use pessimist_types::Hash;
 
+use super::buffered::{BufferedDatabase, TableState, Transaction};
 use super::fault::{FaultLatch, StorageResult};
 use super::row_cache::get_cached_row;
-use super::table::{Database, ReadRows, ReadTable, Row, WriteTable, put_row};
+use super::table::Row;
 use crate::archive::ArchiveState;
 use crate::types::SnapshotMeta;
 
@@ -27,23 +28,23 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// The ledger at one log index. Later entries do not change it.
 #[derive(Clone)]
 pub struct LedgerView {
-    table: ReadTable,
+    table: Arc<TableState>,
     faults: FaultLatch,
     /// Keeps the file open after a snapshot has replaced it.
-    _database: Arc<Database>,
+    _database: Arc<BufferedDatabase>,
     /// Holds the history files. A copy of a ledger has none.
     blob_directory: Option<Arc<Path>>,
     fetch_history: Option<Arc<dyn Fn(Hash) -> Option<Bytes> + Send + Sync>>,
 }
 
 impl LedgerView {
-    pub(crate) fn new(
-        database: Arc<Database>,
-        faults: FaultLatch,
-        blob_directory: Option<Arc<Path>>,
-    ) -> StorageResult<Self> {
-        let table = faults.record_failure(database.open_read_table())?;
-        Ok(Self { table, faults, _database: database, blob_directory, fetch_history: None })
+    pub(crate) fn new(database: Arc<BufferedDatabase>, faults: FaultLatch, blob_directory: Option<Arc<Path>>) -> Self {
+        Self { table: database.get_state(), faults, _database: database, blob_directory, fetch_history: None }
+    }
+
+    /// Views of this process with equal IDs have equal rows.
+    pub fn get_state_id(&self) -> u64 {
+        self.table.transaction_number
     }
 
     /// Returns a view that calls `fetch_file` for each read of a history file that this node lacks, or has damaged.
@@ -81,7 +82,8 @@ impl LedgerView {
 
     /// Passes every row to `consume_chunk`, in key order, until that returns false.
     pub(crate) fn visit_chunks(&self, mut consume_chunk: impl FnMut(Vec<Row>) -> bool) -> StorageResult<()> {
-        let mut rows = self.faults.record_failure(self.table.scan_rows(APPLIED_KEY, &[LEDGER_PREFIX + 1]))?;
+        let mut rows =
+            self.faults.record_failure(self.table.scan_rows(APPLIED_KEY, &[LEDGER_PREFIX + 1], Order::Ascending))?;
         loop {
             let mut chunk = Vec::new();
             let mut byte_count = 0;
@@ -98,12 +100,12 @@ impl LedgerView {
     }
 }
 
-pub fn read_applied_state(table: &impl ReadRows) -> StorageResult<SnapshotMeta> {
+pub fn read_applied_state(table: &TableState) -> StorageResult<SnapshotMeta> {
     Ok(table.get_record(APPLIED_KEY)?.unwrap_or_default())
 }
 
-pub struct LedgerWriter<'a, 'transaction> {
-    pub table: &'a mut WriteTable<'transaction>,
+pub struct LedgerWriter<'a> {
+    pub transaction: &'a mut Transaction,
     pub faults: &'a FaultLatch,
 }
 
@@ -115,18 +117,18 @@ fn convert_result<T>(faults: &FaultLatch, result: StorageResult<T>) -> StoreResu
     faults.record_failure(result).map_err(|fault| StoreError::Backend(fault.to_string()))
 }
 
-fn scan_ledger(table: &impl ReadRows, start: &[u8], end: &[u8], order: Order, limit: usize) -> StorageResult<Vec<Row>> {
+fn scan_ledger(table: &TableState, start: &[u8], end: &[u8], order: Order, limit: usize) -> StorageResult<Vec<Row>> {
     let (start, end) = (add_prefix(start), add_prefix(end));
-    let rows = table.scan_rows(&start, &end)?.map(|row| row.map(|(key, value)| (key[1..].to_vec(), value)));
-    match order {
-        Order::Ascending => rows.take(limit).collect(),
-        Order::Descending => rows.rev().take(limit).collect(),
-    }
+    let remove_prefix = |(mut key, value): Row| {
+        key.remove(0);
+        (key, value)
+    };
+    table.scan_rows(&start, &end, order)?.take(limit).map(|row| row.map(remove_prefix)).collect()
 }
 
 impl ReadStore for LedgerView {
     fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        convert_result(&self.faults, get_cached_row(&self.table, key, || self.table.get_row(&add_prefix(key))))
+        convert_result(&self.faults, get_cached_row(self.get_state_id(), key, || self.table.get_row(&add_prefix(key))))
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
@@ -139,22 +141,24 @@ impl ReadStore for LedgerView {
     }
 }
 
-impl ReadStore for LedgerWriter<'_, '_> {
+impl ReadStore for LedgerWriter<'_> {
     fn get_value(&self, key: &[u8]) -> StoreResult<Option<Vec<u8>>> {
-        convert_result(self.faults, self.table.get_row(&add_prefix(key)))
+        convert_result(self.faults, self.transaction.state.get_row(&add_prefix(key)))
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], order: Order, limit: usize) -> StoreResult<Vec<Row>> {
-        convert_result(self.faults, scan_ledger(self.table, start, end, order, limit))
+        convert_result(self.faults, scan_ledger(&self.transaction.state, start, end, order, limit))
     }
 }
 
-impl Store for LedgerWriter<'_, '_> {
+impl Store for LedgerWriter<'_> {
     fn put_value(&mut self, key: &[u8], value: &[u8]) -> StoreResult<()> {
-        convert_result(self.faults, put_row(self.table, &add_prefix(key), value))
+        self.transaction.put_row(&add_prefix(key), value);
+        Ok(())
     }
 
     fn delete_key(&mut self, key: &[u8]) -> StoreResult<()> {
-        convert_result(self.faults, self.table.remove(add_prefix(key).as_slice()).map(drop).map_err(Into::into))
+        self.transaction.delete_row(&add_prefix(key));
+        Ok(())
     }
 }
