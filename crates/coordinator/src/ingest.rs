@@ -8,7 +8,7 @@ use std::time::Instant;
 use axum::body::Body;
 use pessimist_learn::LEARNER_VERSION;
 use pessimist_ledger::{
-    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, Round, UploadHeader,
+    Blob, Command, CommandError, HistoryQueries, NodeId, Queries, ReceivedUpload, Rejection, RoundBase, UploadHeader,
 };
 use pessimist_protocol::pki::CertificateInfo;
 use pessimist_protocol::runtime::{get_now_ms, run_blocking};
@@ -66,8 +66,8 @@ impl Coordinator {
             None => {}
         }
         // A closed round lists its missing sites, which thousands of late uploads must not each hold.
-        let Round { run, base_version, base_hash, .. } =
-            self.read_ledger(|ledger| ledger.get_round(round))?.ok_or(CommandError::UnknownRound(round))?;
+        let RoundBase { run, base_version, base_hash, .. } =
+            self.read_ledger(|ledger| ledger.get_round_base(round))?.ok_or(CommandError::UnknownRound(round))?;
         let context = self.get_run_context(run).await?;
         let UploadQuery { hash, size_bytes, offset, base_round } = query;
         let max_bytes = context.get_max_upload_bytes();

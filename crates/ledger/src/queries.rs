@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 
 use pessimist_types::{Hash, Receipt, Release, SiteId, Upload};
 
+use crate::codec::decode_record_prefix;
 use crate::history::{HISTORY_FILES, LAST_MOVED_UPLOADS, get_moved_record, get_version_record, list_moved_range};
 use crate::release_history::{count_version_1_releases, trace_rollback_targets};
 use crate::tables::{self, BLOB_KINDS, get_blob_table};
 use crate::{
     Blob, BlobKind, Change, EvidenceQueries, LedgerState, Manifest, MergedUpload, Node, Order, ReadStore, Revision,
-    Revocation, Round, RoundStatus, Run, RunSpec, Schedule, Site, StagingQueries, StoreError, StoreResult, Subject,
-    TaskId, TaskQueries, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
+    Revocation, Round, RoundBase, RoundStatus, Run, RunSpec, Schedule, Site, StagingQueries, StoreError, StoreResult,
+    Subject, TaskId, TaskQueries, Version, VersionKind, decompress_upload_list, is_fleet_check, is_stale,
 };
 
 fn parse_stored_version(bytes: &[u8]) -> StoreResult<Version> {
@@ -120,6 +121,10 @@ pub trait Queries: ReadStore {
         tables::ROUNDS.get_record(self, &round)
     }
 
+    fn get_round_base(&self, round: u64) -> StoreResult<Option<RoundBase>> {
+        self.get_value(&tables::ROUNDS.encode_key(&round))?.as_deref().map(decode_record_prefix).transpose()
+    }
+
     /// Lists rounds in ascending order. Like `get_round`, it omits the `missing_sites` that are in history files.
     fn list_rounds(&self, from: u64, limit: usize) -> StoreResult<Vec<Round>> {
         tables::ROUNDS.list_from(self, &from, limit)
@@ -128,7 +133,7 @@ pub trait Queries: ReadStore {
     /// Tells whether no upload for `round` is pending and none can become pending. Once true, it stays true.
     fn is_round_settled(&self, round: u64) -> StoreResult<bool> {
         let state = self.get_state()?;
-        Ok(match self.get_round(round)? {
+        Ok(match self.get_round_base(round)? {
             Some(round) => {
                 state.active_run != Some(round.run) || is_stale(round.base_version, state.latest_version.unwrap_or(0))
             }
@@ -381,7 +386,10 @@ fn follow_uploads(
     limit: usize,
     get_upload: impl Fn(u64) -> StoreResult<Option<Upload>>,
 ) -> StoreResult<Vec<Upload>> {
-    let mut next_round = start_round.or(store.get_site(site)?.and_then(|site| site.statistics.last_upload_round));
+    let mut next_round = match start_round {
+        None => store.get_site(site)?.and_then(|site| site.statistics.last_upload_round),
+        round => round,
+    };
     let mut uploads = Vec::new();
     while uploads.len() < limit
         && let Some(round) = next_round

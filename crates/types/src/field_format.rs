@@ -52,16 +52,26 @@ pub fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
 
 /// Decodes the bytes that follow the version byte `format`, which is from 1 to [`NEWEST_FORMAT`].
 pub fn decode_body<T: DeserializeOwned>(format: u8, body: &[u8]) -> Result<T, String> {
+    let (value, unread_fields) = decode_fields(format, body)?;
+    match unread_fields.first_key_value() {
+        Some(((tag, _), _)) => Err(format!("this build lacks the field with tag {tag}; upgrade it")),
+        None => Ok(value),
+    }
+}
+
+/// Like [`decode_body`], for a `T` that has only the first fields of the encoded struct.
+pub fn decode_leading_fields<T: DeserializeOwned>(format: u8, body: &[u8]) -> Result<T, String> {
+    decode_fields(format, body).map(|(value, _)| value)
+}
+
+/// Also returns the added fields that `T` has not read.
+fn decode_fields<T: DeserializeOwned>(format: u8, body: &[u8]) -> Result<(T, AddedFields), String> {
     let (added_fields, body) = match format {
         ..=POSITIONAL_FORMAT => (AddedFields::new(), body),
         _ => postcard::take_from_bytes(body).map_err(|error| error.to_string())?,
     };
     let (value, unread_fields) = run_in_context(format, added_fields, || postcard::from_bytes(body));
-    let value = value.map_err(|error| error.to_string())?;
-    match unread_fields.first_key_value() {
-        Some(((tag, _), _)) => Err(format!("this build lacks the field with tag {tag}; upgrade it")),
-        None => Ok(value),
-    }
+    Ok((value.map_err(|error| error.to_string())?, unread_fields))
 }
 
 /// For `#[serde(default, with = "AddedField::<TAG>")]` on a new field, at any depth of a record or command. No two

@@ -1,6 +1,6 @@
 //! A field that is added to a stored record changes the encoding of no earlier value.
 
-use pessimist_types::field_format::{AddedField, decode_body, encode_value};
+use pessimist_types::field_format::{AddedField, decode_body, decode_leading_fields, encode_value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,12 @@ fn repeated_and_nested_fields_survive_a_further_field() {
     let extended: Vec<ExtendedTwice> = decode_value(&bytes).unwrap();
     assert_eq!(extended[1].children[1].children.len(), 1);
     assert_eq!(encode_value(&extended), bytes);
+}
+
+#[test]
+fn leading_fields_are_decoded_whatever_follows_them() {
+    let bytes = encode_value(&create_record(7, vec![Extended::default()]));
+    assert_eq!(decode_leading_fields(bytes[0], &bytes[1..]), Ok(7u64));
 }
 
 #[test]

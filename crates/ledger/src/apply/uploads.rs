@@ -125,7 +125,7 @@ impl Ledger<'_> {
             let detail = format!("the upload has task hash {}, but run {run} has {task_hash}", header.task_hash);
             return reject_upload(RejectionReason::WrongTask, detail);
         }
-        let Some(round) = self.store.get_round(header.round)?.filter(|round| round.run == run) else {
+        let Some(round) = self.store.get_round_base(header.round)?.filter(|round| round.run == run) else {
             return self.create_final_rejection(header.base_version).map(Some);
         };
         let base_version = header.base_version;

@@ -62,6 +62,17 @@ pub struct Round {
     pub missing_sites: Option<Vec<SiteId>>,
 }
 
+/// The first fields of a [`Round`]. A late upload needs only these, and a closed round lists thousands of missing sites.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+pub struct RoundBase {
+    pub round: u64,
+    pub run: u64,
+    pub index_in_run: u32,
+    pub status: RoundStatus,
+    pub base_version: u64,
+    pub base_hash: Hash,
+}
+
 impl Round {
     pub fn has_quorum(&self) -> bool {
         self.reported_count >= self.quorum_size

@@ -14,6 +14,7 @@ mod recovery;
 mod releases;
 mod request_pairs;
 mod requests;
+mod round_base;
 mod runs;
 mod savings;
 mod schedule;
