@@ -3,11 +3,12 @@
 //! Heartbeats are not in the ledger. Nodes fetch them from each other in pages, so every node can answer an
 //! administrator, and a new leader knows at once which sites are live.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pessimist_ledger::{Site, SiteActivity, SiteProgress, TaskId};
+use pessimist_ledger::{Site, SiteActivity, SiteProgress, TaskId, decode_value, encode_value};
 use pessimist_protocol::runtime::get_now_ms;
 use pessimist_protocol::wire::SiteReport;
 use pessimist_types::{SiteHealth, SiteId};
@@ -20,8 +21,24 @@ const MIN_DUPLICATE_RETURN_COUNT: u32 = 3;
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The number of recent instance IDs that are kept for each site.
 const MAX_INSTANCE_COUNT: usize = 8;
-/// The most heartbeats in one `HeartbeatPage`. A usual heartbeat has 500 bytes.
-const PAGE_SIZE: usize = 256;
+/// The size of the healths after which a `HeartbeatPage` ends. A usual health has 500 bytes, and compresses well.
+const PAGE_BYTES: usize = 1 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// A `SiteHealth` as JSON of bounded size. Every replica stores each heartbeat, but few are ever read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedHealth(String);
+
+impl EncodedHealth {
+    pub fn from_health(mut health: SiteHealth) -> Self {
+        health.truncate_texts();
+        Self(serde_json::to_string(&health).expect("a health has only string keys"))
+    }
+
+    fn decode_health(&self) -> Option<SiteHealth> {
+        serde_json::from_str(&self.0).ok()
+    }
+}
 
 /// A heartbeat in transit between nodes. It holds an age, so clock skew does not matter.
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,7 +47,7 @@ pub struct Heartbeat {
     pub task: TaskId,
     pub age_ms: u64,
     pub progress: Option<SiteProgress>,
-    pub health: SiteHealth,
+    pub health: EncodedHealth,
     pub instance_id: Option<u32>,
 }
 
@@ -49,6 +66,16 @@ pub struct HeartbeatPage {
     pub has_more: bool,
 }
 
+impl HeartbeatPage {
+    pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        zstd::bulk::compress(&encode_value(self), COMPRESSION_LEVEL)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
+        decode_value(&zstd::decode_all(bytes)?).map_err(io::Error::other)
+    }
+}
+
 pub struct Heartbeats {
     /// A random number. Sequence numbers start again when the node restarts.
     process_id: u64,
@@ -60,11 +87,11 @@ pub struct Heartbeats {
 #[derive(Default)]
 struct Table {
     /// What `planner_activity` lacks.
-    new_activity: BTreeMap<SiteId, SiteActivity>,
+    new_activity: HashMap<SiteId, SiteActivity>,
     direct_count: u64,
     /// The sites whose last heartbeat was sent to this node, by its sequence number.
     direct_sites: BTreeMap<u64, SiteId>,
-    details: BTreeMap<SiteId, Detail>,
+    details: HashMap<SiteId, Detail>,
 }
 
 struct Detail {
@@ -72,7 +99,7 @@ struct Detail {
     seen_at: Instant,
     activity: SiteActivity,
     source: Source,
-    health: SiteHealth,
+    health: EncodedHealth,
     instances: InstanceHistory,
 }
 
@@ -120,13 +147,12 @@ impl InstanceHistory {
 impl Table {
     /// Records `heartbeat`, whose age counts back from `reference_time`, unless a newer one is known.
     fn insert_heartbeat(&mut self, heartbeat: Heartbeat, source: Source, reference_time: Instant) {
-        let Heartbeat { site, task, age_ms, progress, mut health, instance_id } = heartbeat;
+        let Heartbeat { site, task, age_ms, progress, health, instance_id } = heartbeat;
         let Some(seen_at) = reference_time.checked_sub(Duration::from_millis(age_ms)) else { return };
         // One node's heartbeats arrive in order, although a delayed request makes them seem older.
         if self.details.get(&site).is_some_and(|detail| detail.seen_at > seen_at && detail.source != source) {
             return;
         }
-        health.truncate_texts();
         let seen_at_ms = get_now_ms().saturating_sub(seen_at.elapsed().as_millis() as u64);
         let activity = SiteActivity { seen_at_ms, progress };
         self.new_activity.insert(site.clone(), activity);
@@ -171,8 +197,12 @@ impl Heartbeats {
         let mut sequence_number = if cursor.process_id == process_id { cursor.sequence_number } else { 0 };
         let mut sites = table.direct_sites.range(sequence_number.saturating_add(1)..);
         let mut heartbeats = Vec::new();
-        for (&number, site) in sites.by_ref().take(PAGE_SIZE) {
+        let mut size_bytes = 0;
+        while size_bytes < PAGE_BYTES
+            && let Some((&number, site)) = sites.next()
+        {
             let detail = &table.details[site];
+            size_bytes += detail.health.0.len();
             heartbeats.push(Heartbeat {
                 site: site.clone(),
                 task: detail.task,
@@ -201,16 +231,16 @@ impl Heartbeats {
     }
 
     pub fn create_report(&self, site: Site) -> SiteReport {
-        let table = self.table.lock();
-        let activity = table.details.get(&site.id).map(|detail| detail.activity);
+        let copy_detail = |detail: &Detail| {
+            ((detail.activity, detail.health.clone()), detail.instances.has_duplicates(Instant::now()))
+        };
+        let (heartbeat, has_duplicate_agents) = self.table.lock().details.get(&site.id).map(copy_detail).unzip();
+        let (activity, health) = heartbeat.unzip();
         SiteReport {
             seen_at_ms: activity.map(|activity| activity.seen_at_ms),
             progress: activity.and_then(|activity| activity.progress),
-            health: table.details.get(&site.id).map(|detail| detail.health.clone()),
-            has_duplicate_agents: table
-                .details
-                .get(&site.id)
-                .is_some_and(|detail| detail.instances.has_duplicates(Instant::now())),
+            health: health.and_then(|health| health.decode_health()),
+            has_duplicate_agents: has_duplicate_agents == Some(true),
             site,
         }
     }
@@ -229,9 +259,13 @@ mod tests {
             task: TaskId::FIRST,
             age_ms,
             progress: None,
-            health,
+            health: EncodedHealth::from_health(health),
             instance_id: None,
         }
+    }
+
+    fn read_problem(health: &EncodedHealth) -> String {
+        health.decode_health().unwrap().problem.unwrap()
     }
 
     fn list_sites(page: &HeartbeatPage) -> Vec<&str> {
@@ -254,24 +288,25 @@ mod tests {
             ("agent_version", json!(text)),
         ] {
             let (heartbeats, health) = (Heartbeats::default(), serde_json::from_value(json!({field: value})).unwrap());
+            let health = EncodedHealth::from_health(health);
             heartbeats.record_heartbeat(Heartbeat { health, ..create_heartbeat("a", 0, "") });
             let page = heartbeats.read_page(HeartbeatCursor::default());
             assert_eq!(list_sites(&page), ["a"]);
-            assert!(serde_json::to_vec(&page).unwrap().len() < 10_000, "{field}");
+            assert!(encode_value(&page).len() < 10_000, "{field}");
         }
     }
 
     #[test]
     fn backlog_drains_in_bounded_pages_also_after_a_restart_of_the_source() {
         let (receiver, mut cursor) = (Heartbeats::default(), HeartbeatCursor::default());
-        for (prefix, expected_count) in [("a", 1000), ("b", 2000)] {
+        for (prefix, expected_count) in [("a", 2500), ("b", 5000)] {
             let source = Heartbeats::default();
-            (0..3000).for_each(|index| {
-                source.record_heartbeat(create_heartbeat(&format!("{prefix}{}", index % 1000), 0, ""))
+            (0..7500).for_each(|index| {
+                source.record_heartbeat(create_heartbeat(&format!("{prefix}{}", index % 2500), 0, &"x".repeat(1000)))
             });
             for page_number in 1..=4 {
-                let page = source.read_page(cursor);
-                assert!(page.heartbeats.len() <= PAGE_SIZE);
+                let page = HeartbeatPage::from_bytes(&source.read_page(cursor).to_bytes().unwrap()).unwrap();
+                assert!(encode_value(&page).len() <= PAGE_BYTES + PAGE_BYTES / 16);
                 assert_eq!(page.has_more, page_number < 4);
                 cursor = page.next_cursor;
                 receiver.record_page(page, Instant::now());
@@ -288,7 +323,24 @@ mod tests {
             receiver.record_page(source.read_page(HeartbeatCursor::default()), Instant::now() - delay);
         }
         assert_eq!(receiver.count_live_sites(TaskId::FIRST, Duration::from_secs(19)), 0);
-        assert_eq!(receiver.table.lock().details.values().next().unwrap().health.problem.as_deref(), Some("second"));
+        assert_eq!(read_problem(&receiver.table.lock().details.values().next().unwrap().health), "second");
+    }
+
+    #[test]
+    fn encoded_page_keeps_the_progress_and_a_truncated_one_is_an_error() {
+        let source = Heartbeats::default();
+        let progress =
+            SiteProgress { round: 2, base_version: 1, elapsed_ms: 3, remaining_ms: None, upload_count: None };
+        let progresses =
+            [None, Some(progress), Some(SiteProgress { remaining_ms: Some(4), upload_count: Some(5), ..progress })];
+        for (site, progress) in ["a", "b", "c"].into_iter().zip(progresses) {
+            source.record_heartbeat(Heartbeat { progress, ..create_heartbeat(site, 0, site) });
+        }
+        let bytes = source.read_page(HeartbeatCursor::default()).to_bytes().unwrap();
+        let heartbeats = HeartbeatPage::from_bytes(&bytes).unwrap().heartbeats;
+        assert_eq!(Vec::from_iter(heartbeats.iter().map(|heartbeat| heartbeat.progress)), progresses);
+        assert_eq!(read_problem(&heartbeats[2].health), "c");
+        assert!((0..bytes.len()).all(|length| HeartbeatPage::from_bytes(&bytes[..length]).is_err()));
     }
 
     #[test]
@@ -317,7 +369,7 @@ mod tests {
 
         let page = heartbeats.read_page(HeartbeatCursor::default());
         assert_eq!(list_sites(&page), ["a"]);
-        assert_eq!(page.heartbeats[0].health.problem, Some("€".repeat(333)));
+        assert_eq!(read_problem(&page.heartbeats[0].health), "€".repeat(333));
         assert!(heartbeats.read_page(page.next_cursor).heartbeats.is_empty());
         assert_eq!(heartbeats.count_live_sites(TaskId::FIRST, Duration::from_secs(1800)), 2);
     }

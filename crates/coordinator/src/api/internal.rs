@@ -16,7 +16,7 @@ use super::CoordinatorState;
 use super::access::NodeCaller;
 use crate::blob::BlobKey;
 use crate::error::{Error, Result};
-use crate::heartbeats::{HeartbeatCursor, HeartbeatPage};
+use crate::heartbeats::HeartbeatCursor;
 use crate::peers::{
     ClockReading, CopyQuery, CopyReply, FileSet, HealthCheckRequest, PingReply, ScoreBatch, ScoreReply, ScoreRequest,
 };
@@ -50,8 +50,8 @@ async fn list_heartbeats(
     State(coordinator): CoordinatorState,
     _: NodeCaller,
     Query(cursor): Query<HeartbeatCursor>,
-) -> Json<HeartbeatPage> {
-    Json(coordinator.heartbeats.read_page(cursor))
+) -> Result<Vec<u8>> {
+    Ok(coordinator.heartbeats.read_page(cursor).to_bytes()?)
 }
 
 async fn read_blob(State(coordinator): CoordinatorState, _: NodeCaller, Query(key): Query<BlobKey>) -> Result<Bytes> {
@@ -119,7 +119,7 @@ async fn compute_scores(
     Json(ScoreBatch { key, uploads }): Json<ScoreBatch>,
 ) -> Result<Vec<u8>> {
     let coordinator = coordinator.select_task(key.task);
-    if coordinator.read_ledger(|ledger| ledger.get_round(key.round))?.is_none() {
+    if coordinator.read_ledger(|ledger| ledger.get_round_base(key.round))?.is_none() {
         coordinator.wait_for_read_barrier().await?;
     }
     // The round's model may be only on nodes that this one cannot call. The leader would wait long for the scores, since

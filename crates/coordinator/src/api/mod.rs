@@ -9,6 +9,7 @@ mod changes;
 mod cluster;
 mod connection_limits;
 mod connections;
+mod fleet_view;
 mod idle_connections;
 mod internal;
 mod key_budget;

@@ -9,7 +9,7 @@ use axum::extract::State;
 use pessimist_consensus::{Phase, Status};
 use pessimist_ledger::{
     Command, NodeRole, Queries, ReadStore, SiteLeaseCommand, SiteLeaseQueries, SiteStatus, StagingQueries, StoreResult,
-    TaskQueries, list_undone_releases,
+    list_undone_releases,
 };
 use pessimist_protocol::wire::{ErrorCode, MAX_WAIT_MS, PollRequest, SiteView, VersionMark};
 use pessimist_types::{Hash, Release, SiteHold, SiteId};
@@ -17,9 +17,10 @@ use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
 use super::access::{SiteCaller, find_authorized_site};
+use super::fleet_view::FleetView;
 use super::{CoordinatorState, Routes};
 use crate::error::{Error, Result};
-use crate::heartbeats::Heartbeat;
+use crate::heartbeats::{EncodedHealth, Heartbeat};
 use crate::ledger_reader::wait_for_change;
 use crate::maintenance::roll_back_on_alarm;
 use crate::state::Coordinator;
@@ -55,8 +56,9 @@ pub async fn signal_long_polls(coordinator: Arc<Coordinator>) {
 
 /// A removed node receives no further entries, so a poll that waits there would miss rounds and revocations.
 fn is_removed(coordinator: &Coordinator) -> bool {
-    let Status { phase, node_id, members, .. } = coordinator.consensus.get_status();
-    phase == Phase::Removed || (phase == Phase::Ready && members.iter().all(|member| Some(member.id) != node_id))
+    let status = coordinator.consensus.watch_status();
+    let Status { phase, node_id, members, .. } = &*status.borrow();
+    *phase == Phase::Removed || (*phase == Phase::Ready && members.iter().all(|member| Some(member.id) != *node_id))
 }
 
 /// Wait for work
@@ -94,6 +96,7 @@ async fn poll_cluster(
     let (agent_learner_version, installed_release, is_held) = (health.learner_version, health.release, health.is_held);
     if !is_from_command {
         let has_alarm = health.candidate_usage.as_ref().is_some_and(|usage| usage.alarm.is_some());
+        let health = EncodedHealth::from_health(health);
         let heartbeat =
             Heartbeat { site: caller.id.clone(), task: coordinator.task, age_ms: 0, progress, health, instance_id };
         coordinator.heartbeats.record_heartbeat(heartbeat);
@@ -104,12 +107,11 @@ async fn poll_cluster(
     let deadline = Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     let mut signal = coordinator.poll_signal.subscribe();
     // The whole view is read only once, for the reply.
-    let read_wait_key = || {
+    let read_wait_key = || -> Result<_> {
         coordinator.require_no_lost_decision()?;
+        let fleet = coordinator.read_ledger(FleetView::from_ledger)?;
         let site_status = find_authorized_site(&coordinator, &caller.certificate)?.status;
-        coordinator.read_ledger(|ledger| {
-            Ok((SiteView::compute_revision(&ledger.get_state()?, site_status), list_addresses(ledger)?))
-        })
+        Ok((fleet.get_revision(site_status), fleet.common_view.node_addresses.clone()))
     };
     let wait_key = read_wait_key()?;
     let mut is_unchanged = revision.as_ref() == Some(&wait_key.0);
@@ -124,11 +126,9 @@ async fn poll_cluster(
                 "this node was removed from the cluster, or its certificate is refused",
             ));
         }
-        is_unchanged = read_wait_key()? == wait_key;
+        is_unchanged = Instant::now() < deadline && read_wait_key()? == wait_key;
     }
-    let mut view = read_site_view(&coordinator, &caller, &stored_releases)?;
-    view.shard_addresses =
-        coordinator.peers.list_shard_addresses(coordinator.read_ledger(|ledger| ledger.list_nodes())?);
+    let (mut view, fleet) = read_site_view(&coordinator, &caller, &stored_releases)?;
     if view.is_restoring {
         (view.latest_version, view.latest_hash) = (None, None);
     }
@@ -141,11 +141,8 @@ async fn poll_cluster(
         offer_only_reversals(&coordinator, &caller, &mut view, installed_release, is_held)?;
     }
     let latest = view.latest_version.map(|version| VersionMark { epoch: view.epoch, version });
-    if let Some(version) =
-        view.latest_version.filter(|&version| highest_seen.is_some_and(|seen| seen.version < version))
-    {
-        let bytes = coordinator.read_ledger(|ledger| ledger.get_manifest_bytes(version))?;
-        view.latest_manifest = bytes.and_then(|bytes| String::from_utf8(bytes).ok());
+    if highest_seen.is_some_and(|seen| Some(seen.version) < view.latest_version) {
+        view.latest_manifest.clone_from(&fleet.latest_manifest);
     }
     match highest_seen {
         Some(seen) if !view.is_restoring && view.epoch <= seen.epoch && latest < Some(seen) => {
@@ -202,46 +199,34 @@ fn offer_only_reversals(
     Ok(())
 }
 
-fn read_site_view(coordinator: &Coordinator, caller: &SiteCaller, stored_releases: &[Release]) -> Result<SiteView> {
+fn read_site_view(
+    coordinator: &Coordinator,
+    caller: &SiteCaller,
+    stored_releases: &[Release],
+) -> Result<(SiteView, Arc<FleetView>)> {
     coordinator.require_no_lost_decision()?;
     let site = find_authorized_site(coordinator, &caller.certificate)?;
     coordinator.read_ledger(|ledger| {
         // The tags must be of the same snapshot as the revision, which a change of them advances.
-        let site = ledger.get_site(&caller.id)?.unwrap_or(site);
+        let (site, fleet) = (ledger.get_site(&caller.id)?.unwrap_or(site), FleetView::from_ledger(ledger)?);
         let releases = ledger.list_site_releases(&site)?;
-        let site_status = site.status;
-        let state = ledger.get_state()?;
-        let revision = SiteView::compute_revision(&state, site_status);
-        let revoked_identities = ledger.list_revoked_identities()?.into_iter();
         let (release, withdrawal) = match releases.first().copied() {
             Some(last) if last.is_withdrawal => (None, Some(last)),
             last => (last, None),
         };
-        Ok(SiteView {
-            revoked_nodes: revoked_identities.filter(|identity| identity.starts_with("node ")).collect(),
-            decisions: None,
-            revision,
-            epoch: state.epoch,
-            is_restoring: state.restore.is_some(),
-            site_status,
-            active_site_count: state.active_site_count,
-            active_run: state.active_run,
-            round: state.active_round.map_or(Ok(None), |round| ledger.get_round(round))?,
-            latest_version: state.latest_version,
-            latest_hash: ledger.get_latest_version()?.map(|version| version.hash),
-            latest_manifest: None,
+        let view = SiteView {
+            revision: fleet.get_revision(site.status),
+            site_status: site.status,
             release,
             lease: Some(ledger.create_lease(&caller.id, &releases, stored_releases)?),
             is_release_withheld: release.map_or(Ok(false), |release| ledger.is_withheld(&release))?,
             withdrawal,
             undone_releases: list_undone_releases(&releases),
-            learner_version: state.version.learner,
-            active_task: ledger.get_task_activation()?.map(|active| active.bundle),
-            proposed_tasks: ledger.list_proposed_bundles()?,
-            last_upload: ledger.list_site_uploads(&caller.id, None, 1)?.pop(),
-            node_addresses: list_addresses(ledger)?,
-            shard_addresses: Vec::new(),
-        })
+            last_upload: ledger.list_site_uploads(&caller.id, site.statistics.last_upload_round, 1)?.pop(),
+            shard_addresses: coordinator.peers.list_shard_addresses(&fleet.nodes),
+            ..fleet.common_view.clone()
+        };
+        Ok((view, fleet))
     })
 }
 

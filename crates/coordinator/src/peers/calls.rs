@@ -75,9 +75,8 @@ impl Peer {
     }
 
     pub async fn fetch_heartbeats(&self, cursor: HeartbeatCursor) -> Result<HeartbeatPage> {
-        self.parse_json(
-            &self.download_body(self.build_untimed_request(Method::GET, "heartbeats").query(&cursor)).await?,
-        )
+        let body = self.download_body(self.build_untimed_request(Method::GET, "heartbeats").query(&cursor)).await?;
+        HeartbeatPage::from_bytes(&body).map_err(|error| self.create_error(ErrorCode::Unavailable, error))
     }
 
     /// Stores a durable copy, and returns the current ID of the node that holds it.

@@ -23,10 +23,10 @@ impl Peers {
     }
 
     /// Returns the API addresses of the shards among `nodes` that are not persistently unreachable.
-    pub fn list_shard_addresses(&self, nodes: Vec<Node>) -> Vec<String> {
+    pub fn list_shard_addresses(&self, nodes: &[Node]) -> Vec<String> {
         let shards = nodes
-            .into_iter()
+            .iter()
             .filter(|node| self.is_shard(node) && !self.is_persistently_unreachable(&self.get_node_peer(node)));
-        shards.map(|node| node.address).collect()
+        shards.map(|node| node.address.clone()).collect()
     }
 }

@@ -1,8 +1,12 @@
 //! A node's signature on a message, which stays verifiable after its certificate has expired or was replaced.
 
+use std::cell::RefCell;
+use std::sync::Arc;
+
 use ring::signature::{ECDSA_P256_SHA256_ASN1, ECDSA_P384_SHA384_ASN1, UnparsedPublicKey};
 use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
+use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
 use super::trust::parse_certificate;
@@ -18,16 +22,35 @@ pub struct NodeSignature {
     signature: Vec<u8>,
 }
 
+type SignedMessage = (Arc<CertifiedKey>, Vec<u8>, NodeSignature);
+
+thread_local! {
+    /// In each round, a node signs the same statement for thousands of sites.
+    static LAST_SIGNATURE: RefCell<Option<SignedMessage>> = const { RefCell::new(None) };
+}
+
+fn create_signature(key: &CertifiedKey, message: &[u8]) -> Result<NodeSignature, PkiError> {
+    // Releases up to 0.2.0 generated P-384 keys.
+    let signer =
+        key.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256, SignatureScheme::ECDSA_NISTP384_SHA384]);
+    let signer = signer.ok_or_else(|| PkiError::from_cause("key.pem", "it is no P-256 or P-384 key"))?;
+    let signature =
+        signer.sign(&[CONTEXT, message].concat()).map_err(|error| PkiError::from_cause("key.pem", error))?;
+    Ok(NodeSignature { certificates: key.cert.iter().map(|der| der.to_vec()).collect(), signature })
+}
+
 impl Credentials {
     pub fn sign_message(&self, message: &[u8]) -> Result<NodeSignature, PkiError> {
         let key = self.get_certified_key();
-        // Releases up to 0.2.0 generated P-384 keys.
-        let signer =
-            key.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256, SignatureScheme::ECDSA_NISTP384_SHA384]);
-        let signer = signer.ok_or_else(|| PkiError::from_cause("key.pem", "it is no P-256 or P-384 key"))?;
-        let signature =
-            signer.sign(&[CONTEXT, message].concat()).map_err(|error| PkiError::from_cause("key.pem", error))?;
-        Ok(NodeSignature { certificates: key.cert.iter().map(|der| der.to_vec()).collect(), signature })
+        LAST_SIGNATURE.with_borrow_mut(|last| match last {
+            Some((last_key, last_message, signature)) if Arc::ptr_eq(last_key, &key) && last_message == message => {
+                Ok(signature.clone())
+            }
+            _ => {
+                let signature = create_signature(&key, message)?;
+                Ok(last.insert((key, message.to_vec(), signature)).2.clone())
+            }
+        })
     }
 
     /// Returns the node of this cluster that has signed `message`, and the generation of its authority.
