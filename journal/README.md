@@ -29,6 +29,7 @@ One file for each design decision, measurement and bug, with the options that we
 - [long-history](decisions/cluster/long-history.md): Years of history at 15,000 sites
 - [membership](decisions/cluster/membership.md): Membership changes, and models that a restore lacks
 - [operator-changes](decisions/cluster/operator-changes.md): Who changed what
+- [overload](decisions/cluster/overload.md): Overload: admission by a window, and one connection for each site
 - [private-files](decisions/cluster/private-files.md): What a bundle leaves out, and what a command can change
 - [raft-storage](decisions/cluster/raft-storage.md): Raft storage
 - [recovery-model](decisions/cluster/recovery-model.md): Model-checking restart recovery

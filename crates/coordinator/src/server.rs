@@ -67,6 +67,7 @@ pub async fn run_coordinator(
     tasks.spawn(maintenance::report_stale_archive(coordinator.clone()));
     tasks.spawn(maintenance::step_down_while_impaired(coordinator.clone()));
     tasks.spawn(maintenance::monitor_disk_latency(coordinator.clone()));
+    tasks.spawn(maintenance::monitor_load(coordinator.clone()));
     tasks.spawn(maintenance::assign_standbys(coordinator.clone()));
     tasks.spawn(maintenance::serve_membership_requests(coordinator.clone(), membership_requests));
     tasks.spawn(maintenance::maintain_archive(coordinator.clone()));

@@ -14,7 +14,7 @@ use pessimist_types::{Hash, SiteId};
 use tokio::sync::watch;
 
 use crate::CoordinatorConfig;
-use crate::api::Admission;
+use crate::api::{Admission, SiteTurns};
 use crate::blob::{BlobStore, BufferPool, PartialUploads};
 use crate::cache::RecentCache;
 use crate::error::{Error, Result};
@@ -22,7 +22,7 @@ use crate::heartbeats::Heartbeats;
 use crate::ingest::IngestBatchers;
 use crate::ledger_reader::{LedgerReader, TaskLedger, wait_for_change};
 use crate::metrics::Metrics;
-use crate::peers::Peers;
+use crate::peers::{NodeLoad, Peers};
 use crate::refusal::find_refusal;
 use crate::replicator::BlobReplicator;
 use crate::run_context::{Reference, RunContext};
@@ -76,6 +76,9 @@ pub struct NodeState {
     pub heartbeats: Arc<Heartbeats>,
     /// Why this node's disk counts as slow, if it does. `monitor_disk_latency` sets it.
     pub slow_disk_cause: Mutex<Option<String>>,
+    /// `monitor_load` sets it.
+    pub load: Mutex<NodeLoad>,
+    pub site_turns: SiteTurns,
     /// Held while this node proposes the records that a site has returned.
     pub record_offers: tokio::sync::Mutex<()>,
     /// The witnesses of the archive's outage that have polled this node, with their last decisions, until it proposes
@@ -131,6 +134,8 @@ impl Coordinator {
             heartbeats: Arc::default(),
             slow_disk_cause: Mutex::default(),
             outage_witnesses: watch::Sender::default(),
+            load: Mutex::default(),
+            site_turns: SiteTurns::default(),
             record_offers: Default::default(),
             metrics,
             scoring_pool: Arc::new(scoring_pool),

@@ -29,6 +29,8 @@ use crate::runtime::{convert_to_ms, get_now_ms};
 
 pub const HTTP2_PROTOCOL: &[u8] = b"h2";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause after a connection that has taken the last descriptor.
+const MAX_ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// The most handshakes in progress on a listener that no fleet connects to.
 const DEFAULT_MAX_HANDSHAKE_COUNT: usize = 256;
 /// Closes the connection of a peer that takes no byte of a response for this long.
@@ -219,7 +221,9 @@ pub struct TlsListener {
     pending_handshakes: PendingHandshakes,
     max_handshake_count: usize,
     descriptor_limit: u64,
-    observe_accept: Box<dyn Fn(usize) + Send + Sync>,
+    observe_accept: Box<dyn Fn(u64) + Send + Sync>,
+    /// The end of a pause in which new connections wait in the kernel's backlog.
+    paused_until: Option<tokio::time::Instant>,
 }
 
 impl TlsListener {
@@ -236,20 +240,28 @@ impl TlsListener {
             max_handshake_count: DEFAULT_MAX_HANDSHAKE_COUNT,
             descriptor_limit: u64::MAX,
             observe_accept: Box::new(|_| ()),
+            paused_until: None,
         }
     }
 
-    /// Closes new connections at once while the process has `descriptor_limit` open descriptors. Each new connection
-    /// calls `observe_accept` with the number of handshakes in progress, so that the caller can free a descriptor.
-    /// Handshakes get half of the descriptors.
+    /// Keeps the process below `descriptor_limit` open descriptors. Each new connection calls `observe_accept` with the
+    /// number of its descriptor, so that the caller can free another. Handshakes get half of the descriptors.
     pub fn with_descriptor_limit(
         self,
         descriptor_limit: u64,
-        observe_accept: impl Fn(usize) + Send + Sync + 'static,
+        observe_accept: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let max_handshake_count = (descriptor_limit / 2) as usize;
         Self { descriptor_limit, max_handshake_count, observe_accept: Box::new(observe_accept), ..self }
     }
+}
+
+/// A refused client tries again, whereas one in the backlog just waits for the handshakes that free a descriptor. So the
+/// last 1% below `descriptor_limit` are accepted more and more slowly.
+fn compute_accept_pause(descriptor: u64, descriptor_limit: u64) -> Option<Duration> {
+    let paced_count = (descriptor_limit / 100).max(1);
+    let used_count = descriptor.checked_sub(descriptor_limit.saturating_sub(paced_count))?;
+    Some(MAX_ACCEPT_PAUSE.mul_f64((used_count as f64 / paced_count as f64).min(1.0)))
 }
 
 impl Listener for TlsListener {
@@ -259,10 +271,15 @@ impl Listener for TlsListener {
     async fn accept(&mut self) -> (Self::Io, Peer) {
         loop {
             tokio::select! {
-                (stream, address) = Listener::accept(&mut self.listener) => {
-                    (self.observe_accept)(self.handshakes.len());
+                () = tokio::time::sleep_until(self.paused_until.unwrap_or_else(tokio::time::Instant::now)), if self.paused_until.is_some() => {
+                    self.paused_until = None;
+                }
+                (stream, address) = Listener::accept(&mut self.listener), if self.paused_until.is_none() => {
                     // POSIX assigns the lowest unused number.
-                    if stream.as_raw_fd() as u64 >= self.descriptor_limit
+                    let descriptor = stream.as_raw_fd() as u64;
+                    (self.observe_accept)(descriptor);
+                    self.paused_until = compute_accept_pause(descriptor, self.descriptor_limit).map(|pause| tokio::time::Instant::now() + pause);
+                    if descriptor >= self.descriptor_limit
                         || self.handshakes.len() >= self.max_handshake_count && !self.pending_handshakes.evict_handshake(address.ip())
                     {
                         if is_refusal_warning_due() {
@@ -366,6 +383,14 @@ pub fn create_multiplexed_client_builder(credentials: &Credentials) -> reqwest::
 pub fn create_clock_client_builder(credentials: &Credentials) -> reqwest::ClientBuilder {
     let config = build_client_config(NodeVerifier { credentials: credentials.clone(), checks_validity_period: false });
     reqwest::Client::builder().tls_backend_preconfigured(config).no_proxy()
+}
+
+/// Counts the bytes that the socket has taken and its peer has not acknowledged. A write returns long before that.
+pub fn count_queued_bytes(socket: &impl AsRawFd) -> i32 {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: this request writes one `c_int`, whatever the descriptor is. After a failure, the count stays 0.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    byte_count
 }
 
 /// The largest TCP segment. With its headers, a segment fits the least MTU of IPv6, 1,280 bytes. So no connection

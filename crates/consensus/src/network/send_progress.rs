@@ -1,6 +1,5 @@
 //! A timeout for a large request that does not depend on the link's bandwidth.
 
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -10,14 +9,6 @@ pub const MIN_WATCHED_BYTES: usize = 64 << 10;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a request may take after the peer last acknowledged a part of it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Counts the bytes that the socket has taken and its peer has not acknowledged. A write returns long before that.
-pub fn count_queued_bytes(socket: &OwnedFd) -> i32 {
-    let mut byte_count: libc::c_int = 0;
-    // SAFETY: the descriptor is open, and this request writes one `c_int`. After a failure, the count stays 0.
-    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
-    byte_count
-}
 
 /// Returns after `timeout`, once the count of queued bytes has stopped changing.
 pub async fn wait_for_stall(mut timeout: Duration, count_bytes: impl Fn() -> i32) {
@@ -35,6 +26,8 @@ pub async fn wait_for_stall(mut timeout: Duration, count_bytes: impl Fn() -> i32
 mod tests {
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
+
+    use pessimist_protocol::tls::count_queued_bytes;
 
     use super::*;
 
@@ -54,6 +47,6 @@ mod tests {
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         stream.set_nonblocking(true).unwrap();
         while stream.write(&[0; 4096]).is_ok() {}
-        assert!(count_queued_bytes(&stream.into()) > 0);
+        assert!(count_queued_bytes(&stream) > 0);
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use openraft::raft::SnapshotResponse;
 use pessimist_ledger::NodeId;
 use pessimist_protocol::pki::{Credentials, NODE_SERVER_NAME};
+use pessimist_protocol::tls::count_queued_bytes;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -17,7 +18,7 @@ use tokio_rustls::TlsConnector;
 
 use super::connection::{Connection, encode_message};
 use super::message::{Call, Envelope, NodeReport, Request};
-use super::send_progress::{MIN_WATCHED_BYTES, count_queued_bytes, wait_for_stall};
+use super::send_progress::{MIN_WATCHED_BYTES, wait_for_stall};
 use crate::storage::{LedgerView, RuntimeRecord, StagedLedger};
 use crate::types::{Identity, SnapshotMeta, TypeConfig, Vote};
 use crate::{Error, Peer};

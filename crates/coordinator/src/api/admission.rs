@@ -2,6 +2,7 @@
 //! See journal/decisions/cluster/admission.md.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::access::ReadCaller;
+use super::connection_socket::ConnectionSocket;
 use super::key_budget::{acquire_read_slot, attach_guard};
+use super::transfer_window::{TransferSlot, TransferWindow};
 use crate::batcher::Batcher;
 use crate::blob::MAX_SEGMENT_UPLOAD_BYTES;
 use crate::error::{Error, Result};
@@ -29,12 +32,9 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const UPLOAD_BUDGET_BYTES: usize = 1024 * MAX_SEGMENT_UPLOAD_BYTES as usize;
 /// The least size that an upload counts as in `UPLOAD_BUDGET_BYTES`.
 const MIN_UPLOAD_BYTES: u64 = 16 << 10;
-/// The rate of model downloads that a node admits for each core. A download starts a site's cycle, which costs the node
-/// about 2 ms of CPU time. Further cycles would only fill the network's queues, whose losses stall connections for
-/// seconds.
-const DOWNLOADS_PER_CORE_SECOND: u32 = 500;
-/// The number of downloads that may start without pacing, so that a small fleet never waits.
-const DOWNLOAD_BURST_COUNT: u32 = 256;
+/// How long a transfer between a site and this node holds its slot at most. A slower one is limited by the site's own
+/// link, and adds little to the node's load.
+const MAX_TRANSFER_HOLD_TIME: Duration = Duration::from_secs(1);
 /// The long-term interval between two changes of one site's hold. Each is a decision that every site stores for good.
 const HOLD_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
 /// The changes of its hold that a site may make without that interval.
@@ -48,10 +48,10 @@ const MAX_COUNTED_REPLY_BYTES: u32 = REPLY_BUDGET_BYTES / 8;
 
 pub struct Admission {
     upload_bytes: Arc<Semaphore>,
-    download_interval: Duration,
-    /// When the next download would start without the burst.
-    next_download_at: Mutex<Instant>,
-    /// The same for each site's next change of its hold.
+    pub transfers: Arc<TransferWindow>,
+    /// The slots of the sites that may send an upload now, each with the time at which it expires.
+    upload_grants: Arc<Mutex<HashMap<SiteId, (Instant, TransferSlot)>>>,
+    /// When each site's next change of its hold would start without the burst.
     next_hold_change_at: Mutex<HashMap<SiteId, Instant>>,
     site_barriers: Batcher<(), (), ()>,
     pub site_reads: ReadQueue,
@@ -62,15 +62,14 @@ pub struct Admission {
 impl Default for Admission {
     fn default() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, |count| count.get());
-        let download_interval = Duration::from_secs(1) / (DOWNLOADS_PER_CORE_SECOND * core_count as u32);
         // The other cores remain for the rounds.
         let thread_count = core_count.div_ceil(2);
         let [site_reads, administrator_reads] = [(); 2].map(|()| ReadQueue::new(thread_count));
         let site_barriers = Batcher::new(usize::MAX, MAX_BARRIER_PAUSE);
         Self {
             upload_bytes: Semaphore::new(UPLOAD_BUDGET_BYTES).into(),
-            download_interval,
-            next_download_at: Mutex::new(Instant::now()),
+            transfers: Arc::default(),
+            upload_grants: Arc::default(),
             next_hold_change_at: Mutex::default(),
             site_barriers,
             site_reads,
@@ -87,21 +86,42 @@ impl Admission {
         }
     }
 
-    /// Paces the sites' downloads of a model. A download that would wait beyond `QUEUE_TIMEOUT` is refused at once.
-    pub async fn admit_download(&self) -> Result<()> {
-        let delay = {
-            let (mut next_download_at, now) = (self.next_download_at.lock(), Instant::now());
-            let delay = (*next_download_at - now).saturating_sub(self.download_interval * DOWNLOAD_BURST_COUNT);
-            if delay > QUEUE_TIMEOUT {
-                return Err(create_busy_error());
-            }
-            *next_download_at = now.max(*next_download_at) + self.download_interval;
-            delay
-        };
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+    async fn acquire_transfer_slot(&self) -> Result<TransferSlot> {
+        let message = "the other nodes have far shorter queues; repeat the request on one of them";
+        wait_in_queue(self.transfers.acquire_slot()).await?.ok_or_else(|| Error::new(ErrorCode::Unavailable, message))
+    }
+
+    /// Waits for a slot, which lasts until the reply has left `socket`.
+    pub async fn admit_download(&self, socket: ConnectionSocket) -> Result<()> {
+        let slot = self.acquire_transfer_slot().await?;
+        tokio::spawn(tokio::time::timeout(MAX_TRANSFER_HOLD_TIME, async move {
+            socket.wait_for_delivery().await;
+            drop(slot);
+        }));
         Ok(())
+    }
+
+    /// Waits for a slot, which lasts until the upload of `site` has arrived.
+    pub async fn grant_upload(&self, site: SiteId) -> Result<()> {
+        let slot = self.acquire_transfer_slot().await?;
+        let (grants, expires_at) = (self.upload_grants.clone(), Instant::now() + MAX_TRANSFER_HOLD_TIME);
+        grants.lock().insert(site.clone(), (expires_at, slot));
+        tokio::spawn(async move {
+            tokio::time::sleep_until(expires_at).await;
+            if let Entry::Occupied(grant) = grants.lock().entry(site)
+                && grant.get().0 == expires_at
+            {
+                grant.remove();
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns the slot for the copy and the commit of an upload that has arrived, with a grant or without one.
+    pub fn record_upload_arrival(&self, site: &SiteId) -> TransferSlot {
+        let slot = self.transfers.force_slot();
+        self.upload_grants.lock().remove(site);
+        slot
     }
 
     pub fn admit_hold_change(&self, site: &SiteId) -> bool {
@@ -194,12 +214,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn downloads_beyond_the_burst_are_paced_and_then_refused() {
-        let (admission, start) =
-            (Admission { download_interval: QUEUE_TIMEOUT / 2, ..Admission::default() }, Instant::now());
-        let measure_wait = async |_| admission.admit_download().await.map(|()| start.elapsed().as_secs()).ok();
-        let waits = futures::future::join_all((0..DOWNLOAD_BURST_COUNT + 4).map(measure_wait)).await;
-        assert_eq!(waits[DOWNLOAD_BURST_COUNT as usize..], [Some(0), Some(5), Some(10), None]);
+    async fn grant_ends_with_its_upload_or_expires() {
+        let (admission, start) = (Admission::default(), Instant::now());
+        let sites = Vec::from_iter(
+            (0..admission.transfers.get_slot_count()).map(|index| index.to_string().parse::<SiteId>().unwrap()),
+        );
+        for site in &sites {
+            admission.grant_upload(site.clone()).await.unwrap();
+        }
+        drop(admission.record_upload_arrival(&sites[0]));
+        for (site, expected_wait) in [("north", Duration::ZERO), ("south", MAX_TRANSFER_HOLD_TIME)] {
+            admission.grant_upload(site.parse().unwrap()).await.unwrap();
+            assert_eq!(start.elapsed(), expected_wait);
+        }
+        let _slots = Vec::from_iter(sites.iter().map(|site| admission.record_upload_arrival(site)));
+        assert_eq!(
+            admission.admit_download(ConnectionSocket::default()).await.unwrap_err().get_code(),
+            ErrorCode::Busy
+        );
     }
 
     #[tokio::test(start_paused = true)]

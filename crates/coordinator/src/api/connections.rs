@@ -1,6 +1,8 @@
 //! Serves HTTP connections, and closes those of clients that stop sending. `axum::serve` has no such timeouts.
 
 use std::convert::Infallible;
+use std::future::pending;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,22 +10,29 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::ConnectInfo;
 use axum::http::header::CONNECTION;
+use axum::http::{Method, Request};
+use axum::response::IntoResponse;
 use axum::serve::Listener;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
+use hyper::body::Incoming;
 use hyper::server::conn::{http1, http2};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use pessimist_protocol::pki::Role;
 use pessimist_protocol::tls::{HTTP2_PROTOCOL, TlsListener};
-use rustix::process::{Resource, getrlimit};
+use pessimist_protocol::wire::ErrorCode;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::sync::CancellationToken;
 use tower_http::add_extension::AddExtension;
 use tower_http::timeout::RequestBodyTimeout;
 
 use super::ApiRouter;
 use super::connection_limits::{ConnectionLimits, is_revoked};
-use super::idle_connections::{IdleConnections, IdleState, RequestGuard};
+use super::connection_socket::SocketGuard;
+use super::idle_connections::{IdleConnections, IdleState};
+use super::site_turns::{SiteTurn, compute_descriptor_limit};
+use crate::error::Error;
 
 /// The longest time from a response to the end of the next request's headers. Clients drop idle connections after 90 s.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -45,6 +54,20 @@ const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// How often a connection checks whether a revoked key holds unread replies.
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
+/// The percentages of the descriptors from which a node closes idle connections, lets its sites take turns, and begins
+/// no handshake. The rest is for files, Raft and calls to other nodes.
+const IDLE_CLOSE_PERCENT: u64 = 85;
+const TURN_PERCENT: u64 = 90;
+const HANDSHAKE_PERCENT: u64 = 95;
+
+/// What ends a connection from this side, and what its handlers know of it.
+#[derive(Default)]
+struct ConnectionState {
+    idle_state: Option<Arc<IdleState>>,
+    turn: Option<SiteTurn>,
+    socket: SocketGuard,
+}
+
 enum Protocol {
     Http1 { buffer_bytes: usize },
     Http2,
@@ -54,28 +77,39 @@ pub async fn serve_connections(
     listener: TlsListener,
     ApiRouter { router, coordinator, budgets }: ApiRouter,
 ) -> Infallible {
-    // The last 5% of the descriptors are for files, Raft and calls to other nodes, whose failure would stop the rounds.
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let idle_connections = IdleConnections::default();
+    let [idle_close_limit, turn_limit, handshake_limit] =
+        [IDLE_CLOSE_PERCENT, TURN_PERCENT, HANDSHAKE_PERCENT].map(compute_descriptor_limit);
+    let (idle_connections, turns) = (IdleConnections::default(), &coordinator.site_turns);
     let connections = idle_connections.clone();
-    let mut listener = listener.with_descriptor_limit(descriptor_limit / 20 * 19, move |handshake_count| {
-        if (connections.count_connections() + handshake_count) as u64 >= descriptor_limit / 20 * 17 {
+    let mut listener = listener.with_descriptor_limit(handshake_limit, move |descriptor| {
+        if descriptor >= idle_close_limit {
             connections.close_oldest_connection();
         }
     });
     let mut limits = ConnectionLimits::default();
     loop {
         let (stream, peer) = listener.accept().await;
+        // POSIX assigns the lowest unused number. Only an authenticated client ends a turn.
+        if stream.as_raw_fd() as u64 >= turn_limit {
+            turns.end_oldest_turn();
+        }
         let sharing_count = if peer.certificate.identity.role == Role::Site { limits.count_keys() } else { 1 };
         let buffer_bytes =
             (BUFFER_BUDGET_BYTES / sharing_count.next_power_of_two()).clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        // A copy that raced with the closing of its connection would get its node penalized.
-        let idle_state = (peer.certificate.identity.role != Role::Node).then(|| idle_connections.add_connection());
         let protocol = match stream.get_ref().1.alpn_protocol() {
             Some(HTTP2_PROTOCOL) => Protocol::Http2,
             _ => Protocol::Http1 { buffer_bytes },
         };
-        let connection = Box::pin(serve_connection(stream, router.clone(), peer.clone(), protocol, idle_state));
+        // A copy that raced with the closing of its connection would get its node penalized. A site's only connection
+        // is idle between two polls, and would be opened again at once.
+        let role = peer.certificate.identity.role;
+        let may_be_idle = role != Role::Node && !(role == Role::Site && matches!(protocol, Protocol::Http2));
+        let state = ConnectionState {
+            idle_state: may_be_idle.then(|| idle_connections.add_connection()),
+            turn: (role == Role::Site).then(|| turns.begin_turn()),
+            socket: SocketGuard::new(&stream),
+        };
+        let connection = Box::pin(serve_connection(stream, router.clone(), peer.clone(), protocol, state));
         // The connection is served only after the key's oldest one is aborted, so that no excess one is answered.
         let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
         let (node, budgets, certificate) = (coordinator.clone(), budgets.clone(), peer.certificate.clone());
@@ -103,19 +137,38 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
     router: Router,
     peer: Peer,
     protocol: Protocol,
-    idle_state: Option<Arc<IdleState>>,
+    state: ConnectionState,
 ) -> hyper::Result<()> {
     let service = RequestBodyTimeout::new(AddExtension::new(router, ConnectInfo(peer)), BODY_IDLE_TIMEOUT);
-    let (service, idle_state) = (TowerToHyperService::new(service), idle_state.as_ref());
-    let service = service_fn(move |request| {
-        let guard = idle_state.map(IdleState::begin_request);
-        // HTTP/2 ignores the header by itself.
-        service.call(request).inspect_ok(move |response| {
-            guard
-                .iter()
-                .filter(|_| response.headers().contains_key(CONNECTION))
-                .for_each(RequestGuard::close_connection)
-        })
+    let service = TowerToHyperService::new(AddExtension::new(service, state.socket.0.clone()));
+    let close_signal = state.turn.as_ref().map_or_else(CancellationToken::new, |turn| turn.end_signal.child_token());
+    let service = service_fn(|request: Request<Incoming>| {
+        let (guard, close_signal) = (state.idle_state.as_ref().map(IdleState::begin_request), close_signal.clone());
+        // These may wait for seconds, and can be cancelled at any point.
+        let may_wait = request.method() == Method::GET || request.uri().path() == "/v1/poll";
+        let end_signal = state.turn.as_ref().filter(|_| may_wait).map(|turn| turn.end_signal.clone());
+        let reply = service.call(request);
+        async move {
+            let _guard = guard;
+            let Ok(response) = match end_signal {
+                Some(signal) => signal.run_until_cancelled(reply).await.unwrap_or_else(|| {
+                    let message = "the node has more sites than open files, so they take turns; repeat the request";
+                    Ok(Error::new(ErrorCode::Busy, message).into_response())
+                }),
+                None => reply.await,
+            };
+            // HTTP/2 ignores the header by itself.
+            if response.headers().contains_key(CONNECTION) {
+                close_signal.cancel();
+            }
+            Ok::<_, Infallible>(response)
+        }
+    });
+    let wait_for_close_signal = close_signal.run_until_cancelled(async {
+        match &state.idle_state {
+            Some(idle_state) => idle_state.wait_for_close_signal().await,
+            None => pending().await,
+        }
     });
     let stream = TokioIo::new(stream);
     match protocol {
@@ -125,7 +178,7 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
                 .max_buf_size(buffer_bytes)
                 .header_read_timeout(HEADER_TIMEOUT)
                 .serve_connection(stream, service);
-            run_connection(connection, idle_state, |connection| connection.graceful_shutdown()).await
+            run_connection(connection, wait_for_close_signal, |connection| connection.graceful_shutdown()).await
         }
         Protocol::Http2 => {
             let mut builder = http2::Builder::new(TokioExecutor::new());
@@ -138,7 +191,7 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
                 .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
                 .max_concurrent_streams(MAX_STREAM_COUNT)
                 .serve_connection(stream, service);
-            run_connection(connection, idle_state, |connection| connection.graceful_shutdown()).await
+            run_connection(connection, wait_for_close_signal, |connection| connection.graceful_shutdown()).await
         }
     }
 }
@@ -146,16 +199,14 @@ async fn serve_connection<Peer: Clone + Send + Sync + 'static>(
 /// After the close signal, `start_shutdown` lets the responses in progress finish.
 async fn run_connection<Connection: Future>(
     connection: Connection,
-    idle_state: Option<&Arc<IdleState>>,
+    close_signal: impl Future,
     start_shutdown: impl FnOnce(Pin<&mut Connection>),
 ) -> Connection::Output {
     let mut connection = pin!(connection);
-    if let Some(state) = idle_state {
-        tokio::select! {
-            biased;
-            result = &mut connection => return result,
-            () = state.wait_for_close_signal() => start_shutdown(connection.as_mut()),
-        }
+    tokio::select! {
+        biased;
+        result = &mut connection => return result,
+        _ = close_signal => start_shutdown(connection.as_mut()),
     }
     connection.await
 }
@@ -185,7 +236,7 @@ mod tests {
                 router,
                 (),
                 Protocol::Http1 { buffer_bytes: MIN_BUFFER_BYTES },
-                None,
+                ConnectionState::default(),
             ));
             let (start, mut response) = (Instant::now(), String::new());
             client.write_all(request.as_bytes()).await.unwrap();

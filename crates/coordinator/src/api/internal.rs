@@ -43,6 +43,7 @@ async fn answer_ping(State(coordinator): CoordinatorState, _: NodeCaller) -> Jso
         reachable_names: coordinator.peers.list_reachable_peers().iter().map(|peer| peer.name.clone()).collect(),
         unreachable_names: coordinator.peers.list_unreachable_voters(),
         is_shard: coordinator.config.shard,
+        load: *coordinator.load.lock(),
     })
 }
 

@@ -58,6 +58,8 @@ pub async fn handle_request(State(coordinator): CoordinatorState, request: Reque
     // A refusal would starve a site that reaches only this node.
     if coordinator.slow_disk_cause.lock().is_some() {
         response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("disk_slow"));
+    } else if coordinator.load.lock().is_slow {
+        response.headers_mut().insert(AVOID_HEADER, HeaderValue::from_static("stalled"));
     }
     if is_change {
         let (administrator, status) = (&identity.name, response.status().as_u16());

@@ -1,17 +1,21 @@
 //! Routes that send uploads and read their outcomes.
 
+use std::future::ready;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
+use futures::{StreamExt, stream};
 use pessimist_ledger::Queries;
 use pessimist_protocol::wire::{PageQuery, SitePageQuery, TransferQuery, TransferStatus, UploadQuery};
-use pessimist_types::{SiteId, Upload};
+use pessimist_types::{SiteId, Upload, UploadStatus};
+use tokio::sync::oneshot;
 use utoipa_axum::routes;
 
 use super::access::{AdministratorCaller, ReadCaller, SiteCaller};
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
-use crate::blob::BlobKey;
+use crate::blob::{BlobKey, MAX_SEGMENT_UPLOAD_BYTES};
 use crate::error::{Error, Result};
 
 pub fn create_routes() -> Routes {
@@ -54,10 +58,22 @@ async fn send_upload(
     // The wait precedes the test for a conflict, so a request that waited for another file of its round stores nothing.
     let request_slot = coordinator.partial_uploads.acquire_request_slot(&site).await;
     let upload_slot = coordinator.admission.admit_upload(query.size_bytes).await?;
+    let (slot_sender, mut slot_receiver) = oneshot::channel();
+    let (node, uploader) = (coordinator.clone(), site.clone());
+    let record_arrival = stream::once(async move { slot_sender.send(node.admission.record_upload_arrival(&uploader)) });
+    let body = Body::from_stream(body.into_data_stream().chain(record_arrival.filter_map(|_| ready(None))));
     // A separate task is not cancelled when the connection breaks, so it keeps a partial body and commits a whole one.
     let task = tokio::spawn(async move {
         let _slots = (request_slot, upload_slot);
-        coordinator.ingest_upload(&caller.certificate, site, round, query, body).await
+        let result = coordinator.ingest_upload(&caller.certificate, site, round, query, body).await;
+        // The latency of a large upload shows its size, and that of a rejected one may lack the copy.
+        if let Ok(slot) = slot_receiver.try_recv()
+            && query.size_bytes <= MAX_SEGMENT_UPLOAD_BYTES
+            && result.as_ref().is_ok_and(|upload| upload.status == UploadStatus::Pending)
+        {
+            slot.record_latency();
+        }
+        result
     });
     task.await?.map(Json)
 }
@@ -81,6 +97,9 @@ async fn get_upload(
 ///
 /// The offset is valid only on the answering node, until it restarts or the site starts another upload there. The call
 /// ends any request that is still sending this upload to the node.
+///
+/// A busy node delays the reply until it has capacity for the upload, or answers `busy` after 10 s. So the sites of a
+/// large fleet make this call before each upload.
 #[utoipa::path(
     get, path = "/v1/sites/{site}/uploads/{round}/transfer", tag = "site", params(TransferQuery),
     responses((status = OK, description = "The state of the transfer", body = TransferStatus)),
@@ -94,7 +113,11 @@ async fn get_transfer(
     caller.require_own_site(&site)?;
     let key = BlobKey::for_upload(coordinator.task, round, query.hash);
     let received_bytes = coordinator.partial_uploads.get_resume_offset(&site, key).await;
-    Ok(Json(TransferStatus { received_bytes, upload: coordinator.get_upload(&site, round).await? }))
+    let upload = coordinator.get_upload(&site, round).await?;
+    if upload.is_none() {
+        coordinator.admission.grant_upload(site).await?;
+    }
+    Ok(Json(TransferStatus { received_bytes, upload }))
 }
 
 /// List a site's uploads

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use pessimist_learn::GlobalModel;
 use pessimist_ledger::{Evidence, EvidenceQueries, MergedUpload, Queries, StoreResult, Version, is_stale};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
 use super::access::{AdministratorCaller, ReadCaller, find_authorized_site};
+use super::connection_socket::ConnectionSocket;
 use super::openapi::Binary;
 use super::{CoordinatorState, Routes, clamp_page_size};
 use crate::error::{Error, Result};
@@ -228,6 +229,7 @@ async fn get_evidence_list(
 async fn download_model(
     State(coordinator): CoordinatorState,
     caller: ReadCaller,
+    Extension(socket): Extension<ConnectionSocket>,
     Path(version): Path<u64>,
     Query(DownloadQuery { offset, wait_ms, base_hash, tensor_patch }): Query<DownloadQuery>,
 ) -> Result<Bytes> {
@@ -239,7 +241,7 @@ async fn download_model(
     }
     let model = load_model(&coordinator, version).await?;
     if let ReadCaller::Site(caller) = caller {
-        coordinator.admission.admit_download().await?;
+        coordinator.admission.admit_download(socket).await?;
         // The site may have been revoked during the wait.
         find_authorized_site(&coordinator, &caller.certificate)?;
         check_site_access(&coordinator, &caller.id, version, &model)?;

@@ -48,8 +48,10 @@ pub async fn step_down_while_impaired(coordinator: Arc<Coordinator>) {
             (impaired_since, attempt_count) = (None, 0);
             continue;
         }
+        // The measurement of stalls already spans some seconds.
+        let is_due = attempt_count == 0 && coordinator.load.lock().is_slow;
         let min_delay = if shared_kind == Some(ArchiveFailing) { ARCHIVE_STEP_DOWN_DELAY } else { Duration::ZERO };
-        if impaired_since.get_or_insert_with(Instant::now).elapsed() < delay.max(min_delay) {
+        if impaired_since.get_or_insert_with(Instant::now).elapsed() < delay.max(min_delay) && !is_due {
             continue;
         }
         let successors = coordinator.list_successors(&voters, shared_kind);
@@ -95,6 +97,9 @@ impl Coordinator {
         if let Some(cause) = self.slow_disk_cause.lock().clone() {
             return Some(cause);
         }
+        if self.load.lock().is_slow {
+            return Some("its process is stopped for most of the time".into());
+        }
         // Pings are small, so they can pass a link that loses every large packet.
         let tasks = self.list_tasks().unwrap_or_default();
         let failure_count =
@@ -139,7 +144,7 @@ impl Coordinator {
                     let is_reached =
                         |name| ping.reachable_names.contains(name) && !ping.unreachable_names.contains(name);
                     let count = voters.iter().filter(|other| is_reached(&other.peer.name)).count();
-                    has_problem || !is_majority(count, voters)
+                    has_problem || ping.load.is_slow || !is_majority(count, voters)
                 })
         };
         let mut successors = voters.to_vec();

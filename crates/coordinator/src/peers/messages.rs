@@ -6,7 +6,7 @@ use pessimist_protocol::wire::NodeHealth;
 use pessimist_types::{Hash, SiteId};
 use serde::{Deserialize, Serialize};
 
-use super::ClockReading;
+use super::{ClockReading, NodeLoad};
 use crate::blob::BlobKey;
 
 /// Its size does not depend on the number of sites, or on anything that they send.
@@ -20,6 +20,7 @@ pub struct PingReply {
     /// The voters that have not answered this node for some seconds, on their API port or on their Raft port.
     pub unreachable_names: Vec<String>,
     pub is_shard: bool,
+    pub load: NodeLoad,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod backlog;
 mod calls;
 mod clock;
 mod health;
+mod load;
 mod messages;
 mod monitor;
 mod placement;
@@ -23,6 +24,7 @@ pub use backlog::wait_until_overdue;
 pub use calls::{BlobCopy, SmallUpload};
 pub use clock::{CLOCK_TOLERANCE_MS, ClockReading, maintain_cluster_time};
 pub use health::{Health, collect_hedged_successes, collect_successes};
+pub use load::{NodeLoad, RoundTrips};
 pub use messages::*;
 pub use monitor::monitor_peers;
 use parking_lot::Mutex;
@@ -83,6 +85,7 @@ pub struct Peer {
     ping_http: reqwest::Client,
     pub health: Arc<Health>,
     pub last_ping: Mutex<Option<AnsweredPing>>,
+    pub round_trips: Mutex<RoundTrips>,
     /// Limits the score requests that this node, as the leader, has open at the peer.
     scoring_slots: Mutex<HashMap<(TaskId, usize), Arc<Semaphore>>>,
     /// 0 until it is known.
@@ -106,6 +109,7 @@ pub struct AnsweredPing {
     pub reachable_names: Vec<String>,
     pub unreachable_names: Vec<String>,
     pub is_shard: bool,
+    pub load: NodeLoad,
 }
 
 impl PartialEq for Peer {
@@ -190,6 +194,7 @@ impl PeerPool {
             ping_http: self.ping_http.clone(),
             health: Arc::default(),
             last_ping: Mutex::default(),
+            round_trips: Mutex::default(),
             scoring_slots: Mutex::default(),
             scoring_thread_count: AtomicUsize::new(0),
             copy_permits: Semaphore::new(calls::COPY_PERMIT_COUNT),

@@ -116,6 +116,7 @@ async fn ping_peer(peers: Arc<Peers>, peer: Arc<Peer>) {
             peers.refusal_signal.notify_waiters();
         }
         if let Ok(reply) = result {
+            peer.round_trips.lock().record_round_trip(start.elapsed());
             peer.set_scoring_thread_count(reply.scoring_thread_count);
             // After a pause of this process, the reply is older than the round trip suggests.
             let answered_at = start + start.elapsed().min(timeout) / 2;
@@ -126,6 +127,7 @@ async fn ping_peer(peers: Arc<Peers>, peer: Arc<Peer>) {
                 reachable_names: reply.reachable_names,
                 unreachable_names: reply.unreachable_names,
                 is_shard: reply.is_shard,
+                load: reply.load,
             });
             peers.update_cluster_time();
         }

@@ -40,6 +40,7 @@ impl Client {
                     self.discard_connections();
                 }
                 self.shard_addresses.lock().expect("lock is not poisoned").clone_from(&view.shard_addresses);
+                self.probe_demoted_nodes();
                 Ok(view)
             }
         })

@@ -22,23 +22,18 @@ use crate::compression::decompress_reply;
 use crate::pki::Role;
 use crate::wire::{AVOID_HEADER, ApiError, ErrorCode};
 
+const PING_PATH: &str = "/v1/ping";
 /// The idle time of a request after which the client pings its node.
 const PING_DELAY: Duration = Duration::from_secs(1);
 /// Replaces `PING_DELAY` for a request that has only just started, since a needless failover costs it little.
 const MIN_PING_DELAY: Duration = Duration::from_millis(400);
-/// The least ping delay for each active site. It limits a whole fleet to 2,500 pings a second, which would otherwise
-/// add to the overload that causes them.
-const PING_DELAY_PER_SITE: Duration = Duration::from_micros(400);
-/// A fleet whose size gives a longer ping delay sends no pings, since their handshakes keep a congested node congested.
-const MAX_FLEET_PING_DELAY: Duration = Duration::from_secs(8);
-/// The idle time after which a client that sends no pings abandons a request. Each recently abandoned node adds as much
-/// again.
-const IDLE_TIMEOUT_WITHOUT_PINGS: Duration = Duration::from_secs(12);
 /// The number of pings that another node must answer for a failover. A ping on a new connection takes three round
 /// trips, so the series must take longer even on an open connection.
 const PING_SERIES_LENGTH: usize = 5;
 /// The most other nodes that are pinged at a time.
 const MAX_COMPARED_NODE_COUNT: usize = 2;
+/// In a large fleet, the delay before the pings to a further node, which usually saves that handshake.
+const FURTHER_NODE_DELAY: Duration = Duration::from_secs(1);
 /// The idle timeout of a request to a node that answers pings. An administrator's call can take minutes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Replaces `IDLE_TIMEOUT` for a site, which makes no long call. With the longest poll, a stall is noticed within 30 s.
@@ -85,6 +80,7 @@ impl Client {
             activity.record_progress(Duration::ZERO);
             self.reset_login_backoff();
             self.find_shared_link(address).inspect(|link| link.record_reply(address));
+            self.record_connection_reply(address);
             if !response.status().is_success() {
                 return Ok(Err(read_error(response).await));
             }
@@ -104,7 +100,7 @@ impl Client {
                 Err(error) => Err(diagnose_error(error, self, address).await),
             },
             cause = self.wait_for_stall(address, activity) => Err(Failure::Transient(cause)),
-            () = self.wait_for_stall_event(address), if activity.get_idle_period().start > Instant::now() => {
+            () = self.wait_for_stall_event(address), if self.is_multiplexed() || activity.get_idle_period().start > Instant::now() => {
                 Err(Failure::Transient("another request to this replica got no reply".into()))
             }
         }
@@ -143,6 +139,7 @@ impl Client {
     }
 
     /// A long poll is expected to be idle, so it learns of an unreachable node sooner from the other requests.
+    /// So does any request on a connection that they share.
     async fn wait_for_stall_event(&self, address: &str) {
         let mut events = self.stall_events.subscribe();
         while events.recv().await.as_deref() != Ok(address) {}
@@ -153,31 +150,24 @@ impl Client {
         loop {
             let idle_period = activity.get_idle_period();
             let ping_delay = (start.elapsed() + idle_period.drain_time).clamp(MIN_PING_DELAY, PING_DELAY);
-            let fleet_delay = PING_DELAY_PER_SITE * self.active_site_count.load(Ordering::Relaxed);
-            let sends_pings = fleet_delay <= MAX_FLEET_PING_DELAY;
-            let ping_delay = match sends_pings {
-                true => ping_delay.max(fleet_delay),
-                false => idle_period.drain_time + IDLE_TIMEOUT_WITHOUT_PINGS * (1 + self.count_recent_stalls() as u32),
-            };
+            let ping_delay = ping_delay.max(self.compute_fleet_ping_delay(start.elapsed()));
             sleep_until(idle_period.start.max(Instant::now()) + ping_delay).await;
             if activity.get_idle_period() != idle_period {
                 continue;
             }
-            let has_timed_out = sends_pings
-                && tokio::select! {
-                    biased;
-                    () = sleep_until(self.get_idle_deadline(activity)) => true,
-                    // Each ping needs a handshake, and those of many sites would saturate their common link.
-                    () = std::future::ready(()), if self.has_replied_to_host(address, ping_delay) => continue,
-                    true = self.send_ping(address) => continue,
-                    () = self.wait_for_other_node(address, ping_delay / 2) => false,
-                };
+            let has_timed_out = tokio::select! {
+                biased;
+                () = sleep_until(self.get_idle_deadline(activity)) => true,
+                // Each ping needs a handshake, and those of many sites would saturate their common link.
+                () = std::future::ready(()), if self.has_replied_to_host(address, ping_delay) => continue,
+                is_alive = self.check_node(address, ping_delay) => if is_alive { continue } else { false },
+            };
             if activity.get_idle_period() != idle_period {
                 continue;
             }
             self.stalled_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
             // Unlike a separate connection, a shared one outlives its abandoned request.
-            self.discard_multiplexed_connections();
+            self.lock_connections().remove(address);
             self.stall_events.send(address.to_owned()).ok();
             let seconds = idle_period.start.elapsed().as_secs_f64();
             if has_timed_out {
@@ -186,6 +176,26 @@ impl Client {
                 self.discard_connections();
             }
             return format!("no reply for {seconds:.1} s; the replica is paused, overloaded or cut off");
+        }
+    }
+
+    /// Returns false if the node at `address` is silent while another one answers.
+    async fn check_node(&self, address: &str, ping_delay: Duration) -> bool {
+        self.wait_for_connection_silence(address, ping_delay).await;
+        let head_start =
+            self.scale_head_start(if self.is_multiplexed() { ping_delay.max(PING_DELAY) } else { ping_delay } / 2);
+        let ping_separately = async {
+            // On a slow link, the ping on a shared connection can wait behind an upload.
+            if self.is_multiplexed() {
+                sleep(head_start).await;
+            }
+            self.send_ping_request(address, self.build_separate_request(Method::GET, address, PING_PATH)).await
+        };
+        tokio::select! {
+            biased;
+            true = self.send_ping(address), if self.is_multiplexed() => true,
+            true = ping_separately => true,
+            () = self.wait_for_other_node(address, head_start) => false,
         }
     }
 
@@ -208,7 +218,7 @@ impl Client {
     /// Returns once another node has answered a series of pings. If none does, failing over gains nothing, so this
     /// keeps pinging until the connect timeout.
     async fn wait_for_other_node(&self, address: &str, head_start: Duration) {
-        sleep(self.scale_head_start(head_start)).await;
+        sleep(head_start).await;
         let deadline = Instant::now() + super::CONNECT_TIMEOUT;
         while timeout_at(deadline, self.compare_other_nodes(address)).await == Ok(false) && Instant::now() < deadline {
             sleep(PING_DELAY).await;
@@ -222,6 +232,9 @@ impl Client {
         let others = &Vec::from_iter(others.map(|other| (other, AtomicBool::new(false))));
         let send_pings = |index: usize| async move {
             let (other, has_answered) = &others[index];
+            if index > 0 && self.is_multiplexed() {
+                sleep(FURTHER_NODE_DELAY).await;
+            }
             for _ in 0..PING_SERIES_LENGTH {
                 self.send_ping(other).await.then(|| has_answered.store(true, Ordering::Relaxed))?;
             }
@@ -235,11 +248,16 @@ impl Client {
         true
     }
 
-    async fn send_ping(&self, address: &str) -> bool {
+    pub(super) async fn send_ping(&self, address: &str) -> bool {
+        self.send_ping_request(address, self.build_request(Method::GET, address, PING_PATH)).await
+    }
+
+    async fn send_ping_request(&self, address: &str, request: RequestBuilder) -> bool {
         if self.check_login_backoff().is_err() {
             return false;
         }
-        let Err(error) = self.build_separate_request(Method::GET, address, "/v1/ping").send().await else {
+        let Err(error) = request.send().await else {
+            self.record_connection_reply(address);
             self.stalled_at.lock().expect("lock is not poisoned").remove(address);
             return true;
         };

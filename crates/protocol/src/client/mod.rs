@@ -3,6 +3,7 @@
 mod calls;
 mod diagnosis;
 mod exchange;
+mod multiplexing;
 mod proxy;
 mod shared_link;
 mod staging;
@@ -10,23 +11,20 @@ mod tasks;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder, Url};
 use tokio::sync::broadcast;
 use tokio::time::Instant;
 
+use self::multiplexing::MultiplexedConnection;
 use crate::pki::{Credentials, PkiError};
-use crate::tls::{create_http_client_builder, create_multiplexed_client_builder};
+use crate::tls::create_http_client_builder;
 use crate::wire::{ApiError, ErrorCode, TaskQuery};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The number of active sites from which a site's requests share one connection, since a node lacks the descriptors for
-/// three of each site. A smaller fleet uses separate connections, so that no heartbeat queues behind an upload on a
-/// slow link.
-const MIN_MULTIPLEXED_SITE_COUNT: u32 = 1000;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a node that failed is tried last. Afterwards its clients return, which restores the balance of load.
@@ -100,7 +98,8 @@ pub struct Client {
     credentials: Credentials,
     /// Each is created when it is first used.
     http: Arc<Mutex<Option<reqwest::Client>>>,
-    multiplexed_http: Arc<Mutex<Option<reqwest::Client>>>,
+    /// One for each address, so that dropping it closes that connection.
+    multiplexed_http: Arc<Mutex<BTreeMap<String, MultiplexedConnection>>>,
     proxy_url: Option<Url>,
     retry_timeout: Duration,
     login_refusal: Arc<Mutex<Option<proxy::LoginRefusal>>>,
@@ -149,25 +148,14 @@ impl Client {
     /// Makes every later request open a new connection.
     pub fn discard_connections(&self) {
         self.http.lock().expect("lock is not poisoned").take();
-        self.discard_multiplexed_connections();
-    }
-
-    fn discard_multiplexed_connections(&self) {
-        self.multiplexed_http.lock().expect("lock is not poisoned").take();
-    }
-
-    fn is_multiplexed(&self) -> bool {
-        self.active_site_count.load(Ordering::Relaxed) >= MIN_MULTIPLEXED_SITE_COUNT
+        self.lock_connections().clear();
     }
 
     fn build_request(&self, method: Method, address: &str, path: &str) -> RequestBuilder {
         if !self.is_multiplexed() {
             return self.build_separate_request(method, address, path);
         }
-        let mut http = self.multiplexed_http.lock().expect("lock is not poisoned");
-        let http =
-            http.get_or_insert_with(|| self.build_http_client(create_multiplexed_client_builder(&self.credentials)));
-        http.request(method, format!("https://{address}{path}")).query(&self.task)
+        self.get_multiplexed_http(address).request(method, format!("https://{address}{path}")).query(&self.task)
     }
 
     /// The request shares its connection with no concurrent one.
@@ -213,8 +201,9 @@ impl Client {
     fn rank_addresses(&self) -> Vec<String> {
         let name = self.credentials.get_identity().name;
         let mut addresses = self.credentials.get_replica_addresses();
-        let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
-        failed_at.retain(|_, time| time.elapsed() < DEMOTION_DURATION);
+        let mut failed_at = self.lock_failure_times();
+        // In a large fleet, `probe_demoted_nodes` ends a demotion.
+        failed_at.retain(|_, time| self.is_multiplexed() || time.elapsed() < DEMOTION_DURATION);
         let shard_addresses = self.shard_addresses.lock().expect("lock is not poisoned");
         addresses.sort_by_cached_key(|address| {
             let weight = *blake3::hash(format!("{name}@{address}").as_bytes()).as_bytes();
@@ -223,8 +212,12 @@ impl Client {
         addresses
     }
 
+    fn lock_failure_times(&self) -> MutexGuard<'_, BTreeMap<String, Instant>> {
+        self.failed_at.lock().expect("lock is not poisoned")
+    }
+
     fn demote_node(&self, address: &str) {
-        self.failed_at.lock().expect("lock is not poisoned").insert(address.to_owned(), Instant::now());
+        self.lock_failure_times().insert(address.to_owned(), Instant::now());
     }
 
     /// Runs `attempt` against the best-ranked node until it succeeds, is refused, or the retry timeout has passed.
@@ -248,8 +241,8 @@ impl Client {
                 let cause = match result {
                     Ok(value) => {
                         // The reply itself can have demoted the node.
-                        let mut failed_at = self.failed_at.lock().expect("lock is not poisoned");
-                        failed_at.retain(|other, time| *other != address || *time > start);
+                        self.lock_failure_times().retain(|other, time| *other != address || *time > start);
+                        self.close_spare_connections();
                         return Ok(value);
                     }
                     Err(Failure::Refused(error)) => return Err(error.into()),

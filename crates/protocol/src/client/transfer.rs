@@ -71,23 +71,28 @@ impl Client {
             let is_retry = std::mem::replace(&mut is_retry, true);
             let transfer = async move |address: &str| {
                 let query = UploadQuery { hash, size_bytes, offset: 0, base_round: None };
+                // A large fleet's bytes wait here, and not in the network's queues, until the node has capacity.
+                if !is_retry
+                    && self.is_multiplexed()
+                    && let Some(upload) = self.fetch_transfer_status(address, path, hash).await?.upload
+                {
+                    return Ok(upload);
+                }
                 if !is_retry && let Some(upload) = self.send_patch(address, path, query, contents, unsent_bytes).await?
                 {
                     return Ok(upload);
                 }
                 let mut previous_offset = None;
                 loop {
-                    let activity = Activity::new(Duration::ZERO);
                     let mut offset = 0;
                     if is_retry || previous_offset.is_some() {
-                        let request = self.build_request(Method::GET, address, &format!("{path}/transfer"));
-                        let status: TransferStatus =
-                            self.fetch_json(address, request.query(&TransferQuery { hash }), &activity).await?;
+                        let status = self.fetch_transfer_status(address, path, hash).await?;
                         if let Some(upload) = status.upload {
                             return Ok(upload);
                         }
                         offset = status.received_bytes.min(size_bytes);
                     }
+                    let activity = Activity::new(Duration::ZERO);
                     let request = match contents.len() {
                         ..=patch::MAX_FILE_BYTES => self.build_request(Method::PUT, address, path),
                         _ => self.build_separate_request(Method::PUT, address, path),
@@ -118,6 +123,11 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    async fn fetch_transfer_status(&self, address: &str, path: &str, hash: Hash) -> Result<TransferStatus, Failure> {
+        let request = self.build_request(Method::GET, address, &format!("{path}/transfer"));
+        self.fetch_json(address, request.query(&TransferQuery { hash }), &Activity::new(Duration::ZERO)).await
     }
 
     fn lock_patch_bases(&self) -> MutexGuard<'_, PatchBases> {

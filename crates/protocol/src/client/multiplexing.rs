@@ -1,0 +1,90 @@
+//! The one connection of a site in a large fleet, which carries its pings too. A node that is merely busy answers them,
+//! so overload causes no handshakes. See journal/decisions/cluster/overload.md.
+
+use std::collections::BTreeMap;
+use std::sync::MutexGuard;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{CONNECT_TIMEOUT, Client, DEMOTION_DURATION};
+use crate::tls::create_multiplexed_client_builder;
+
+/// The number of active sites from which a site's requests share one connection, since a node lacks the descriptors for
+/// three of each site. A smaller fleet uses separate connections, so that no heartbeat queues behind an upload on a
+/// slow link.
+const MIN_MULTIPLEXED_SITE_COUNT: u32 = 1000;
+/// The least ping delay for each active site, which limits a whole fleet to 10,000 pings a second.
+const PING_DELAY_PER_SITE: Duration = Duration::from_micros(100);
+/// It leaves time for a failover within a site's idle timeout.
+const MAX_PING_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) struct MultiplexedConnection {
+    http: reqwest::Client,
+    replied_at: Option<Instant>,
+}
+
+impl Client {
+    pub(super) fn is_multiplexed(&self) -> bool {
+        self.active_site_count.load(Ordering::Relaxed) >= MIN_MULTIPLEXED_SITE_COUNT
+    }
+
+    pub(super) fn lock_connections(&self) -> MutexGuard<'_, BTreeMap<String, MultiplexedConnection>> {
+        self.multiplexed_http.lock().expect("lock is not poisoned")
+    }
+
+    pub(super) fn get_multiplexed_http(&self, address: &str) -> reqwest::Client {
+        let create_connection = || MultiplexedConnection {
+            http: self.build_http_client(create_multiplexed_client_builder(&self.credentials)),
+            replied_at: None,
+        };
+        self.lock_connections().entry(address.to_owned()).or_insert_with(create_connection).http.clone()
+    }
+
+    pub(super) fn record_connection_reply(&self, address: &str) {
+        if let Some(connection) = self.lock_connections().get_mut(address) {
+            connection.replied_at = Some(Instant::now());
+        }
+    }
+
+    /// Keeps only the connection to the best-ranked node. Another one closes when its last request ends.
+    pub(super) fn close_spare_connections(&self) {
+        self.http.lock().expect("lock is not poisoned").take_if(|_| self.is_multiplexed());
+        if self.lock_connections().len() > 1 {
+            let best_address = self.rank_addresses().into_iter().next();
+            self.lock_connections().retain(|address, _| Some(address) == best_address.as_ref());
+        }
+    }
+
+    /// A request that has waited long for its admission is in a long round, and gains little from frequent pings.
+    pub(super) fn compute_fleet_ping_delay(&self, request_age: Duration) -> Duration {
+        let fleet_delay = PING_DELAY_PER_SITE * self.active_site_count.load(Ordering::Relaxed);
+        fleet_delay.max(if self.is_multiplexed() { request_age / 2 } else { Duration::ZERO }).min(MAX_PING_DELAY)
+    }
+
+    /// Any reply on a shared connection shows that its node runs, so it replaces a ping.
+    pub(super) async fn wait_for_connection_silence(&self, address: &str, duration: Duration) {
+        let find_reply_time = || self.lock_connections().get(address).and_then(|connection| connection.replied_at);
+        while let Some(replied_at) = find_reply_time().filter(|time| time.elapsed() < duration) {
+            sleep_until(replied_at + duration).await;
+        }
+    }
+
+    /// Ends a demotion only after the node has answered a ping, so that no round waits for sites that return to a dead
+    /// node. The random delay keeps its sites from returning at once.
+    pub(super) fn probe_demoted_nodes(&self) {
+        for (address, failed_at) in self.lock_failure_times().iter_mut().filter(|_| self.is_multiplexed()) {
+            if failed_at.elapsed() > DEMOTION_DURATION.mul_f64(rand::random_range(1.0..3.0)) {
+                *failed_at = Instant::now();
+                let (client, address) = (self.clone(), address.clone());
+                tokio::spawn(async move {
+                    if timeout(CONNECT_TIMEOUT, client.send_ping(&address)).await == Ok(true) {
+                        client.lock_failure_times().remove(&address);
+                    }
+                    client.close_spare_connections();
+                });
+            }
+        }
+    }
+}
